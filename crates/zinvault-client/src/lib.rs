@@ -1,0 +1,1 @@
+//! Uploads, verified reads and receipt verification for Zinvault.

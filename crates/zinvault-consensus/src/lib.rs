@@ -1,0 +1,1 @@
+//! Zinvault's lottery, witnesses, fork choice, finality and sync, without I/O.

@@ -1,0 +1,1 @@
+//! Zinvault's records, blocks and state transition, without I/O.

@@ -1,0 +1,1 @@
+//! Peers, gossip and transfers between Zinvault nodes.

@@ -1,0 +1,1 @@
+//! A Zinvault node: tasks, timers, sealing pool and node API.

@@ -1,0 +1,1 @@
+//! Zinvault's sealing permutation, Merkle trees and chunk proofs.

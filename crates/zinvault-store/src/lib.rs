@@ -1,0 +1,1 @@
+//! Zinvault's chain database and replica files.

@@ -1,0 +1,1 @@
+//! Zinvault's command line, local network and load generator.
