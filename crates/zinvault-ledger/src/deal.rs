@@ -1,0 +1,118 @@
+//! Deals: what an account signs, and what a volume records of it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use zinvault_seal::{Hash, merkle};
+
+use crate::codec::hash_value;
+use crate::crypto::{Keyring, Signature, SigningDigest};
+use crate::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId};
+
+/// An account's order to store one file for the network's retention term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Deal {
+    pub account_id: AccountId,
+    pub file_id: FileId,
+    /// The SHA-256 of the file.
+    pub sha256: Hash,
+    pub size: u64,
+    /// Zero at first, and one more for each renewal or new attempt after a voided deal.
+    pub sequence: u32,
+    /// The last height at which a block may include the deal.
+    pub expiry_height: Height,
+}
+
+impl Deal {
+    /// Computes the id, which a retry under another `expiry_height` keeps.
+    pub fn compute_id(&self) -> DealId {
+        DealId::new(&self.account_id, &self.file_id, self.sequence)
+    }
+
+    /// Computes what the account signs.
+    pub fn compute_digest(&self, network_id: &NetworkId) -> SigningDigest {
+        SigningDigest::new("deal", network_id, self)
+    }
+
+    /// Signs the deal with the account's current key.
+    pub fn sign(self, network_id: &NetworkId, keyring: &Keyring) -> SignedDeal {
+        SignedDeal { deal: self, signature: keyring.sign(&self.compute_digest(network_id)) }
+    }
+}
+
+/// A deal with its account's signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedDeal {
+    pub deal: Deal,
+    pub signature: Signature,
+}
+
+/// A recorded deal: one leaf of its volume's accumulator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DealEntry {
+    pub account_id: AccountId,
+    pub file_id: FileId,
+    /// The SHA-256 of the file.
+    pub sha256: Hash,
+    pub size: u64,
+    /// See [`Deal::sequence`].
+    pub sequence: u32,
+    pub price: Credits,
+    /// The position of the file's first chunk in the volume.
+    pub first_chunk: u64,
+    /// The height of the block that recorded the deal.
+    pub height: Height,
+    /// That block's timestamp, in milliseconds since the Unix epoch.
+    pub recorded_at_ms: u64,
+    /// The end of the paid retention term.
+    pub expires_at_ms: u64,
+}
+
+impl DealEntry {
+    /// Computes the id of the deal.
+    pub fn compute_deal_id(&self) -> DealId {
+        DealId::new(&self.account_id, &self.file_id, self.sequence)
+    }
+
+    /// Computes the accumulator leaf.
+    pub fn compute_leaf(&self) -> Hash {
+        hash_value("deal-entry", self)
+    }
+
+    /// Returns the number of chunk positions that the file occupies.
+    pub fn chunk_count(&self) -> u64 {
+        self.size.div_ceil(1024).max(1)
+    }
+
+    /// Returns the position after the file's last chunk.
+    pub fn end_chunk(&self) -> u64 {
+        self.first_chunk.saturating_add(self.chunk_count())
+    }
+}
+
+/// The content of a volume up to some deal.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct VolumePrefix {
+    /// The Merkle root over the first `deal_count` deal entries.
+    pub deal_root: Hash,
+    pub deal_count: u32,
+    /// The number of chunk positions that those deals occupy.
+    pub chunk_count: u64,
+}
+
+/// A deal entry with its path in a volume's accumulator.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealProof {
+    pub entry: DealEntry,
+    pub deal_index: u32,
+    pub path: Vec<Hash>,
+}
+
+impl DealProof {
+    /// Returns whether the entry is part of `prefix`.
+    pub fn verify(&self, prefix: &VolumePrefix) -> bool {
+        let leaf = self.entry.compute_leaf();
+        merkle::verify_path(&prefix.deal_root, leaf, self.deal_index.into(), prefix.deal_count.into(), &self.path)
+    }
+}

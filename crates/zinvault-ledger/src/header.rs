@@ -1,0 +1,95 @@
+//! Block headers and the witness proofs that link them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+
+use crate::codec::hash_value;
+use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest, VrfProof};
+use crate::ids::{Height, NetworkId, OperatorId};
+
+/// A witness's VRF proof over a block hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct WitnessProof {
+    /// The witness's rank in the schedule of the witnessed block's height.
+    pub rank: u16,
+    pub vrf: VrfProof,
+}
+
+impl WitnessProof {
+    /// Computes the VRF input for `block_hash`.
+    pub fn compute_digest(network_id: &NetworkId, block_hash: &Hash) -> SigningDigest {
+        SigningDigest::new("witness", network_id, block_hash)
+    }
+
+    /// Computes the challenge under which the tickets for the next block are sealed.
+    pub fn compute_challenge(&self) -> Hash {
+        self.vrf.compute_output()
+    }
+}
+
+/// The header of a block at height 1 or above. Block 0 is the genesis document, and its hash is the network id.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub height: Height,
+    pub parent_hash: Hash,
+    /// The proof that witnessed the parent. `None` only at height 1.
+    pub parent_witness: Option<WitnessProof>,
+    /// The producer's clock, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    pub producer_id: OperatorId,
+    /// The producer's signing key in this height's voter set.
+    pub producer_key: PublicKey,
+    /// Commits to the winning ticket and the records, without their signatures and chunk proofs.
+    pub records_root: Hash,
+    /// Commits to the signatures and chunk proofs, which nodes may prune.
+    pub proofs_root: Hash,
+    /// The Merkle root over the results of applying the block.
+    pub outcomes_root: Hash,
+    /// The number of leaves under `outcomes_root`.
+    pub outcome_count: u32,
+    /// Commits to the state after the block.
+    pub state_root: Hash,
+    /// The hash of the voter set that finalizes this block.
+    pub voter_set_hash: Hash,
+    /// The hash of the set after that one, or zero while it is not yet determined.
+    pub next_voter_set_hash: Hash,
+    /// The Merkle root over the hashes of the `height` earlier blocks, from the genesis hash on.
+    pub history_root: Hash,
+}
+
+impl Header {
+    /// Computes the block hash.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("header", self)
+    }
+
+    /// Computes the challenge under which this block's ticket was sealed.
+    pub fn compute_challenge(&self) -> Hash {
+        self.parent_witness.map_or(self.parent_hash, |witness| witness.compute_challenge())
+    }
+
+    /// Computes what the producer signs.
+    pub fn compute_digest(&self, network_id: &NetworkId) -> SigningDigest {
+        SigningDigest::new("header", network_id, &self.compute_hash())
+    }
+
+    /// Signs the header with the key named in `producer_key`.
+    pub fn sign(self, network_id: &NetworkId, keyring: &Keyring) -> SignedHeader {
+        SignedHeader { signature: keyring.sign(&self.compute_digest(network_id)), header: self }
+    }
+}
+
+/// A header with its producer's signature.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeader {
+    pub header: Header,
+    pub signature: Signature,
+}
+
+impl SignedHeader {
+    /// Returns the check of the signature against `producer_key`. Whose key that is remains to be checked.
+    pub fn to_signature_check(&self, network_id: &NetworkId) -> SignatureCheck {
+        let digest = self.header.compute_digest(network_id);
+        SignatureCheck { key: self.header.producer_key, digest, signature: self.signature }
+    }
+}

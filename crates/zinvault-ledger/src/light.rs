@@ -1,0 +1,218 @@
+//! Proofs about the chain for verifiers that hold only the genesis document or a checkpoint.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use zinvault_seal::{Hash, merkle};
+
+use crate::certificate::{BlockRef, Certificate, CertificateError};
+use crate::crypto::verify_signatures;
+use crate::header::{Header, SignedHeader};
+use crate::ids::{Height, NetworkId};
+use crate::voters::{VoterSet, sum_weights};
+
+/// Why a proof about the chain is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ChainProofError {
+    #[error("invalid finality certificate: {0}")]
+    Certificate(#[from] CertificateError),
+    #[error("the certificate or voter set is not that of the header at height {height}")]
+    HeaderMismatch { height: Height },
+    /// The proof may be honest. A proof of a set in between, or a newer anchor, closes the gap.
+    #[error("the signers in voter set {set_id} hold at most a third of the weight of trusted set {trusted_set_id}")]
+    UntrustedVoters { set_id: u64, trusted_set_id: u64 },
+    #[error("the block at height {height} is not an ancestor of the certified block at height {anchor_height}")]
+    NotAncestor { height: Height, anchor_height: Height },
+    #[error("the proof has {found} blocks on top of the recording block, expected {expected}")]
+    WrongDepth { found: u64, expected: u64 },
+    #[error("the header at height {height} does not follow the header before it")]
+    BrokenLink { height: Height },
+    #[error("the producer of the header at height {height} is not in that height's voter set")]
+    UnknownProducer { height: Height },
+    #[error("next_voters is not the set that the certified header announces")]
+    WrongNextVoters,
+    #[error("a header signature is invalid")]
+    BadHeaderSignature,
+}
+
+/// A header with the certificate that finalized it and the set that signed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalityProof {
+    pub header: Header,
+    pub voters: VoterSet,
+    pub certificate: Certificate,
+}
+
+impl FinalityProof {
+    /// Checks that a quorum of `voters` finalized `header`, but not that `voters` is a real set of this network.
+    fn verify_consistency(&self, network_id: &NetworkId) -> Result<(), ChainProofError> {
+        if self.certificate.target != BlockRef::from(&self.header)
+            || self.header.voter_set_hash != self.voters.compute_hash()
+        {
+            return Err(ChainProofError::HeaderMismatch { height: self.header.height });
+        }
+        Ok(self.certificate.verify(network_id, &self.voters)?)
+    }
+}
+
+/// What a verifier trusts: the founders, or a checkpoint that it reached from them.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrustedVoters {
+    pub network_id: NetworkId,
+    /// A final block that `voters` is responsible for.
+    pub block: BlockRef,
+    pub voters: VoterSet,
+    /// The `next_voter_set_hash` of that block.
+    pub next_voter_set_hash: Hash,
+}
+
+impl TrustedVoters {
+    /// Trusts the founders, which are set 0.
+    pub fn from_genesis(network_id: NetworkId, voters: VoterSet) -> Self {
+        Self { network_id, block: BlockRef { height: 0, hash: network_id }, voters, next_voter_set_hash: Hash::ZERO }
+    }
+
+    /// Checks that `proof.header` is final.
+    ///
+    /// The proof's set is accepted if it is the trusted set or its announced successor, or if its signers hold more
+    /// than a third of the trusted weight: one of them is then honest, and it signed the set's hash.
+    pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), ChainProofError> {
+        proof.verify_consistency(&self.network_id)?;
+        if proof.voters == self.voters || proof.header.voter_set_hash == self.next_voter_set_hash {
+            return Ok(());
+        }
+        let signer_keys: BTreeSet<_> =
+            proof.certificate.list_signers(&proof.voters)?.iter().map(|voter| voter.signing_key).collect();
+        let weight = sum_weights(self.voters.voters.iter().filter(|voter| signer_keys.contains(&voter.signing_key)));
+        if proof.voters.set_id != self.voters.set_id && weight > self.voters.compute_total_weight() / 3 {
+            return Ok(());
+        }
+        Err(ChainProofError::UntrustedVoters { set_id: proof.voters.set_id, trusted_set_id: self.voters.set_id })
+    }
+
+    /// Verifies `proof`, and makes it the trusted checkpoint if it is newer.
+    pub fn advance_to(&mut self, proof: &FinalityProof) -> Result<(), ChainProofError> {
+        self.verify_finality(proof)?;
+        if proof.header.height > self.block.height {
+            self.block = proof.certificate.target;
+            self.voters.clone_from(&proof.voters);
+            self.next_voter_set_hash = proof.header.next_voter_set_hash;
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `header` is `anchor` (with an empty `history_path`) or one of its ancestors.
+pub fn verify_ancestor(anchor: &Header, header: &Header, history_path: &[Hash]) -> Result<(), ChainProofError> {
+    let is_proven = (header == anchor && history_path.is_empty())
+        || merkle::verify_path(&anchor.history_root, header.compute_hash(), header.height, anchor.height, history_path);
+    is_proven.then_some(()).ok_or(ChainProofError::NotAncestor { height: header.height, anchor_height: anchor.height })
+}
+
+/// A header with its path under a later header's `history_root`. See [`verify_ancestor`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderProof {
+    pub header: Header,
+    pub history_path: Vec<Hash>,
+}
+
+/// Proves that one block is final and lies under `confirmation_depth` others. A block's receipts share it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainProof {
+    /// Leads from the founders to a set that overlaps the anchor's signers. Empty while the founders do.
+    pub trust_steps: Vec<FinalityProof>,
+    /// Any final block at or above the block of the `Saved` outcome.
+    pub anchor: FinalityProof,
+    /// The anchor's next voter set, if some of `headers` lie past the anchor's handover.
+    pub next_voters: Option<VoterSet>,
+    /// The block that records the last copy, and exactly `confirmation_depth` blocks on top of it.
+    pub headers: Vec<SignedHeader>,
+    /// The path of the last of `headers` if the anchor is above it, otherwise empty.
+    pub history_path: Vec<Hash>,
+    /// The block of the `Saved` outcome, if it is above all of `headers`.
+    pub outcome_block: Option<HeaderProof>,
+}
+
+impl ChainProof {
+    /// Verifies every part of the proof.
+    pub fn verify(&self, trusted: &TrustedVoters, confirmation_depth: u64) -> Result<VerifiedChain, ChainProofError> {
+        let depth = self.headers.len().saturating_sub(1) as u64;
+        let (Some(first), true) = (self.headers.first(), depth == confirmation_depth) else {
+            return Err(ChainProofError::WrongDepth { found: depth, expected: confirmation_depth });
+        };
+        self.verify_anchor(trusted)?;
+        self.verify_links(&trusted.network_id)?;
+
+        let anchor = &self.anchor.header;
+        let (mut final_headers, later_headers): (Vec<_>, Vec<_>) =
+            self.headers.iter().map(|signed| signed.header.clone()).partition(|header| header.height <= anchor.height);
+        verify_ancestor(anchor, final_headers.last().unwrap_or(&first.header), &self.history_path)?;
+        self.verify_producers(&later_headers)?;
+        if let Some(outcome_block) = &self.outcome_block {
+            verify_ancestor(anchor, &outcome_block.header, &outcome_block.history_path)?;
+            final_headers.push(outcome_block.header.clone());
+        }
+        Ok(VerifiedChain { seal_block: BlockRef::from(&first.header), final_headers })
+    }
+
+    fn verify_anchor(&self, trusted: &TrustedVoters) -> Result<(), ChainProofError> {
+        let mut trusted = trusted.clone();
+        for step in &self.trust_steps {
+            if step.header.height > trusted.block.height {
+                trusted.advance_to(step)?;
+            } else {
+                step.verify_consistency(&trusted.network_id)?;
+            }
+        }
+        trusted.verify_finality(&self.anchor)
+    }
+
+    fn verify_links(&self, network_id: &NetworkId) -> Result<(), ChainProofError> {
+        for (parent, child) in self.headers.iter().zip(self.headers.iter().skip(1)) {
+            let (parent, child) = (&parent.header, &child.header);
+            if child.parent_hash != parent.compute_hash() || child.height.checked_sub(1) != Some(parent.height) {
+                return Err(ChainProofError::BrokenLink { height: child.height });
+            }
+        }
+        let checks: Vec<_> = self.headers.iter().map(|header| header.to_signature_check(network_id)).collect();
+        verify_signatures(&checks).then_some(()).ok_or(ChainProofError::BadHeaderSignature)
+    }
+
+    /// Headers above the anchor have no certificate yet, so each must come from a voter.
+    fn verify_producers(&self, headers: &[Header]) -> Result<(), ChainProofError> {
+        let anchor = &self.anchor.header;
+        if self.next_voters.as_ref().is_some_and(|voters| voters.compute_hash() != anchor.next_voter_set_hash) {
+            return Err(ChainProofError::WrongNextVoters);
+        }
+        for header in headers {
+            let is_anchor_set = header.voter_set_hash == anchor.voter_set_hash;
+            let voters = if is_anchor_set { Some(&self.anchor.voters) } else { self.next_voters.as_ref() };
+            let producer = voters.and_then(|voters| voters.find_voter(&header.producer_id));
+            if producer.is_none_or(|(_, voter)| voter.signing_key != header.producer_key) {
+                return Err(ChainProofError::UnknownProducer { height: header.height });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The result of [`ChainProof::verify`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedChain {
+    seal_block: BlockRef,
+    final_headers: Vec<Header>,
+}
+
+impl VerifiedChain {
+    /// Returns the block that is proven final and buried.
+    pub fn seal_block(&self) -> BlockRef {
+        self.seal_block
+    }
+
+    /// Finds the header at `height` among those proven final.
+    pub fn find_final_header(&self, height: Height) -> Option<&Header> {
+        self.final_headers.iter().find(|header| header.height == height)
+    }
+}
