@@ -1,1 +1,7 @@
 //! Zinvault's command line, local network and load generator.
+//!
+//! The library target exists for this crate's own cluster tests. Programs use `zinvault-client`.
+
+pub mod commands;
+pub mod output;
+pub mod process;

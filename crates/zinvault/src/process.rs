@@ -1,0 +1,46 @@
+//! Process-wide setup that commands share: logging, limits, the async runtime and signals.
+
+use std::io::IsTerminal;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Sends logs to stderr, filtered by the `ZINVAULT_LOG` environment variable.
+pub fn initialize_logging(is_json: bool) {
+    let filter = EnvFilter::builder()
+        .with_env_var("ZINVAULT_LOG")
+        .with_default_directive(LevelFilter::INFO.into())
+        .from_env_lossy();
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if is_json {
+        subscriber.json().init();
+    } else {
+        subscriber.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit. The usual 1,024 is too low for a node or a gateway.
+pub fn raise_file_limit() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Runs `future` on a new multi-threaded runtime. A command that sizes its own runtime builds it instead.
+pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new().context("cannot start the async runtime")?.block_on(future)
+}
+
+/// Installs handlers for SIGINT and SIGTERM at once, and returns a future that completes on the first of them.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + 'static> {
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
+    let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
