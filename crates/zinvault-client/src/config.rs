@@ -1,0 +1,169 @@
+//! The TOML configuration of the client commands and of the gateway.
+//!
+//! An unknown key is an error. A relative path is relative to the directory of the configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zinvault_ledger::ids::AccountId;
+
+use crate::atomic_file::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
+
+/// Why a configuration file was not read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read configuration file {path}: {cause}")]
+    Read { path: PathBuf, cause: std::io::Error },
+    #[error("cannot write configuration file {path}: {cause}")]
+    Write { path: PathBuf, cause: std::io::Error },
+    #[error("invalid configuration file {path}, line {line_number}: {message}")]
+    Invalid { path: PathBuf, line_number: usize, message: String },
+}
+
+/// Parses the TOML file at `path`. An error does not quote the offending line, which may hold a token.
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        ConfigError::Invalid { path: path.to_owned(), line_number, message: error.message().to_owned() }
+    })
+}
+
+/// Writes `value` to `path` as TOML, atomically and readable by its owner only.
+pub fn write_toml_file<T: Serialize>(path: &Path, value: &T) -> Result<(), ConfigError> {
+    toml::to_string(value)
+        .map_err(std::io::Error::other)
+        .and_then(|text| replace_file(path, text.as_bytes(), OWNER_ONLY_MODE))
+        .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
+}
+
+fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+    for path in paths {
+        *path = get_parent_directory(config_path).join(&path);
+    }
+}
+
+/// What `--config` names for the client commands.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// The account's key file. Reads need none.
+    pub key_file: Option<PathBuf>,
+    /// Needed only after a key rotation. By default the id is derived from the key.
+    pub account_id: Option<AccountId>,
+    /// Base URLs of nodes to ask for the operator directory, beside the founders in the genesis file.
+    #[serde(default)]
+    pub nodes: Vec<String>,
+    /// Keeps the latest checkpoint and the operator directory between runs. Without it, each run starts from genesis.
+    pub data_dir: Option<PathBuf>,
+}
+
+impl ClientConfig {
+    /// Reads the file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        resolve_paths(path, config.key_file.iter_mut().chain(&mut config.data_dir).chain([&mut config.genesis]));
+        Ok(config)
+    }
+}
+
+/// What `zinvault gateway --config` names.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The address of the HTTP API.
+    pub listen: SocketAddr,
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// Holds pending uploads, the latest checkpoint and the operator directory.
+    pub data_dir: PathBuf,
+    /// See [`ClientConfig::nodes`].
+    #[serde(default)]
+    pub nodes: Vec<String>,
+    #[serde(default)]
+    pub limits: GatewayLimits,
+    /// The paying accounts. A gateway without any serves reads only.
+    #[serde(default)]
+    pub accounts: Vec<GatewayAccount>,
+}
+
+impl GatewayConfig {
+    /// Reads the file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        let key_files = config.accounts.iter_mut().map(|account| &mut account.key_file);
+        resolve_paths(path, key_files.chain([&mut config.genesis, &mut config.data_dir]));
+        Ok(config)
+    }
+}
+
+/// An account of a gateway, and the bearer token that selects it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayAccount {
+    pub token: String,
+    pub key_file: PathBuf,
+    /// See [`ClientConfig::account_id`].
+    pub account_id: Option<AccountId>,
+}
+
+impl std::fmt::Debug for GatewayAccount {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("GatewayAccount").field("key_file", &self.key_file).finish_non_exhaustive()
+    }
+}
+
+/// The bounds above which a gateway refuses uploads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct GatewayLimits {
+    /// Uploads that have no receipt yet.
+    pub max_pending_uploads: usize,
+    /// Uploads that three holders have not acknowledged yet.
+    pub max_unsent_uploads: usize,
+    /// Bytes of pending uploads in `data_dir`.
+    pub max_spool_bytes: u64,
+}
+
+impl Default for GatewayLimits {
+    fn default() -> Self {
+        Self { max_pending_uploads: 400_000, max_unsent_uploads: 8_192, max_spool_bytes: 64 << 30 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateway_config_round_trips_with_resolved_paths() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("gateway.toml");
+        let config = GatewayConfig {
+            listen: "127.0.0.1:0".parse().unwrap(),
+            genesis: "/etc/zinvault/genesis.json".into(),
+            data_dir: "data".into(),
+            nodes: Vec::new(),
+            limits: GatewayLimits::default(),
+            accounts: vec![GatewayAccount { token: "secret".into(), key_file: "a.key".into(), account_id: None }],
+        };
+        write_toml_file(&path, &config).unwrap();
+        let loaded = GatewayConfig::read_file(&path).unwrap();
+        assert_eq!(loaded.genesis, config.genesis);
+        assert_eq!(loaded.accounts[0].key_file, directory.path().join("a.key"));
+        assert!(!format!("{loaded:?}").contains("secret"));
+    }
+
+    #[test]
+    fn unknown_key_is_named_without_its_value() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), "genesis = 'genesis.json'\ntokn = 'secret'\n").unwrap();
+        let message = ClientConfig::read_file(file.path()).unwrap_err().to_string();
+        assert!(message.contains("line 2") && message.contains("tokn") && !message.contains("secret"), "{message}");
+    }
+}

@@ -1,0 +1,85 @@
+//! The file that holds the secret seed of an account, an operator or a treasury key.
+
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use zinvault_ledger::crypto::Keyring;
+
+use crate::atomic_file::{OWNER_ONLY_MODE, create_new_file};
+
+const KEY_FILE_VERSION: u32 = 1;
+const MAX_KEY_FILE_LENGTH: u64 = 4096;
+
+/// Why a key file was not read or written. No variant carries any of the file's content.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyFileError {
+    #[error("cannot read key file {path}: {cause}")]
+    Read { path: PathBuf, cause: std::io::Error },
+    #[error("cannot create key file {path}: {cause}")]
+    Create { path: PathBuf, cause: std::io::Error },
+    #[error("key file {path} has mode {mode:o}, which gives other users access; run `chmod 600` on it")]
+    NotOwnerOnly { path: PathBuf, mode: u32 },
+    #[error("{path} is not a key file of version {KEY_FILE_VERSION}")]
+    Malformed { path: PathBuf },
+    #[error("the operating system's random generator failed: {0}")]
+    Random(getrandom::Error),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    version: u32,
+    #[serde(with = "hex")]
+    secret_seed: [u8; 32],
+}
+
+/// Generates a seed and stores it at `path`, which must not exist.
+pub fn generate_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(KeyFileError::Random)?;
+    create_key_file(path, &seed)
+}
+
+/// Stores `seed` at `path`, which must not exist, durably and readable by its owner only.
+pub fn create_key_file(path: &Path, seed: &[u8; 32]) -> Result<Keyring, KeyFileError> {
+    serde_json::to_vec(&KeyFile { version: KEY_FILE_VERSION, secret_seed: *seed })
+        .map_err(std::io::Error::from)
+        .and_then(|content| create_new_file(path, &content, OWNER_ONLY_MODE))
+        .map_err(|cause| KeyFileError::Create { path: path.to_owned(), cause })?;
+    Ok(Keyring::from_seed(seed))
+}
+
+/// Reads the keys at `path`. A file that other users can access is refused.
+pub fn read_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
+    let to_error = |cause| KeyFileError::Read { path: path.to_owned(), cause };
+    let file = std::fs::File::open(path).map_err(to_error)?;
+    let mode = file.metadata().map_err(to_error)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(KeyFileError::NotOwnerOnly { path: path.to_owned(), mode });
+    }
+    let mut content = Vec::new();
+    file.take(MAX_KEY_FILE_LENGTH).read_to_end(&mut content).map_err(to_error)?;
+    match serde_json::from_slice(&content) {
+        Ok(KeyFile { version: KEY_FILE_VERSION, secret_seed }) => Ok(Keyring::from_seed(&secret_seed)),
+        _ => Err(KeyFileError::Malformed { path: path.to_owned() }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_file_is_owner_only_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys/account.key");
+        let keyring = generate_key_file(&path).unwrap();
+        assert!(matches!(generate_key_file(&path), Err(KeyFileError::Create { .. })));
+        assert_eq!(read_key_file(&path).unwrap().public_key(), keyring.public_key());
+
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        assert!(matches!(read_key_file(&path), Err(KeyFileError::NotOwnerOnly { mode: 0o640, .. })));
+    }
+}

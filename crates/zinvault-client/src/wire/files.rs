@@ -1,0 +1,102 @@
+//! Calls about files: where they are, their deals with proofs, and their bytes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::Hash;
+use zinvault_ledger::deal::{DealEntry, DealProof};
+use zinvault_ledger::ids::{AccountId, FileId, Height, OperatorId, VolumeId};
+use zinvault_ledger::saved::SavedProof;
+
+/// The unit of a verified read. A segment is one subtree of the file's BLAKE3 tree.
+pub const SEGMENT_LENGTH: u64 = 1 << 20;
+/// The most volumes that a node lists for one file. It lists the newest.
+pub const MAX_FILE_VOLUMES: usize = 1024;
+/// The most deals that a holder returns for one [`DealQuery`]. It prefers saved deals, then newer ones.
+pub const MAX_QUERY_DEALS: usize = 8;
+
+/// Asks any node's index which volumes may contain each file.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LookupRequest {
+    pub file_ids: Vec<FileId>,
+}
+
+/// A hint. It may list a volume that does not contain the file, but omits none up to `indexed_height`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LookupResponse {
+    /// The index covers every deal up to this final block. A node whose index has gaps answers `Syncing`.
+    pub indexed_height: Height,
+    /// In the order of the request.
+    pub files: Vec<Vec<VolumeLocation>>,
+}
+
+/// A volume and the operators to ask for it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VolumeLocation {
+    pub volume_id: VolumeId,
+    /// Every operator that may have a copy, suspended ones included. Holders in good standing come first.
+    pub operator_ids: Vec<OperatorId>,
+}
+
+/// Asks a holder for the final deals of some files in its volumes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealsRequest {
+    /// The holder first waits until it has processed the final block at this height. After one block interval
+    /// without that, it answers `Syncing`.
+    pub min_height: Height,
+    pub queries: Vec<DealQuery>,
+}
+
+/// Selects the deals for one file in one volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealQuery {
+    pub volume_id: VolumeId,
+    pub file_id: FileId,
+    /// `None` selects all accounts.
+    pub account_id: Option<AccountId>,
+}
+
+/// The deals that a holder has.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealsResponse {
+    /// Each proof appears once, however many deals share it.
+    pub saved_proofs: Vec<SavedProof>,
+    /// In the order of the request. `None` if the node lacks that volume's deals, or some of them and found no match.
+    pub results: Vec<Option<Vec<StoredDeal>>>,
+}
+
+/// A deal in a final block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StoredDeal {
+    /// No final `Saved` outcome covers the deal yet. A hint.
+    Pending(DealEntry),
+    /// The deal was voided and refunded. A hint.
+    Voided(DealEntry),
+    /// `proof` leads to the prefix in `saved_proofs[saved_proof_index]`, the first outcome that covers the deal.
+    Saved { proof: DealProof, saved_proof_index: u32 },
+}
+
+/// Asks any node for the bytes from `segment_index * SEGMENT_LENGTH` on. An empty file has one empty segment.
+///
+/// An index past the end selects the last segment, which is the one that proves the file's size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SegmentRequest {
+    pub file_id: FileId,
+    pub segment_index: u64,
+}
+
+/// The bytes, or where to find them. A holder that cannot read its copy answers `Unavailable`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SegmentResponse {
+    /// The node holds the file.
+    Segment(Segment),
+    /// The node does not hold the file. The fields are those of a [`LookupResponse`].
+    NotHeld { indexed_height: Height, volumes: Vec<VolumeLocation> },
+}
+
+/// One segment with its proof against the file id.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    pub file_size: u64,
+    /// The BLAKE3 chaining values of the siblings, from the segment up to the root. Empty for a file of one segment.
+    pub path: Vec<Hash>,
+    pub bytes: Vec<u8>,
+}

@@ -1,0 +1,60 @@
+//! The HTTP protocol between clients and nodes.
+//!
+//! Every call except the upload is a [`Request`]: a `POST` to its path, with request and response bodies in the
+//! ledger's versioned encoding. A failure is a non-2xx status with a JSON [`WireError`]. Calls take batches, so the
+//! request count grows with blocks and volumes, not with files.
+//!
+//! A response field is either proven, or a *hint*: a wrong hint may cost the client time, but never a wrong result.
+//!
+//! A node that is catching up answers [`TipRequest`], and [`SegmentRequest`] for the files that it holds. It answers
+//! everything else with [`ErrorCode::Syncing`].
+
+mod chain;
+mod error;
+mod files;
+pub mod server;
+mod upload;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use chain::*;
+pub use error::*;
+pub use files::*;
+pub use upload::*;
+
+/// The longest request body that a node decodes.
+pub const MAX_REQUEST_LENGTH: usize = 1 << 20;
+/// The most items in any list of a request.
+pub const MAX_BATCH_LENGTH: usize = 2048;
+
+/// The body of one call.
+pub trait Request: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
+    /// The route, which takes `POST`.
+    const PATH: &'static str;
+    /// The longest response body that a client decodes.
+    const MAX_RESPONSE_LENGTH: usize;
+    /// The body of a `200` response.
+    type Response: BorshSerialize + BorshDeserialize + Send + 'static;
+}
+
+macro_rules! define_routes {
+    ($($path:literal: $request:ty => $response:ty, $max_response_mib:literal;)*) => {
+        $(impl Request for $request {
+            const PATH: &'static str = $path;
+            const MAX_RESPONSE_LENGTH: usize = $max_response_mib << 20;
+            type Response = $response;
+        })*
+    };
+}
+
+// Path: request => response, the longest response in MiB.
+define_routes! {
+    "/rpc/v1/tip": TipRequest => TipResponse, 1;
+    "/rpc/v1/events": EventsRequest => Vec<BlockEvents>, 32;
+    "/rpc/v1/finality": FinalityRequest => zinvault_ledger::light::FinalityProof, 2;
+    "/rpc/v1/header-proof": HeaderProofRequest => HeaderProofResponse, 8;
+    "/rpc/v1/chain-proof": ChainProofRequest => zinvault_ledger::light::ChainProof, 8;
+    "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
+    "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
+    "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+}
