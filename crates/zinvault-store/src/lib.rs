@@ -1,1 +1,9 @@
-//! Zinvault's chain database and replica files.
+//! Everything that a node keeps on disk.
+//!
+//! Every call blocks, so asynchronous callers run it on a blocking thread. Each method that writes states whether
+//! its effect is durable or only visible when it returns.
+
+pub mod durable;
+mod error;
+
+pub use error::{IoContext, StoreError, StoreResult};
