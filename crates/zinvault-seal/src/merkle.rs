@@ -55,7 +55,7 @@ pub struct NodeId {
     pub index: u64,
 }
 
-fn list_siblings(index: u64, leaf_count: u64) -> impl Iterator<Item = NodeId> {
+pub(crate) fn list_siblings(index: u64, leaf_count: u64) -> impl Iterator<Item = NodeId> {
     let last_index = leaf_count.saturating_sub(1);
     (0..u64::BITS - last_index.leading_zeros())
         .map(move |level| NodeId { level, index: (index >> level) ^ 1 })
