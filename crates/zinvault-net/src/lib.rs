@@ -1,1 +1,26 @@
-//! Peers, gossip and transfers between Zinvault nodes.
+//! Authenticated, encrypted connections between nodes (libp2p: TCP, Noise, Yamux). Payloads are opaque bytes.
+//!
+//! [`Network`] offers three kinds of traffic:
+//!
+//! - gossip, which is relayed only after the application's [`Verdict`];
+//! - direct messages, which cost one link delay and may be lost;
+//! - requests, which cost one round trip. Each [`Protocol`] has its own stream and its own queue.
+//!
+//! Every inbound queue is bounded for each peer and serves peers in turn, so a flooding peer delays only itself.
+
+mod address_book;
+mod config;
+pub mod faults;
+mod gossip;
+mod inbox;
+mod link;
+mod message;
+mod network;
+mod rate_limit;
+mod service;
+mod transport;
+
+pub use config::NetworkConfig;
+pub use gossip::{GossipValidation, Topic, Verdict};
+pub use message::*;
+pub use network::{Network, NetworkStatistics, StartError};

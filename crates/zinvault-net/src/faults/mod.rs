@@ -1,0 +1,127 @@
+//! Link delays and partitions for a local test network. Nothing here runs without a [`FaultConfig`].
+//!
+//! Faults act on the byte stream below Noise, at the receiver. A cut link holds its bytes back, as TCP does while it
+//! retransmits, so the peers notice only silence.
+
+mod delayed_stream;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use zinvault_ledger::codec::hash_value;
+
+use delayed_stream::DelayedStream;
+
+/// How often the partition file is read. A change takes effect within twice this time.
+pub const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The `[devnet]` section of a node's configuration. Either all nodes of a network have one, or none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultConfig {
+    /// This node's number in the partition file.
+    pub node_index: u32,
+    /// Draws the delay of each link. All nodes have the same seed.
+    pub seed: u64,
+    pub min_link_delay_ms: u64,
+    pub max_link_delay_ms: u64,
+    /// A [`Partition`] in JSON, to be replaced atomically. A missing file cuts nothing.
+    pub partition_file: PathBuf,
+}
+
+impl FaultConfig {
+    /// Computes the one-way delay to and from node `peer_index`.
+    pub fn compute_link_delay(&self, peer_index: u32) -> Duration {
+        let link = (self.seed, self.node_index.min(peer_index), self.node_index.max(peer_index));
+        let draw = u64::from_le_bytes(hash_value("link-delay", &link).0.as_chunks().0[0]);
+        let range_ms = self.max_link_delay_ms.saturating_sub(self.min_link_delay_ms);
+        Duration::from_millis(self.min_link_delay_ms + draw % range_ms.saturating_add(1))
+    }
+}
+
+/// The content of the partition file. The default cuts nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Partition {
+    /// Groups of node indices. Links between groups are cut, and a node in no group reaches all.
+    pub groups: Vec<BTreeSet<u32>>,
+    /// Cuts only what a group sends to the groups after it.
+    pub is_one_way: bool,
+}
+
+impl Partition {
+    /// Returns whether bytes from `sender_index` to `receiver_index` are held back.
+    pub fn is_cut(&self, sender_index: u32, receiver_index: u32) -> bool {
+        let find_group = |index| self.groups.iter().position(|group| group.contains(&index));
+        find_group(sender_index)
+            .zip(find_group(receiver_index))
+            .is_some_and(|(sender, receiver)| sender < receiver || (sender > receiver && !self.is_one_way))
+    }
+}
+
+/// Applies a [`FaultConfig`] to connections.
+pub(crate) struct FaultInjector {
+    config: FaultConfig,
+    partition: RwLock<Partition>,
+}
+
+impl FaultInjector {
+    /// Reads the partition file now, and again periodically for as long as the injector is in use.
+    pub fn start(config: FaultConfig) -> Arc<Self> {
+        let injector = Arc::new(Self { config, partition: RwLock::default() });
+        injector.reload_partition();
+        let weak_injector = Arc::downgrade(&injector);
+        tokio::spawn(async move {
+            while weak_injector.upgrade().map(|injector| injector.reload_partition()).is_some() {
+                tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
+            }
+        });
+        injector
+    }
+
+    fn reload_partition(&self) {
+        let partition = match std::fs::read(&self.config.partition_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Partition::default()),
+            content => content.and_then(|content| Ok(serde_json::from_slice(&content)?)),
+        };
+        match partition {
+            Ok(partition) => *self.partition.write() = partition,
+            Err(error) => tracing::warn!(%error, path = ?self.config.partition_file, "cannot read the partition file"),
+        }
+    }
+
+    fn is_cut_from(&self, peer_index: u32) -> bool {
+        self.partition.read().is_cut(peer_index, self.config.node_index)
+    }
+
+    /// Exchanges node indices over a new connection, and applies that link's faults to everything after them.
+    pub async fn wrap_stream<S>(self: Arc<Self>, mut stream: S) -> io::Result<DelayedStream<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        stream.write_all(&self.config.node_index.to_le_bytes()).await?;
+        let mut peer_index = [0; 4];
+        stream.read_exact(&mut peer_index).await?;
+        Ok(DelayedStream::new(stream, self, u32::from_le_bytes(peer_index)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_way_partition_cuts_only_toward_later_groups() {
+        let mut partition = Partition { groups: vec![[0, 1].into(), [2].into()], is_one_way: false };
+        assert!(partition.is_cut(0, 2) && partition.is_cut(2, 0));
+        assert!(!partition.is_cut(0, 1) && !partition.is_cut(0, 3));
+        partition.is_one_way = true;
+        assert!(partition.is_cut(0, 2) && !partition.is_cut(2, 0));
+    }
+}

@@ -1,0 +1,149 @@
+//! The libp2p behaviour that gives each connection a [`Link`] and hands it streams.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use libp2p::core::Endpoint;
+use libp2p::core::transport::PortUse;
+use libp2p::core::upgrade::ReadyUpgrade;
+use libp2p::swarm::handler::ConnectionEvent;
+use libp2p::swarm::{
+    ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm, NetworkBehaviour,
+    SubstreamProtocol, ToSwarm,
+};
+use libp2p::{Multiaddr, PeerId, Stream, StreamProtocol};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Link;
+use crate::config::HANDSHAKE_TIMEOUT;
+use crate::network::Shared;
+use crate::transport::to_public_key;
+
+const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
+
+/// Receives a newly opened stream.
+pub(super) type StreamRequest = oneshot::Sender<Stream>;
+
+/// Emits the link of each new connection.
+pub(crate) struct LinkBehaviour {
+    shared: Arc<Shared>,
+    new_links: VecDeque<Arc<Link>>,
+}
+
+impl LinkBehaviour {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, new_links: VecDeque::new() }
+    }
+
+    fn create_handler(&mut self, id: ConnectionId, peer_id: PeerId) -> Result<LinkHandler, ConnectionDenied> {
+        let peer = to_public_key(&peer_id).ok_or_else(|| ConnectionDenied::new("the peer's key is not Ed25519"))?;
+        if self.shared.address_book.lock().is_banned(&peer) {
+            return Err(ConnectionDenied::new("the peer is banned"));
+        }
+        let (sender, stream_requests) = mpsc::unbounded_channel();
+        let link = Link::start(self.shared.clone(), peer, peer_id, id, sender);
+        self.new_links.push_back(link.clone());
+        Ok(LinkHandler { link, stream_requests })
+    }
+}
+
+impl NetworkBehaviour for LinkBehaviour {
+    type ConnectionHandler = LinkHandler;
+    type ToSwarm = Arc<Link>;
+
+    fn handle_established_inbound_connection(
+        &mut self,
+        id: ConnectionId,
+        peer_id: PeerId,
+        _: &Multiaddr,
+        _: &Multiaddr,
+    ) -> Result<LinkHandler, ConnectionDenied> {
+        self.create_handler(id, peer_id)
+    }
+
+    fn handle_established_outbound_connection(
+        &mut self,
+        id: ConnectionId,
+        peer_id: PeerId,
+        _: &Multiaddr,
+        _: Endpoint,
+        _: PortUse,
+    ) -> Result<LinkHandler, ConnectionDenied> {
+        self.create_handler(id, peer_id)
+    }
+
+    fn on_swarm_event(&mut self, _: FromSwarm<'_>) {}
+
+    fn on_connection_handler_event(&mut self, _: PeerId, _: ConnectionId, event: Infallible) {
+        match event {}
+    }
+
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Arc<Link>, Infallible>> {
+        self.new_links.pop_front().map_or(Poll::Pending, |link| Poll::Ready(ToSwarm::GenerateEvent(link)))
+    }
+}
+
+/// Lives as long as its connection.
+pub(crate) struct LinkHandler {
+    link: Arc<Link>,
+    /// Gets at most one request for each kind of stream.
+    stream_requests: mpsc::UnboundedReceiver<StreamRequest>,
+}
+
+impl Drop for LinkHandler {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+fn build_upgrade<T>(info: T) -> SubstreamProtocol<ReadyUpgrade<StreamProtocol>, T> {
+    SubstreamProtocol::new(ReadyUpgrade::new(STREAM_PROTOCOL), info).with_timeout(HANDSHAKE_TIMEOUT)
+}
+
+impl ConnectionHandler for LinkHandler {
+    type FromBehaviour = Infallible;
+    type ToBehaviour = Infallible;
+    type InboundProtocol = ReadyUpgrade<StreamProtocol>;
+    type OutboundProtocol = ReadyUpgrade<StreamProtocol>;
+    type InboundOpenInfo = ();
+    type OutboundOpenInfo = StreamRequest;
+
+    fn listen_protocol(&self) -> SubstreamProtocol<Self::InboundProtocol> {
+        build_upgrade(())
+    }
+
+    /// The service decides when a connection closes.
+    fn connection_keep_alive(&self) -> bool {
+        true
+    }
+
+    fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<ConnectionHandlerEvent<Self::OutboundProtocol, StreamRequest, Infallible>> {
+        let Poll::Ready(Some(request)) = self.stream_requests.poll_recv(context) else {
+            return Poll::Pending;
+        };
+        Poll::Ready(ConnectionHandlerEvent::OutboundSubstreamRequest { protocol: build_upgrade(request) })
+    }
+
+    fn on_behaviour_event(&mut self, event: Infallible) {
+        match event {}
+    }
+
+    fn on_connection_event(
+        &mut self,
+        event: ConnectionEvent<'_, Self::InboundProtocol, Self::OutboundProtocol, (), StreamRequest>,
+    ) {
+        match event {
+            ConnectionEvent::FullyNegotiatedInbound(inbound) => {
+                self.link.spawn_task(self.link.clone().serve_stream(inbound.protocol));
+            }
+            ConnectionEvent::FullyNegotiatedOutbound(outbound) => drop(outbound.info.send(outbound.protocol)),
+            // A failed outbound stream drops its request, which closes the link.
+            _ => {}
+        }
+    }
+}

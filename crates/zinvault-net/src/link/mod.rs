@@ -1,0 +1,194 @@
+//! One connection's streams other than gossip, and its liveness.
+//!
+//! Each side opens a control stream at once, and one stream for a protocol on its first request. A stream starts with
+//! one byte that names its kind and lasts as long as the connection, so no message waits for a negotiation and
+//! Yamux's window stays open. The failure of any stream closes the link.
+
+mod control;
+mod frame;
+mod handler;
+mod requests;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{AsyncReadExt, AsyncWriteExt};
+use libp2p::swarm::ConnectionId;
+use libp2p::{PeerId, Stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use zinvault_ledger::codec;
+use zinvault_ledger::crypto::PublicKey;
+
+pub(crate) use control::ControlMessage;
+pub(crate) use handler::LinkBehaviour;
+pub use requests::Responder;
+
+use crate::network::Shared;
+use crate::{Protocol, RequestError};
+use control::{CONTROL_TAG, Heartbeat, MESSAGE_TAG};
+use frame::Outbox;
+use handler::StreamRequest;
+use requests::Requester;
+
+/// The first byte of a control stream. That of a request stream is its [`Protocol`].
+const CONTROL_STREAM_KIND: u8 = u8::MAX;
+
+/// One connection to a peer.
+pub(crate) struct Link {
+    pub peer: PublicKey,
+    pub peer_id: PeerId,
+    pub connection_id: ConnectionId,
+    shared: Arc<Shared>,
+    stream_requests: mpsc::UnboundedSender<StreamRequest>,
+    control_outbox: Outbox,
+    requesters: [OnceLock<Arc<Requester>>; Protocol::ALL.len()],
+    /// By stream kind.
+    has_inbound_stream: [AtomicBool; 256],
+    activity: Mutex<Activity>,
+    closed: CancellationToken,
+}
+
+struct Activity {
+    /// The arrival of the last frame of any kind.
+    received_at: Instant,
+    /// The last frame of the application, in either direction.
+    used_at: Instant,
+    heartbeat_sent_at: Instant,
+    peer_heartbeat: Heartbeat,
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Link({}, {})", self.peer, self.connection_id)
+    }
+}
+
+impl Link {
+    fn start(
+        shared: Arc<Shared>,
+        peer: PublicKey,
+        peer_id: PeerId,
+        connection_id: ConnectionId,
+        stream_requests: mpsc::UnboundedSender<StreamRequest>,
+    ) -> Arc<Self> {
+        let (control_outbox, control_frames) = Outbox::new();
+        let now = Instant::now();
+        let peer_heartbeat = Heartbeat { is_receiving: true, is_needed: true };
+        let link = Arc::new(Self {
+            peer,
+            peer_id,
+            connection_id,
+            shared,
+            stream_requests,
+            control_outbox,
+            requesters: Default::default(),
+            has_inbound_stream: std::array::from_fn(|_| AtomicBool::new(false)),
+            activity: Mutex::new(Activity { received_at: now, used_at: now, heartbeat_sent_at: now, peer_heartbeat }),
+            closed: CancellationToken::new(),
+        });
+        let task_link = link.clone();
+        link.spawn_task(async move {
+            frame::write_frames(task_link.open_stream(CONTROL_STREAM_KIND).await?, control_frames).await
+        });
+        link
+    }
+
+    /// Runs `task` until the link closes, and closes the link when `task` ends.
+    fn spawn_task(&self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let (closed, peer) = (self.closed.clone(), self.peer);
+        tokio::spawn(async move {
+            if let Some(Err(error)) = closed.run_until_cancelled(task).await {
+                tracing::debug!(%peer, %error, "stream failed");
+            }
+            closed.cancel();
+        });
+    }
+
+    async fn open_stream(&self, kind: u8) -> io::Result<Stream> {
+        let (request, stream) = oneshot::channel();
+        self.stream_requests.send(request).map_err(|_| io::ErrorKind::NotConnected)?;
+        let mut stream = stream.await.map_err(|_| io::ErrorKind::NotConnected)?;
+        stream.write_all(&[kind]).await?;
+        Ok(stream)
+    }
+
+    async fn serve_stream(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
+        let mut kind = [0];
+        stream.read_exact(&mut kind).await?;
+        let [kind] = kind;
+        if self.has_inbound_stream[usize::from(kind)].swap(true, Ordering::Relaxed) {
+            return Err(io::Error::other(format!("second stream of kind {kind}")));
+        }
+        match Protocol::ALL.get(usize::from(kind)) {
+            Some(&protocol) => requests::serve_requests(&self, protocol, stream).await,
+            None if kind == CONTROL_STREAM_KIND => control::serve_control(&self, stream).await,
+            None => Err(io::Error::other(format!("unknown stream kind {kind}"))),
+        }
+    }
+
+    /// Queues a direct message. Returns false if the queue is full or the link is closed.
+    pub fn send_message(&self, body: Bytes) -> bool {
+        self.activity.lock().used_at = Instant::now();
+        self.control_outbox.try_push(MESSAGE_TAG, body)
+    }
+
+    pub fn send_control(&self, message: &ControlMessage) {
+        self.control_outbox.try_push(CONTROL_TAG, codec::encode(message).into());
+    }
+
+    /// Sends a heartbeat if one is due.
+    pub fn send_heartbeat(&self, is_needed: bool) {
+        let is_receiving = self.silence_duration() < self.shared.timing.unresponsive_timeout;
+        let mut activity = self.activity.lock();
+        if activity.heartbeat_sent_at.elapsed() >= self.shared.timing.heartbeat_interval.mul_f32(0.9) {
+            activity.heartbeat_sent_at = Instant::now();
+            self.send_control(&ControlMessage::Heartbeat(Heartbeat { is_receiving, is_needed }));
+        }
+    }
+
+    pub async fn request(self: &Arc<Self>, protocol: Protocol, body: Bytes) -> Result<Bytes, RequestError> {
+        self.activity.lock().used_at = Instant::now();
+        let requester = self.requesters[protocol as usize].get_or_init(|| Requester::start(self, protocol));
+        self.closed.run_until_cancelled(requester.request(body)).await.unwrap_or(Err(RequestError::Disconnected))
+    }
+
+    /// Records the arrival of a frame of the application.
+    fn record_use(&self) {
+        let mut activity = self.activity.lock();
+        activity.received_at = Instant::now();
+        activity.used_at = activity.received_at;
+    }
+
+    pub fn silence_duration(&self) -> Duration {
+        self.activity.lock().received_at.elapsed()
+    }
+
+    pub fn idle_duration(&self) -> Duration {
+        self.activity.lock().used_at.elapsed()
+    }
+
+    /// Returns whether bytes have recently arrived in both directions.
+    pub fn is_responsive(&self) -> bool {
+        !self.is_closed()
+            && self.silence_duration() < self.shared.timing.unresponsive_timeout
+            && self.activity.lock().peer_heartbeat.is_receiving
+    }
+
+    pub fn is_needed_by_peer(&self) -> bool {
+        self.activity.lock().peer_heartbeat.is_needed
+    }
+
+    /// Ends the link's streams. The service then closes the connection.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.is_cancelled()
+    }
+}

@@ -1,0 +1,68 @@
+//! The messages and requests that the application receives.
+
+use bytes::Bytes;
+use zinvault_ledger::crypto::PublicKey;
+
+use crate::GossipValidation;
+pub use crate::link::Responder;
+
+/// The longest direct message, request or response.
+pub const MAX_BODY_LENGTH: usize = 8 << 20;
+/// The longest gossip message.
+pub const MAX_GOSSIP_LENGTH: usize = 1 << 20;
+
+/// A kind of request. Requests of one protocol never wait behind those of another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Protocol {
+    /// Blocks, headers and snapshots.
+    Sync,
+    /// Upload batches for co-holders to acknowledge.
+    Ingest,
+    /// Ranges of large uploads.
+    IngestRange,
+    /// Deals and file bytes for repair.
+    Replica,
+    /// Spot checks.
+    Audit,
+    /// The file index.
+    Index,
+}
+
+impl Protocol {
+    /// All protocols. The index in this list is the number on the wire.
+    pub const ALL: [Self; 6] = [Self::Sync, Self::Ingest, Self::IngestRange, Self::Replica, Self::Audit, Self::Index];
+}
+
+/// A gossip message or a direct message.
+#[derive(Debug)]
+pub struct InboundMessage {
+    /// The transport key of the neighbor that sent or relayed the message.
+    pub peer: PublicKey,
+    pub body: Bytes,
+    /// `None` for a direct message.
+    pub validation: Option<GossipValidation>,
+}
+
+/// A request that awaits its response.
+#[derive(Debug)]
+pub struct InboundRequest {
+    /// The authenticated transport key of the sender.
+    pub peer: PublicKey,
+    pub body: Bytes,
+    pub responder: Responder,
+}
+
+/// Why a request got no response. Unless it is `TooLong` or `Unreachable`, the peer may have processed the request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("request has {length} bytes, above the limit of {MAX_BODY_LENGTH}")]
+    TooLong { length: usize },
+    #[error("the peer has no known address or did not accept a connection")]
+    Unreachable,
+    #[error("the connection closed before the response")]
+    Disconnected,
+    #[error("the peer refused the request")]
+    Refused,
+    #[error("no response within the timeout")]
+    Timeout,
+}

@@ -1,0 +1,243 @@
+//! The application's handle, and the state that it shares with the service and the links.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, oneshot};
+use zinvault_ledger::crypto::{Keyring, PublicKey};
+
+use crate::address_book::AddressBook;
+use crate::config::Timing;
+use crate::inbox::Inbox;
+use crate::link::Link;
+use crate::service::{Command, LinkWaiter, Service};
+use crate::{InboundMessage, InboundRequest, MAX_BODY_LENGTH, NetworkConfig, Protocol, RequestError, Topic};
+
+/// Publications and dials that wait for the service. Further messages are dropped, and further requests wait.
+const COMMAND_QUEUE_LENGTH: usize = 4096;
+
+/// The listening socket could not be opened.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen for peers on {address}: {cause}")]
+pub struct StartError {
+    pub address: SocketAddr,
+    pub cause: std::io::Error,
+}
+
+/// Counters since the start. Byte counts are payload bytes, without gossip duplicates.
+#[derive(Debug, Default)]
+pub struct NetworkStatistics {
+    pub received_message_count: AtomicU64,
+    pub received_message_bytes: AtomicU64,
+    pub received_request_count: AtomicU64,
+    /// Inbound messages and requests that found their queue full.
+    pub dropped_inbound_count: AtomicU64,
+    /// Outbound messages that found their queue full or their peer unreachable.
+    pub dropped_outbound_count: AtomicU64,
+    pub ban_count: AtomicU64,
+}
+
+pub(crate) struct Shared {
+    pub timing: Timing,
+    /// Each connected peer's links, oldest first. There are two after both sides dialed at once.
+    pub links: RwLock<HashMap<PublicKey, Vec<Arc<Link>>>>,
+    pub address_book: Mutex<AddressBook>,
+    statistics: NetworkStatistics,
+    direct_inbox: Inbox<InboundMessage>,
+    gossip_inboxes: [Inbox<InboundMessage>; Topic::ALL.len()],
+    request_inboxes: [Inbox<InboundRequest>; Protocol::ALL.len()],
+}
+
+impl Shared {
+    /// Finds the newest open link, since an older one may lead to a process that has restarted.
+    pub fn find_link(&self, peer: &PublicKey) -> Option<Arc<Link>> {
+        self.links.read().get(peer)?.iter().rfind(|link| !link.is_closed()).cloned()
+    }
+
+    pub fn list_responsive_peers(&self) -> Vec<PublicKey> {
+        let links = self.links.read();
+        links.iter().filter(|(_, links)| links.iter().any(|link| link.is_responsive())).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Queues a message of `topic`, or a direct message if that is `None`.
+    pub fn deliver_message(&self, topic: Option<Topic>, message: InboundMessage) {
+        self.statistics.received_message_count.fetch_add(1, Ordering::Relaxed);
+        self.statistics.received_message_bytes.fetch_add(message.body.len() as u64, Ordering::Relaxed);
+        let inbox = topic.map_or(&self.direct_inbox, |topic| &self.gossip_inboxes[topic as usize]);
+        if !inbox.push(message.peer, message.body.len(), message) {
+            self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn deliver_request(&self, protocol: Protocol, request: InboundRequest) {
+        self.statistics.received_request_count.fetch_add(1, Ordering::Relaxed);
+        if !self.request_inboxes[protocol as usize].push(request.peer, request.body.len(), request) {
+            self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn count_outbound_message(&self, is_queued: bool) {
+        if !is_queued {
+            self.statistics.dropped_outbound_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Counts an offense against `peer`, and closes its links if that bans it.
+    pub fn penalize_peer(&self, peer: PublicKey, bans_at_once: bool) {
+        let is_banned = self.address_book.lock().record_offense(peer, bans_at_once);
+        if is_banned && self.find_link(&peer).is_some() {
+            tracing::warn!(%peer, "banning a peer that floods or sends invalid messages");
+            self.statistics.ban_count.fetch_add(1, Ordering::Relaxed);
+            self.links.read().get(&peer).into_iter().flatten().for_each(|link| link.close());
+        }
+    }
+}
+
+/// A handle to this node's connections. Peers are named by their transport key.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    commands: mpsc::Sender<Command>,
+    local_key: PublicKey,
+    listen_address: SocketAddr,
+}
+
+impl Network {
+    /// Opens the listening socket. Call it inside a Tokio runtime, and spawn the returned future, which serves the
+    /// connections until it or the last handle is dropped.
+    pub fn start(
+        mut config: NetworkConfig,
+        keyring: &Keyring,
+    ) -> Result<(Self, impl Future<Output = ()> + Send + use<>), StartError> {
+        let address = config.listen_address;
+        let to_error = |cause| StartError { address, cause };
+        // libp2p listens with SO_REUSEPORT and would share a port in use, so an exclusive bind tests the port first.
+        let listen_address =
+            std::net::TcpListener::bind(address).and_then(|listener| listener.local_addr()).map_err(to_error)?;
+        config.listen_address = listen_address;
+        let (local_key, timing) = (keyring.transport_public_key(), Timing::new(config.block_interval));
+        let shared = Arc::new(Shared {
+            timing,
+            links: RwLock::default(),
+            address_book: Mutex::new(AddressBook::new(local_key, timing)),
+            statistics: NetworkStatistics::default(),
+            direct_inbox: Inbox::default(),
+            gossip_inboxes: Default::default(),
+            request_inboxes: Default::default(),
+        });
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let service = Service::listen(config, keyring, shared.clone()).map_err(to_error)?;
+        Ok((Self { shared, commands, local_key, listen_address }, service.run(command_receiver)))
+    }
+
+    /// Returns this node's transport key.
+    pub fn local_key(&self) -> PublicKey {
+        self.local_key
+    }
+
+    /// Returns the address of the listening socket.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    /// Returns the traffic counters.
+    pub fn statistics(&self) -> &NetworkStatistics {
+        &self.shared.statistics
+    }
+
+    /// Gossips `body`. Bytes that were published or received during the last few seconds are not sent again.
+    pub fn publish(&self, topic: Topic, body: Vec<u8>) {
+        self.shared.count_outbound_message(self.commands.try_send(Command::Publish(topic, body)).is_ok());
+    }
+
+    /// Sends a direct message, dialing `peer` if necessary. The message is lost if the peer is unreachable.
+    pub fn send(&self, peer: PublicKey, body: impl Into<Bytes>) {
+        let body = body.into();
+        let is_queued = body.len() <= MAX_BODY_LENGTH
+            && match self.shared.find_link(&peer) {
+                Some(link) => link.send_message(body),
+                None => self.commands.try_send(Command::Connect(peer, Some(LinkWaiter::Message(body)))).is_ok(),
+            };
+        self.shared.count_outbound_message(is_queued);
+    }
+
+    /// Sends a request, dialing `peer` if necessary. `timeout` includes the dial, which takes two round trips more.
+    pub async fn request(
+        &self,
+        peer: PublicKey,
+        protocol: Protocol,
+        body: impl Into<Bytes>,
+        timeout: Duration,
+    ) -> Result<Bytes, RequestError> {
+        let body = body.into();
+        if body.len() > MAX_BODY_LENGTH {
+            return Err(RequestError::TooLong { length: body.len() });
+        }
+        let exchange =
+            async { self.obtain_link(peer).await.ok_or(RequestError::Unreachable)?.request(protocol, body).await };
+        tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(RequestError::Timeout))
+    }
+
+    async fn obtain_link(&self, peer: PublicKey) -> Option<Arc<Link>> {
+        if let Some(link) = self.shared.find_link(&peer) {
+            return Some(link);
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.commands.send(Command::Connect(peer, Some(LinkWaiter::Request(sender)))).await.ok()?;
+        receiver.await.ok()
+    }
+
+    /// Waits for the next gossip message of `topic`. Cancellation loses nothing.
+    pub async fn next_gossip(&self, topic: Topic) -> InboundMessage {
+        self.shared.gossip_inboxes[topic as usize].pop().await
+    }
+
+    /// Waits for the next direct message. Cancellation loses nothing.
+    pub async fn next_direct_message(&self) -> InboundMessage {
+        self.shared.direct_inbox.pop().await
+    }
+
+    /// Waits for the next request of `protocol`. Several tasks may wait, and cancellation loses nothing.
+    pub async fn next_request(&self, protocol: Protocol) -> InboundRequest {
+        self.shared.request_inboxes[protocol as usize].pop().await
+    }
+
+    /// Starts to dial `peer` unless it is connected. The connection closes again when it stays unused.
+    pub fn connect(&self, peer: PublicKey) {
+        if self.shared.find_link(&peer).is_none() {
+            let _ = self.commands.try_send(Command::Connect(peer, None));
+        }
+    }
+
+    /// Returns whether bytes currently flow to and from `peer`. A frozen or cut-off peer is not connected.
+    pub fn is_connected(&self, peer: &PublicKey) -> bool {
+        self.shared.links.read().get(peer).is_some_and(|links| links.iter().any(|link| link.is_responsive()))
+    }
+
+    /// Lists the peers for which [`Self::is_connected`] holds, in no particular order.
+    pub fn list_peers(&self) -> Vec<PublicKey> {
+        self.shared.list_responsive_peers()
+    }
+
+    /// Replaces the operators' addresses (`host:port`).
+    pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (PublicKey, String)>) {
+        let addresses = addresses.into_iter().collect();
+        self.shared.address_book.lock().set_recorded_addresses(addresses);
+    }
+
+    /// Replaces the peers to which connections are kept open and restored.
+    pub fn set_pinned_peers(&self, peers: impl IntoIterator<Item = PublicKey>) {
+        let peers = peers.into_iter().collect();
+        self.shared.address_book.lock().set_pinned_peers(peers);
+    }
+
+    /// Counts an invalid direct message or request against `peer`. Many in a short time get it banned for a while.
+    pub fn report_misbehavior(&self, peer: PublicKey) {
+        self.shared.penalize_peer(peer, false);
+    }
+}

@@ -1,0 +1,193 @@
+//! The task that owns the libp2p swarm: it relays gossip, dials peers and closes connections.
+
+mod dialer;
+mod maintenance;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use libp2p::connection_limits::{self, ConnectionLimits};
+use libp2p::core::upgrade::Version;
+use libp2p::identity::Keypair;
+use libp2p::swarm::{self, NetworkBehaviour, SwarmEvent};
+use libp2p::{PeerId, Swarm, gossipsub};
+use rand::seq::IteratorRandom;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+use zinvault_ledger::crypto::{Keyring, PublicKey};
+
+use crate::address_book::MAX_EXCHANGED_PEER_COUNT;
+use crate::faults::FaultInjector;
+use crate::gossip::{VerdictReport, build_gossip};
+use crate::link::{ControlMessage, Link, LinkBehaviour};
+use crate::network::Shared;
+use crate::rate_limit::TokenBucket;
+use crate::transport::{build_transport, to_multiaddr};
+use crate::{GossipValidation, InboundMessage, NetworkConfig, Topic, Verdict};
+use dialer::Dialer;
+
+const MAX_PENDING_HANDSHAKE_COUNT: u32 = 512;
+/// Both sides may dial at once, and again after a restart that left the old connections half open.
+const MAX_CONNECTIONS_PER_PEER: u32 = 4;
+
+/// What a [`crate::Network`] handle asks of the service.
+pub(crate) enum Command {
+    Publish(Topic, Vec<u8>),
+    Connect(PublicKey, Option<LinkWaiter>),
+}
+
+/// Something that waits for a connection.
+pub(crate) enum LinkWaiter {
+    Message(Bytes),
+    Request(oneshot::Sender<Arc<Link>>),
+}
+
+#[derive(NetworkBehaviour)]
+struct Behaviour {
+    // A behaviour that may deny a connection precedes those that keep state about it.
+    limits: connection_limits::Behaviour,
+    links: LinkBehaviour,
+    gossip: gossipsub::Behaviour,
+}
+
+struct ConnectedPeer {
+    key: PublicKey,
+    gossip_rate_limit: TokenBucket,
+}
+
+pub(crate) struct Service {
+    config: NetworkConfig,
+    shared: Arc<Shared>,
+    swarm: Swarm<Behaviour>,
+    dialer: Dialer,
+    peers: HashMap<PeerId, ConnectedPeer>,
+}
+
+impl Service {
+    pub fn listen(config: NetworkConfig, keyring: &Keyring, shared: Arc<Shared>) -> io::Result<Self> {
+        let keypair = Keypair::ed25519_from_bytes(keyring.transport_secret()).map_err(io::Error::other)?;
+        let transport = build_transport(&keypair, &config.network_id, config.faults.clone().map(FaultInjector::start));
+        // Maintenance enforces `max_connection_count` by eviction, so that strangers cannot lock operators out.
+        let hard_limit = u32::try_from(config.max_connection_count.saturating_mul(2)).ok();
+        let limits = ConnectionLimits::default()
+            .with_max_pending_incoming(Some(MAX_PENDING_HANDSHAKE_COUNT))
+            .with_max_established_incoming(hard_limit)
+            .with_max_established_per_peer(Some(MAX_CONNECTIONS_PER_PEER));
+        let behaviour = Behaviour {
+            limits: connection_limits::Behaviour::new(limits),
+            links: LinkBehaviour::new(shared.clone()),
+            gossip: build_gossip(config.block_interval),
+        };
+        let swarm_config =
+            swarm::Config::with_tokio_executor().with_substream_upgrade_protocol_override(Version::V1Lazy);
+        let mut swarm = Swarm::new(transport, behaviour, keypair.public().to_peer_id(), swarm_config);
+        swarm.listen_on(to_multiaddr(config.listen_address)).map_err(io::Error::other)?;
+        Ok(Self { config, shared, swarm, dialer: Dialer::default(), peers: HashMap::new() })
+    }
+
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        let (report_sender, mut reports) = mpsc::unbounded_channel();
+        let mut maintenance_timer = tokio::time::interval(self.shared.timing.heartbeat_interval / 4);
+        maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                command = commands.recv() => match command {
+                    Some(Command::Publish(topic, body)) => self.publish_message(topic, body),
+                    Some(Command::Connect(peer, waiter)) => self.connect_peer(peer, waiter),
+                    None => return,
+                },
+                Some(report) = reports.recv() => self.apply_verdict(report),
+                event = self.swarm.select_next_some() => self.handle_swarm_event(event, &report_sender),
+                Some((target, address)) = self.dialer.lookups.next() => self.dial_address(target, address),
+                _ = maintenance_timer.tick() => self.maintain_connections(),
+            }
+            // libp2p's channels do not yield to the runtime.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn publish_message(&mut self, topic: Topic, body: Vec<u8>) {
+        match self.swarm.behaviour_mut().gossip.publish(topic.to_gossipsub(), body) {
+            Ok(_) | Err(gossipsub::PublishError::Duplicate) => {}
+            Err(error) => {
+                tracing::debug!(?topic, %error, "cannot publish a message");
+                self.shared.count_outbound_message(false);
+            }
+        }
+    }
+
+    fn apply_verdict(&mut self, (message_id, source, verdict): VerdictReport) {
+        self.swarm.behaviour_mut().gossip.report_message_validation_result(&message_id, &source, verdict.into());
+        if let (Verdict::Reject, Some(peer)) = (verdict, self.peers.get(&source)) {
+            self.shared.penalize_peer(peer.key, false);
+        }
+    }
+
+    fn handle_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>, reports: &mpsc::UnboundedSender<VerdictReport>) {
+        match event {
+            SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Message {
+                propagation_source,
+                message_id,
+                message,
+            })) => {
+                let validation = GossipValidation::new(message_id, propagation_source, reports.clone());
+                self.receive_gossip(&propagation_source, message, validation);
+            }
+            SwarmEvent::Behaviour(BehaviourEvent::Links(link)) => self.add_link(link),
+            SwarmEvent::ConnectionEstablished { connection_id, .. } => self.finish_dial(connection_id, true),
+            SwarmEvent::OutgoingConnectionError { connection_id, error, .. } => {
+                tracing::trace!(%error, "dial failed");
+                self.finish_dial(connection_id, false);
+            }
+            SwarmEvent::ConnectionClosed { peer_id, num_established: 0, cause, .. } => {
+                if let Some(peer) = self.peers.remove(&peer_id) {
+                    tracing::debug!(peer = %peer.key, ?cause, "disconnected");
+                }
+            }
+            SwarmEvent::ListenerError { error, .. } => tracing::warn!(%error, "cannot accept a peer's connection"),
+            _ => {}
+        }
+    }
+
+    fn receive_gossip(&mut self, source: &PeerId, message: gossipsub::Message, validation: GossipValidation) {
+        let (Some(peer), Some(topic)) = (self.peers.get_mut(source), Topic::from_hash(&message.topic)) else {
+            return;
+        };
+        // The message is still delivered: gossipsub has marked it as seen and will drop the honest copies.
+        if !peer.gossip_rate_limit.consume_message(message.data.len()).is_zero() {
+            self.shared.penalize_peer(peer.key, true);
+        }
+        let message = InboundMessage { peer: peer.key, body: message.data.into(), validation: Some(validation) };
+        self.shared.deliver_message(Some(topic), message);
+    }
+
+    fn add_link(&mut self, link: Arc<Link>) {
+        tracing::debug!(peer = %link.peer, "connected");
+        link.send_control(&self.build_hello());
+        if self.swarm.is_connected(&link.peer_id) {
+            let create_peer = || ConnectedPeer { key: link.peer, gossip_rate_limit: TokenBucket::for_messages() };
+            self.peers.entry(link.peer_id).or_insert_with(create_peer);
+        }
+        self.shared.address_book.lock().record_connection(&link.peer);
+        self.release_waiters(&link.peer, Some(&link));
+        self.shared.links.write().entry(link.peer).or_default().push(link);
+    }
+
+    fn build_hello(&self) -> ControlMessage {
+        let responsive_peers = self.shared.list_responsive_peers().into_iter();
+        let address_book = self.shared.address_book.lock();
+        let entries = responsive_peers.filter_map(|peer| Some((peer, address_book.get_address(&peer)?.clone())));
+        let peers = entries.choose_multiple(&mut rand::rng(), MAX_EXCHANGED_PEER_COUNT);
+        ControlMessage::Hello { advertise_address: self.config.advertise_address.clone(), peers }
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        // Links and the shared state refer to each other.
+        self.shared.links.write().drain().flat_map(|(_, links)| links).for_each(|link| link.close());
+    }
+}
