@@ -40,7 +40,8 @@ pub fn write_toml_file<T: Serialize>(path: &Path, value: &T) -> Result<(), Confi
         .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
 }
 
-fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+/// Makes each relative path in `paths` relative to the directory of `config_path`.
+pub fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
     for path in paths {
         *path = get_parent_directory(config_path).join(&path);
     }

@@ -1,1 +1,7 @@
-//! A Zinvault node: tasks, timers, sealing pool and node API.
+//! A Zinvault node: the services that connect the consensus engine, the stores and the network.
+
+pub mod config;
+pub mod metrics;
+mod tasks;
+
+pub use tasks::run_blocking;

@@ -23,7 +23,10 @@ const MAX_CONTROL_LENGTH: usize = 8 << 10;
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ControlMessage {
     /// The first message: the sender's own address, and some of its responsive peers.
-    Hello { advertise_address: Option<String>, peers: Vec<(PublicKey, String)> },
+    Hello {
+        advertise_address: Option<String>,
+        peers: Vec<(PublicKey, String)>,
+    },
     Heartbeat(Heartbeat),
 }
 

@@ -126,7 +126,11 @@ impl Service {
         }
     }
 
-    fn handle_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>, reports: &mpsc::UnboundedSender<VerdictReport>) {
+    fn handle_swarm_event(
+        &mut self,
+        event: SwarmEvent<BehaviourEvent>,
+        reports: &mpsc::UnboundedSender<VerdictReport>,
+    ) {
         match event {
             SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Message {
                 propagation_source,

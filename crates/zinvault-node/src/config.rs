@@ -1,0 +1,150 @@
+//! The node's TOML configuration.
+//!
+//! An unknown key is an error. A relative path is relative to the directory of the configuration file.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use zinvault_client::config::{ConfigError, read_toml_file, resolve_paths};
+use zinvault_ledger::ids::OperatorId;
+use zinvault_net::faults::FaultConfig;
+
+/// What `zinvault node --config` names.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// The node's secret key. The signing mark lies beside it, and both lie outside `data_dir`.
+    pub key_file: PathBuf,
+    /// Holds the chain, the replicas and the file index.
+    pub data_dir: PathBuf,
+    #[serde(default)]
+    pub role: Role,
+    /// Needed only after a key rotation. By default the id is derived from the key.
+    pub operator_id: Option<OperatorId>,
+    /// The address of the public HTTP API.
+    pub http_listen: SocketAddr,
+    pub p2p: PeerConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub threads: ThreadConfig,
+    /// Link delays and partitions. Only `zinvault devnet` writes this section.
+    pub devnet: Option<FaultConfig>,
+}
+
+/// What a node does beside following the chain.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Stores files and signs blocks and votes, once the ledger lists its key.
+    #[default]
+    Operator,
+    /// Relays and answers queries, and signs nothing.
+    Observer,
+}
+
+/// The `[p2p]` section.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    pub listen: SocketAddr,
+    /// The `host:port` that this node tells its peers. An operator's address on the ledger is tried first.
+    pub advertise: Option<String>,
+    /// `host:port` of nodes to contact when too few of the operators on the local ledger answer.
+    #[serde(default)]
+    pub bootstrap: Vec<String>,
+    /// Connections to co-holders and upcoming witnesses are kept even above this count.
+    #[serde(default = "PeerConfig::get_default_max_connections")]
+    pub max_connections: NonZeroUsize,
+}
+
+impl PeerConfig {
+    /// Builds the defaults for a node that listens on `listen`.
+    pub fn new(listen: SocketAddr) -> Self {
+        Self { listen, advertise: None, bootstrap: Vec::new(), max_connections: Self::get_default_max_connections() }
+    }
+
+    fn get_default_max_connections() -> NonZeroUsize {
+        const { NonZeroUsize::new(384).unwrap() }
+    }
+}
+
+/// The `[storage]` section.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StorageConfig {
+    /// The most bytes of replicas and staged uploads. By default only the file system's free space limits them.
+    pub disk_quota_bytes: Option<u64>,
+    /// Keeps every block's records.
+    pub archive: bool,
+    /// The final blocks whose records are kept without `archive`. Headers are always kept.
+    pub retained_block_count: NonZeroU64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { disk_quota_bytes: None, archive: false, retained_block_count: const { NonZeroU64::new(8640).unwrap() } }
+    }
+}
+
+/// The `[threads]` section.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ThreadConfig {
+    /// Threads for connections and HTTP. The default is the core count, at most 4.
+    pub network: NonZeroUsize,
+    /// Threads for sealing. The default is the core count.
+    pub sealing: NonZeroUsize,
+}
+
+impl Default for ThreadConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self { network: core_count.min(const { NonZeroUsize::new(4).unwrap() }), sealing: core_count }
+    }
+}
+
+impl NodeConfig {
+    /// Reads the file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        let partition_file = config.devnet.iter_mut().map(|devnet| &mut devnet.partition_file);
+        resolve_paths(path, partition_file.chain([&mut config.genesis, &mut config.key_file, &mut config.data_dir]));
+        Ok(config)
+    }
+
+    /// Returns the directory of the chain store.
+    pub fn chain_directory(&self) -> PathBuf {
+        self.data_dir.join("chain")
+    }
+
+    /// Returns the directory that holds the sealed bytes.
+    pub fn replica_directory(&self) -> PathBuf {
+        self.data_dir.join("replicas")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL_CONFIG: &str = "genesis = 'genesis.json'\nkey_file = '/keys/node.key'\ndata_dir = 'data'\n\
+                                  http_listen = '127.0.0.1:1'\n[p2p]\nlisten = '127.0.0.1:2'\n";
+
+    #[test]
+    fn paths_are_relative_to_the_file_and_unknown_keys_are_named() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, MINIMAL_CONFIG).unwrap();
+        let config = NodeConfig::read_file(&path).unwrap();
+        assert_eq!((config.data_dir, config.key_file), (directory.path().join("data"), "/keys/node.key".into()));
+
+        std::fs::write(&path, format!("{MINIMAL_CONFIG}[storage]\narchiv = true\n")).unwrap();
+        let message = NodeConfig::read_file(&path).unwrap_err().to_string();
+        assert!(message.contains("line 8: unknown field `archiv`"), "{message}");
+    }
+}
