@@ -105,3 +105,88 @@ fn negate_if(condition: bool, limbs: [u64; 4]) -> [u64; 4] {
     }
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use num_bigint::BigUint;
+
+    use super::*;
+    use crate::test_data::generate_bytes;
+
+    fn get_prime() -> BigUint {
+        (BigUint::from(1u8) << 256) - PRIME_OFFSET
+    }
+
+    fn convert_to_word(value: &BigUint) -> Word {
+        let mut bytes = value.to_bytes_le();
+        bytes.resize(32, 0);
+        bytes.try_into().unwrap()
+    }
+
+    fn encode_reference_word(input: &BigUint) -> BigUint {
+        let prime = get_prime();
+        if *input >= prime {
+            return input.clone();
+        }
+        let root = input.modpow(&((&prime + 1u8) >> 2), &prime);
+        if root.bit(0) == (&root * &root % &prime == *input) { prime - root } else { root }
+    }
+
+    fn decode_reference_word(output: &BigUint) -> BigUint {
+        let prime = get_prime();
+        match (*output < prime, output.bit(0)) {
+            (false, _) => output.clone(),
+            (true, false) => output * output % &prime,
+            (true, true) => &prime - output * output % &prime,
+        }
+    }
+
+    /// Lists values that reach the rare carries, with their images and preimages. Keyed inputs never hit them by chance.
+    fn list_edge_values() -> Vec<BigUint> {
+        let power_of_two = |exponent: u32| BigUint::from(1u8) << exponent;
+        let near_ends = (0..400u32).flat_map(|offset| [BigUint::from(offset), power_of_two(256) - 1u8 - offset]);
+        let near_powers = (1..256).map(power_of_two).flat_map(|power| [&power - 1u8, get_prime() - &power, power]);
+        (near_ends.chain(near_powers))
+            .flat_map(|value| [decode_reference_word(&value), encode_reference_word(&value), value])
+            .collect()
+    }
+
+    #[test]
+    fn every_kernel_matches_big_integer_arithmetic_on_edge_values() {
+        for values in list_edge_values().chunks(WORD_COUNT) {
+            // Each plaintext word cancels the feedback, so that the chosen value is what enters the root.
+            let (mut plaintext, mut expected, mut feedback) = (ZERO_BATCH, ZERO_BATCH, [0; 32]);
+            for (index, value) in values.iter().cycle().take(WORD_COUNT).enumerate() {
+                plaintext[index] = xor_words(&convert_to_word(value), &feedback);
+                feedback = convert_to_word(&encode_reference_word(value));
+                expected[index] = feedback;
+            }
+            for kernel in Kernel::list_supported() {
+                let mut chunk: Chunk = plaintext.as_flattened().try_into().unwrap();
+                encode_chunks(kernel, &mut [&mut chunk], &[[0; 32]], 1);
+                assert_eq!(chunk.as_chunks().0, expected, "kernel {}", kernel.name());
+                decode_chunk(kernel, &mut chunk, &[0; 32], 1);
+                assert_eq!(chunk.as_chunks().0, plaintext, "kernel {}", kernel.name());
+            }
+        }
+    }
+
+    #[test]
+    fn any_bytes_are_the_encoding_of_their_decoding() {
+        for sealed in [[0; CHUNK_LENGTH], [0xff; CHUNK_LENGTH], generate_bytes(1, CHUNK_LENGTH).try_into().unwrap()] {
+            let mut chunk = sealed;
+            decode_chunk(Kernel::detect(), &mut chunk, &[3; 32], 4);
+            encode_chunks(Kernel::detect(), &mut [&mut chunk], &[[3; 32]], 4);
+            assert_eq!(chunk, sealed);
+        }
+    }
+
+    #[test]
+    fn one_round_matches_the_start_of_a_sloth256_189_piece() {
+        let mut piece = generate_bytes(2, 4096);
+        let mut chunk: Chunk = *piece.first_chunk().unwrap();
+        sloth256_189::cpu::encode(&mut piece, &[3; 32], 1).unwrap();
+        encode_chunks(Kernel::detect(), &mut [&mut chunk], &[[3; 32]], 1);
+        assert_eq!(chunk, piece[..CHUNK_LENGTH]);
+    }
+}

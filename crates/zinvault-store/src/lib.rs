@@ -5,5 +5,6 @@
 
 pub mod durable;
 mod error;
+pub mod index;
 
 pub use error::{IoContext, StoreError, StoreResult};

@@ -1,0 +1,259 @@
+//! The index from file id to deals: a log-structured merge tree of 16-byte entries.
+//!
+//! The index is derived data. It has no write-ahead log: a crash loses what was inserted since the last flush, and
+//! damage empties it. It records exactly which deals it contains, so its owner can always find and refill the gaps.
+//! Memory grows with the number of volumes, never with the number of files.
+
+mod coverage;
+mod manifest;
+mod run;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+use zinvault_ledger::ids::{FileId, Height, VolumeId};
+
+use self::coverage::Coverage;
+use self::manifest::{Manifest, remove_unlisted_files};
+use self::run::{Run, pop_smallest_entry};
+use crate::durable::{create_directory, remove_optional_file};
+use crate::{IoContext, StoreError, StoreResult};
+
+/// An insertion first flushes a buffer that has this many entries, and fails if that fails.
+const MAX_BUFFERED_ENTRIES: usize = 1 << 17;
+/// After compaction, each run has at least this many times the entries of all newer runs together.
+const RUN_SIZE_RATIO: u64 = 3;
+
+/// The first 64 bits of a file id. Files may share a key, so readers compare the full id in the deal's entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FileKey(pub u64);
+
+impl From<&FileId> for FileKey {
+    fn from(file_id: &FileId) -> Self {
+        Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]))
+    }
+}
+
+/// The location of one deal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct IndexEntry {
+    pub key: FileKey,
+    pub volume_id: VolumeId,
+    pub deal_index: u32,
+}
+
+/// What readers see.
+#[derive(Debug, Default)]
+struct Contents {
+    buffer: BTreeSet<IndexEntry>,
+    runs: Vec<Arc<Run>>,
+    coverage: Coverage,
+    height: Height,
+}
+
+/// The file index. Reads never wait for a flush or a merge.
+#[derive(Debug)]
+pub struct FileIndex {
+    directory: PathBuf,
+    /// The manifest on disk. Whoever changes `contents` holds this lock.
+    manifest: Mutex<Manifest>,
+    contents: RwLock<Contents>,
+    next_run_number: AtomicU64,
+    reset_count: AtomicU64,
+}
+
+impl FileIndex {
+    /// Opens or creates the index in `directory`. It reads the manifest and one page of each run.
+    pub fn open(directory: &Path) -> StoreResult<Self> {
+        create_directory(directory)?;
+        let opened = Manifest::read(directory).and_then(|manifest| Ok((manifest.open_runs(directory)?, manifest)));
+        let (runs, manifest) = match opened {
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "emptying the damaged file index");
+                Manifest::default().write(directory)?;
+                Default::default()
+            }
+            opened => opened?,
+        };
+        remove_unlisted_files(directory, &runs)?;
+        let (coverage, height) = (manifest.coverage.clone(), manifest.height);
+        Ok(Self {
+            directory: directory.to_owned(),
+            next_run_number: manifest.runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into(),
+            manifest: Mutex::new(manifest),
+            contents: RwLock::new(Contents { buffer: BTreeSet::new(), runs, coverage, height }),
+            reset_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Adds consecutive final deals of one volume. Repeating a call has no effect. Visible, not yet durable.
+    pub fn insert(&self, volume_id: VolumeId, first_deal_index: u32, keys: &[FileKey]) -> StoreResult<()> {
+        if self.contents.read().buffer.len() >= MAX_BUFFERED_ENTRIES {
+            self.flush()?;
+        }
+        let _manifest = self.manifest.lock();
+        let mut contents = self.contents.write();
+        let deal_indices = first_deal_index..first_deal_index.saturating_add(keys.len() as u32);
+        let entries =
+            deal_indices.clone().zip(keys).map(|(deal_index, &key)| IndexEntry { key, volume_id, deal_index });
+        contents.buffer.extend(entries);
+        contents.coverage.insert(volume_id, deal_indices);
+        Ok(())
+    }
+
+    /// Returns the owner's cursor: the height of the last block that it has processed.
+    pub fn get_height(&self) -> Height {
+        self.contents.read().height
+    }
+
+    /// Sets the cursor. It becomes durable together with the entries inserted before it.
+    pub fn set_height(&self, height: Height) {
+        let _manifest = self.manifest.lock();
+        self.contents.write().height = height;
+    }
+
+    /// Lists the deal indices below `deal_count` that the index lacks. It does not read the disk.
+    pub fn list_gaps(&self, volume_id: VolumeId, deal_count: u32) -> Vec<Range<u32>> {
+        self.contents.read().coverage.list_gaps(volume_id, deal_count)
+    }
+
+    /// Returns how often damage has emptied the open index. Gaps reappear only when this number changes.
+    pub fn get_reset_count(&self) -> u64 {
+        self.reset_count.load(Ordering::SeqCst)
+    }
+
+    /// Counts the entries. An entry that was inserted twice may count twice until compaction.
+    pub fn count_entries(&self) -> u64 {
+        let contents = self.contents.read();
+        contents.buffer.len() as u64 + contents.runs.iter().map(|run| run.info.entry_count).sum::<u64>()
+    }
+
+    /// Returns the sorted entries of all deals whose file has the key of `file_id`.
+    pub fn look_up(&self, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
+        self.scan(file_id.into()..=file_id.into(), |_| true)
+    }
+
+    /// Returns the sorted entries in the non-empty range `keys` that pass `filter`.
+    pub fn scan(
+        &self,
+        keys: RangeInclusive<FileKey>,
+        filter: impl Fn(&IndexEntry) -> bool,
+    ) -> StoreResult<Vec<IndexEntry>> {
+        let first = IndexEntry { key: *keys.start(), volume_id: 0, deal_index: 0 };
+        let last = IndexEntry { key: *keys.end(), volume_id: VolumeId::MAX, deal_index: u32::MAX };
+        let contents = self.contents.read();
+        let mut entries: Vec<_> = contents.buffer.range(first..=last).copied().filter(&filter).collect();
+        let runs = contents.runs.clone();
+        drop(contents);
+        let result = runs.iter().try_for_each(|run| {
+            let mut cursors = [run.scan(first.key)?];
+            while let Some(entry) = pop_smallest_entry(&mut cursors)?.filter(|entry| *entry <= last) {
+                entries.extend(Some(entry).filter(&filter));
+            }
+            Ok(())
+        });
+        self.reset_on_damage(result)?;
+        entries.sort_unstable();
+        entries.dedup();
+        Ok(entries)
+    }
+
+    /// Makes all insertions and the cursor durable.
+    pub fn flush(&self) -> StoreResult<()> {
+        let mut manifest = self.manifest.lock();
+        let contents = self.contents.read();
+        let mut runs = contents.runs.clone();
+        if !contents.buffer.is_empty() {
+            runs.push(self.create_run(contents.buffer.iter().copied().map(Ok))?);
+        }
+        (manifest.coverage, manifest.height) = (contents.coverage.clone(), contents.height);
+        drop(contents);
+        let result = self.replace_runs(&mut manifest, runs);
+        // The buffer is freed after the lock is released.
+        let _buffer = std::mem::take(&mut self.contents.write().buffer);
+        result
+    }
+
+    /// Merges the newest runs if there are too many for their sizes. Durable.
+    ///
+    /// The longest merge rewrites the whole index, so call this on its own thread. It fails once `is_cancelled` holds.
+    pub fn compact(&self, is_cancelled: impl Fn() -> bool) -> StoreResult<()> {
+        let inputs = select_runs_to_merge(&self.contents.read().runs).to_vec();
+        if inputs.is_empty() {
+            return Ok(());
+        }
+        let merged = self.reset_on_damage(self.merge_runs(&inputs, is_cancelled))?;
+        let mut manifest = self.manifest.lock();
+        let input_infos: Vec<_> = inputs.iter().map(|run| run.info).collect();
+        let Some(start) = manifest.runs.windows(inputs.len()).position(|window| window == input_infos) else {
+            // A reset or another merge has replaced the inputs.
+            return remove_optional_file(&merged.path);
+        };
+        let mut runs = self.contents.read().runs.clone();
+        runs.splice(start..start + inputs.len(), [merged]);
+        self.replace_runs(&mut manifest, runs)
+    }
+
+    fn merge_runs(&self, inputs: &[Arc<Run>], is_cancelled: impl Fn() -> bool) -> StoreResult<Arc<Run>> {
+        let mut cursors = inputs.iter().map(|run| run.scan(FileKey(0))).collect::<StoreResult<Vec<_>>>()?;
+        self.create_run((0..).map_while(|entry_index: usize| {
+            if entry_index.is_multiple_of(MAX_BUFFERED_ENTRIES) && is_cancelled() {
+                return Some(Err(std::io::ErrorKind::Interrupted.into()).with_path("merge runs in", &self.directory));
+            }
+            pop_smallest_entry(&mut cursors).transpose()
+        }))
+    }
+
+    fn create_run(&self, entries: impl Iterator<Item = StoreResult<IndexEntry>>) -> StoreResult<Arc<Run>> {
+        create_directory(&self.directory)?;
+        Run::create(&self.directory, self.next_run_number.fetch_add(1, Ordering::Relaxed), entries).map(Arc::new)
+    }
+
+    /// Makes `runs` visible, then durable, then removes the files of the runs that they replace.
+    fn replace_runs(&self, manifest: &mut Manifest, runs: Vec<Arc<Run>>) -> StoreResult<()> {
+        manifest.runs = runs.iter().map(|run| run.info).collect();
+        let old_runs = std::mem::replace(&mut self.contents.write().runs, runs);
+        manifest.write(&self.directory)?;
+        let mut replaced_runs = old_runs.iter().filter(|run| !manifest.runs.contains(&run.info));
+        replaced_runs.try_for_each(|run| remove_optional_file(&run.path))
+    }
+
+    /// Passes `result` on, after emptying the index if it reports a damaged run that is still in use.
+    fn reset_on_damage<T>(&self, result: StoreResult<T>) -> StoreResult<T> {
+        let Err(error @ StoreError::Corrupt { path, .. }) = &result else { return result };
+        let mut manifest = self.manifest.lock();
+        let mut contents = self.contents.write();
+        if contents.runs.iter().any(|run| run.path == *path) {
+            tracing::warn!(%error, "emptying the damaged file index");
+            self.reset_count.fetch_add(1, Ordering::SeqCst);
+            *contents = Contents { runs: std::mem::take(&mut contents.runs), ..Contents::default() };
+            drop(contents);
+            *manifest = Manifest::default();
+            self.replace_runs(&mut manifest, Vec::new())?;
+        }
+        result
+    }
+}
+
+fn is_damage(error: &StoreError) -> bool {
+    matches!(error, StoreError::Corrupt { .. }) || error.is_not_found()
+}
+
+/// Returns the runs from the oldest one that is too small for the runs after it, or no runs.
+fn select_runs_to_merge(runs: &[Arc<Run>]) -> &[Arc<Run>] {
+    let (mut start, mut newer_entry_count) = (runs.len(), 0);
+    for (index, run) in runs.iter().enumerate().rev() {
+        if run.info.entry_count < RUN_SIZE_RATIO * newer_entry_count {
+            start = index;
+        }
+        newer_entry_count += run.info.entry_count;
+    }
+    &runs[start..]
+}

@@ -1,0 +1,164 @@
+//! A run: an immutable file of sorted, distinct entries in checksummed pages.
+//!
+//! Keys are hashes, so interpolation finds a page in two or three reads, and a run needs no memory per entry.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{FileKey, IndexEntry};
+use crate::durable::{FRAME_HEADER_LENGTH, append_frame, read_frame, remove_optional_file, sync_directory};
+use crate::{IoContext, StoreError, StoreResult};
+
+const PAGE_LENGTH: usize = 4096;
+const ENTRY_LENGTH: usize = 16;
+const PAGE_ENTRY_COUNT: usize = (PAGE_LENGTH - FRAME_HEADER_LENGTH) / ENTRY_LENGTH;
+/// A long merge syncs every 16 MiB, so that its dirty pages never delay the node's other syncs for long.
+const PAGES_PER_SYNC: u64 = 4096;
+/// After this many reads a search bisects, so keys that were ground to cluster cost a logarithmic number of reads.
+const MAX_INTERPOLATION_READS: usize = 5;
+
+/// What the manifest records of a run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RunInfo {
+    pub(super) number: u64,
+    pub(super) entry_count: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Run {
+    pub(super) info: RunInfo,
+    pub(super) path: PathBuf,
+    file: File,
+}
+
+fn build_run_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:012}.run"))
+}
+
+impl Run {
+    /// Durably writes `entries`, which must be sorted and distinct. A failure leaves no file.
+    pub(super) fn create(
+        directory: &Path,
+        number: u64,
+        entries: impl Iterator<Item = StoreResult<IndexEntry>>,
+    ) -> StoreResult<Self> {
+        let path = build_run_path(directory, number);
+        let entry_count = write_pages(&path, entries).or_else(|error| remove_optional_file(&path).and(Err(error)))?;
+        sync_directory(directory)?;
+        Self::open(directory, RunInfo { number, entry_count })
+    }
+
+    pub(super) fn open(directory: &Path, info: RunInfo) -> StoreResult<Self> {
+        let path = build_run_path(directory, info.number);
+        let run = Self { info, file: File::open(&path).with_path("open", &path)?, path };
+        if let Some(last_page_index) = run.count_pages().checked_sub(1) {
+            run.read_page(last_page_index)?;
+        }
+        Ok(run)
+    }
+
+    /// Iterates over the entries whose key is at least `first_key`.
+    pub(super) fn scan(&self, first_key: FileKey) -> StoreResult<RunCursor<'_>> {
+        // Invariant: pages before `low` end below `first_key`, and `high_page` is page `high`, which does not.
+        let (mut low, mut high, mut high_page) = (0, self.count_pages(), Vec::new());
+        let (mut low_key, mut high_key) = (0, u64::MAX);
+        let mut read_count = 0;
+        while low < high {
+            let offset = if read_count < MAX_INTERPOLATION_READS {
+                u128::from(first_key.0 - low_key) * u128::from(high - low) / (u128::from(high_key - low_key) + 1)
+            } else {
+                u128::from(high - low) / 2
+            };
+            let page_index = low + offset as u64;
+            let page = self.read_page(page_index)?;
+            read_count += 1;
+            let (page_first_key, page_last_key) = (page[0].key, page[page.len() - 1].key);
+            if page_last_key < first_key {
+                (low, low_key) = (page_index + 1, page_last_key.0);
+                continue;
+            }
+            (high, high_key, high_page) = (page_index, page_first_key.0, page);
+            if page_first_key < first_key {
+                break;
+            }
+        }
+        high_page.retain(|entry| entry.key >= first_key);
+        Ok(RunCursor { run: self, entries: high_page.into_iter(), next_page_index: high + 1 })
+    }
+
+    fn count_pages(&self) -> u64 {
+        self.info.entry_count.div_ceil(PAGE_ENTRY_COUNT as u64)
+    }
+
+    /// Returns at least one entry.
+    fn read_page(&self, page_index: u64) -> StoreResult<Vec<IndexEntry>> {
+        let build_error = || StoreError::corrupt(&self.path, format!("page {page_index} is truncated or damaged"));
+        let mut page = [0; PAGE_LENGTH];
+        match self.file.read_exact_at(&mut page, page_index * PAGE_LENGTH as u64) {
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => return Err(build_error()),
+            result => result.with_path("read", &self.path)?,
+        }
+        let payload = read_frame(&mut &page[..], PAGE_LENGTH).with_path("read", &self.path)?;
+        let payload = payload.filter(|payload| !payload.is_empty()).ok_or_else(build_error)?;
+        payload.chunks(ENTRY_LENGTH).map(borsh::from_slice).collect::<Result<_, _>>().map_err(|_| build_error())
+    }
+}
+
+/// Returns the number of entries written.
+fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry>>) -> StoreResult<u64> {
+    let mut writer = BufWriter::with_capacity(64 * PAGE_LENGTH, File::create(path).with_path("create", path)?);
+    let mut entries = entries.peekable();
+    let (mut payload, mut page) = (Vec::new(), Vec::new());
+    let (mut entry_count, mut page_count) = (0, 0);
+    while entries.peek().is_some() {
+        for entry in entries.by_ref().take(PAGE_ENTRY_COUNT) {
+            entry?.serialize(&mut payload).with_path("encode a page of", path)?;
+            entry_count += 1;
+        }
+        append_frame(&mut page, &payload);
+        page.resize(PAGE_LENGTH, 0);
+        writer.write_all(&page).with_path("write", path)?;
+        payload.clear();
+        page.clear();
+        page_count += 1;
+        if page_count % PAGES_PER_SYNC == 0 || entries.peek().is_none() {
+            writer.flush().and_then(|()| writer.get_ref().sync_all()).with_path("sync", path)?;
+        }
+    }
+    Ok(entry_count)
+}
+
+/// A position in a run.
+pub(super) struct RunCursor<'a> {
+    run: &'a Run,
+    entries: std::vec::IntoIter<IndexEntry>,
+    next_page_index: u64,
+}
+
+impl RunCursor<'_> {
+    fn peek_entry(&mut self) -> StoreResult<Option<IndexEntry>> {
+        if self.entries.len() == 0 && self.next_page_index < self.run.count_pages() {
+            self.entries = self.run.read_page(self.next_page_index)?.into_iter();
+            self.next_page_index += 1;
+        }
+        Ok(self.entries.as_slice().first().copied())
+    }
+}
+
+/// Removes the smallest entry from all `cursors` that have it, and returns it.
+pub(super) fn pop_smallest_entry(cursors: &mut [RunCursor<'_>]) -> StoreResult<Option<IndexEntry>> {
+    let mut smallest: Option<IndexEntry> = None;
+    for cursor in cursors.iter_mut() {
+        if let Some(entry) = cursor.peek_entry()? {
+            smallest = Some(smallest.map_or(entry, |smallest| smallest.min(entry)));
+        }
+    }
+    for cursor in cursors.iter_mut().filter(|cursor| cursor.entries.as_slice().first() == smallest.as_ref()) {
+        cursor.entries.next();
+    }
+    Ok(smallest)
+}

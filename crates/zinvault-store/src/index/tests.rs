@@ -1,0 +1,126 @@
+//! The index against an in-memory model, across flushes, merges, crashes and damage.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+fn scan_all(index: &FileIndex) -> StoreResult<Vec<IndexEntry>> {
+    index.scan(FileKey(0)..=FileKey(u64::MAX), |_| true)
+}
+
+fn list_files(directory: &Path) -> BTreeSet<PathBuf> {
+    std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Creates an index with one run of 1,000 deals for each of the volumes 0 and 1.
+fn create_two_runs(directory: &Path) -> FileIndex {
+    let index = FileIndex::open(directory).unwrap();
+    for volume_id in 0..2 {
+        index.insert(volume_id, 0, &(0..1000).map(|key| FileKey(key << 50)).collect::<Vec<_>>()).unwrap();
+        index.set_height(7);
+        index.flush().unwrap();
+    }
+    index
+}
+
+#[test]
+fn random_operations_match_the_model() {
+    const DEAL_COUNT: u32 = 2000;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    // Keys are uniform, clustered, or one of three values that fill several pages.
+    let mut draw_key = || match rng.random_range(0..4) {
+        0 => FileKey([0, 1 << 63, u64::MAX][rng.random_range(0..3)]),
+        1 => FileKey(rng.random_range(0..5000)),
+        _ => FileKey(rng.random()),
+    };
+    let volumes: Vec<Vec<_>> = (0..10).map(|_| (0..DEAL_COUNT).map(|_| draw_key()).collect()).collect();
+    let build_entry = |volume_id: VolumeId, deal_index: u32| IndexEntry {
+        key: volumes[volume_id as usize][deal_index as usize],
+        volume_id,
+        deal_index,
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let mut index = FileIndex::open(directory.path()).unwrap();
+    let (mut visible, mut durable) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..250 {
+        let volume_id = rng.random_range(0..10);
+        match rng.random_range(0..10) {
+            0 => {
+                index = FileIndex::open(directory.path()).unwrap();
+                visible = durable.clone();
+            }
+            1 => index.compact(|| false).unwrap(),
+            2 | 3 => {
+                index.flush().unwrap();
+                durable = visible.clone();
+            }
+            _ => {
+                let start = rng.random_range(0..DEAL_COUNT);
+                let end = DEAL_COUNT.min(start + rng.random_range(0..600));
+                index.insert(volume_id, start, &volumes[volume_id as usize][start as usize..end as usize]).unwrap();
+                visible.extend((start..end).map(|deal_index| build_entry(volume_id, deal_index)));
+            }
+        }
+        let missing = (0..DEAL_COUNT).filter(|&deal_index| !visible.contains(&build_entry(volume_id, deal_index)));
+        assert!(missing.eq(index.list_gaps(volume_id, DEAL_COUNT).into_iter().flatten()));
+        for _ in 0..8 {
+            let key = build_entry(volume_id, rng.random_range(0..DEAL_COUNT)).key;
+            let expected: Vec<_> = visible.iter().copied().filter(|entry| entry.key == key).collect();
+            assert_eq!(index.scan(key..=key, |_| true).unwrap(), expected);
+        }
+    }
+    assert!(scan_all(&index).unwrap().into_iter().eq(visible));
+}
+
+#[test]
+fn damaged_page_is_an_error_and_turns_the_index_into_gaps() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = create_two_runs(directory.path());
+    let path = index.contents.read().runs[0].path.clone();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[5000] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert!(matches!(scan_all(&index), Err(StoreError::Corrupt { .. })));
+    assert_eq!(index.get_reset_count(), 1);
+    for index in [index, FileIndex::open(directory.path()).unwrap()] {
+        assert_eq!((index.get_height(), index.list_gaps(0, 1000).pop()), (0, Some(0..1000)));
+    }
+}
+
+#[test]
+fn index_with_a_missing_or_truncated_file_opens_empty() {
+    for (file_index, is_removed) in (0..3).flat_map(|file_index| [(file_index, false), (file_index, true)]) {
+        let directory = tempfile::tempdir().unwrap();
+        drop(create_two_runs(directory.path()));
+        let path = list_files(directory.path()).into_iter().nth(file_index).unwrap();
+        if is_removed { std::fs::remove_file(path) } else { std::fs::write(path, [1; 20]) }.unwrap();
+        let index = FileIndex::open(directory.path()).unwrap();
+        assert_eq!((index.count_entries(), index.list_gaps(1, 1000).pop()), (0, Some(0..1000)));
+    }
+}
+
+#[test]
+fn cancelled_or_crashed_merge_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = create_two_runs(directory.path());
+    let (files, entries) = (list_files(directory.path()), scan_all(&index).unwrap());
+    assert!(index.compact(|| true).is_err());
+    assert_eq!(list_files(directory.path()), files);
+
+    let inputs = index.contents.read().runs.clone();
+    index.merge_runs(&inputs, || false).unwrap();
+    let index = FileIndex::open(directory.path()).unwrap();
+    assert_eq!((list_files(directory.path()), index.get_height()), (files, 7));
+
+    index.compact(|| false).unwrap();
+    assert_eq!((list_files(directory.path()).len(), scan_all(&index).unwrap()), (2, entries));
+}
+
+#[test]
+fn flush_during_a_merge_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = create_two_runs(directory.path());
+    index.compact(|| index.insert(2, 0, &[FileKey(5)]).and_then(|()| index.flush()).is_err()).unwrap();
+    assert_eq!(scan_all(&FileIndex::open(directory.path()).unwrap()).unwrap().len(), 2001);
+}
