@@ -80,7 +80,7 @@ impl DealEntry {
 
     /// Returns the number of chunk positions that the file occupies.
     pub fn chunk_count(&self) -> u64 {
-        self.size.div_ceil(1024).max(1)
+        zinvault_seal::count_chunks(self.size)
     }
 
     /// Returns the position after the file's last chunk.

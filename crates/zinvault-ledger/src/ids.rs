@@ -18,6 +18,8 @@ pub type Credits = u64;
 
 /// The number of sealed copies of every volume.
 pub const REPLICA_COUNT: usize = 3;
+/// The length of a chunk in bytes.
+pub const CHUNK_BYTES: u64 = zinvault_seal::CHUNK_LENGTH as u64;
 
 define_byte_array!(
     /// Identifies an account. It is derived from the account's first key and survives key rotation.

@@ -1,13 +1,26 @@
 //! Zinvault's records, blocks and state transition, without I/O.
 
+pub mod account;
+pub mod batch;
+pub mod block;
 pub mod certificate;
+pub mod chunk_proof;
 pub mod codec;
 pub mod crypto;
 pub mod deal;
+pub mod error;
+pub mod genesis;
 pub mod header;
 pub mod ids;
 pub mod light;
+pub mod obligation;
+pub mod operator;
+pub mod outcome;
+pub mod parameters;
+mod random;
+pub mod records;
 pub mod saved;
+pub mod volume;
 pub mod voters;
 
 pub use zinvault_seal::Hash;

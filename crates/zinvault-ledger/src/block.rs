@@ -1,0 +1,80 @@
+//! Blocks and the tickets that win them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use zinvault_seal::Hash;
+
+use crate::chunk_proof::ChunkProof;
+use crate::codec::hash_value;
+use crate::header::{Header, SignedHeader};
+use crate::ids::VolumeId;
+
+/// The most batches in one block.
+pub const MAX_BLOCK_BATCHES: usize = 16_384;
+/// The limit on the encoding of a [`Block`], which excludes its batches.
+pub const MAX_BLOCK_LENGTH: usize = 32 * MAX_BLOCK_BATCHES + (16 << 10);
+/// The limit on the total encoded length of one block's batches.
+pub const MAX_BODY_LENGTH: usize = 32 << 20;
+
+/// The work that a ticket comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TicketKind {
+    Upload,
+    Refresh,
+}
+
+/// A winning ticket.
+///
+/// The deal proof leads to the `prefix` of the ticket's range. An upload ticket's replica path leads to the root in
+/// the producer's seal record for the volume, which the block must contain.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TicketProof {
+    pub kind: TicketKind,
+    pub volume_id: VolumeId,
+    pub proof: ChunkProof,
+}
+
+impl TicketProof {
+    /// Computes the ticket, which is the sealed chunk's leaf hash. A lower hash is due no later.
+    pub fn compute_ticket(&self) -> Hash {
+        self.proof.chunk.compute_leaf()
+    }
+
+    /// Computes the first leaf under a header's `records_root`.
+    pub fn compute_record_leaf(&self) -> Hash {
+        let file_id = self.proof.deal.entry.file_id;
+        hash_value("ticket-leaf", &(self.kind, self.volume_id, self.proof.position, file_id, self.compute_ticket()))
+    }
+}
+
+/// A block. Its batches travel apart, and apply in the listed order.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub signed_header: SignedHeader,
+    pub ticket: TicketProof,
+    pub batch_hashes: Vec<Hash>,
+}
+
+impl Block {
+    /// Returns the header.
+    pub fn header(&self) -> &Header {
+        &self.signed_header.header
+    }
+
+    /// Computes the block hash.
+    pub fn compute_hash(&self) -> Hash {
+        self.header().compute_hash()
+    }
+
+    /// Returns whether the header commits to `ticket` and `batch_hashes`. If not, the sender altered them, and
+    /// another block with the same hash may be valid.
+    pub fn is_body_committed(&self) -> bool {
+        self.header().proofs_root == compute_proofs_root(&self.ticket, &self.batch_hashes)
+    }
+}
+
+/// Computes a header's `proofs_root`.
+pub fn compute_proofs_root(ticket: &TicketProof, batch_hashes: &[Hash]) -> Hash {
+    hash_value("block-proofs", &(ticket, batch_hashes))
+}

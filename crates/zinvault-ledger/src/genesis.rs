@@ -1,0 +1,204 @@
+//! The document that founds a network. Its hash is the network id and the hash of block 0.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use zinvault_seal::content::hash_content;
+
+use crate::batch::{check_distinct, check_length};
+use crate::codec::{FORMAT_VERSION, hash_value};
+use crate::crypto::PublicKey;
+use crate::deal::{DealEntry, VolumePrefix};
+use crate::error::{FormatError, ensure};
+use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::light::TrustedVoters;
+use crate::operator::{OperatorKeys, OperatorProfile};
+use crate::outcome::AppendedDeals;
+use crate::parameters::{ParameterError, Parameters};
+use crate::voters::{Voter, VoterSet};
+
+const MAX_FOUNDER_COUNT: usize = 4_096;
+const MAX_FOUNDING_FILE_LENGTH: usize = 1 << 20;
+
+/// Why a genesis document is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("malformed genesis document: {0}")]
+    Json(String),
+    #[error("genesis version is {found}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion { found: u8 },
+    #[error(transparent)]
+    Parameter(#[from] ParameterError),
+    #[error("invalid genesis document: {0}")]
+    Format(#[from] FormatError),
+    #[error("founding_file.file_id is {found}, but its content hashes to {expected}")]
+    WrongFileId { found: FileId, expected: FileId },
+    #[error("balances, bonds and the founding file's price exceed 2^64 credits")]
+    SupplyOverflow,
+}
+
+/// The file whose copies yield the first tickets.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FoundingFile {
+    pub file_id: FileId,
+    /// Text, such as the network's charter.
+    pub content: String,
+}
+
+impl FoundingFile {
+    /// Computes the id of `content`.
+    pub fn new(content: impl Into<String>) -> Self {
+        let content = content.into();
+        Self { file_id: blake3::hash(content.as_bytes()).into(), content }
+    }
+}
+
+/// An operator that exists from block 0. Its bond counts as deposited.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founder {
+    /// The first key of the owner's account, which is created if `accounts` does not list it.
+    pub owner_key: PublicKey,
+    pub keys: OperatorKeys,
+    pub profile: OperatorProfile,
+}
+
+impl Founder {
+    /// Computes the operator id.
+    pub fn compute_id(&self) -> OperatorId {
+        OperatorId::from_first_key(&self.keys.signing_key)
+    }
+}
+
+/// An account whose balance counts as deposited before block 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisAccount {
+    pub key: PublicKey,
+    pub balance: Credits,
+}
+
+/// The keys of which `threshold` must sign a deposit.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Treasury {
+    pub keys: Vec<PublicKey>,
+    pub threshold: u32,
+}
+
+/// Block 0.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Must be [`FORMAT_VERSION`].
+    pub version: u8,
+    /// In milliseconds since the Unix epoch. The founding file's retention term starts here.
+    pub timestamp_ms: u64,
+    pub parameters: Parameters,
+    pub founding_file: FoundingFile,
+    pub treasury: Treasury,
+    /// In registration order.
+    pub founders: Vec<Founder>,
+    pub accounts: Vec<GenesisAccount>,
+}
+
+impl Genesis {
+    /// Parses and validates a document.
+    pub fn from_json(json: &str) -> Result<Self, GenesisError> {
+        let genesis: Self = serde_json::from_str(json).map_err(|error| GenesisError::Json(error.to_string()))?;
+        genesis.validate()?;
+        Ok(genesis)
+    }
+
+    /// Formats the document. The network id does not depend on the formatting.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("the document has no maps and no fallible serializers")
+    }
+
+    /// Checks everything that the state transition relies on.
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        ensure!(self.version == FORMAT_VERSION, GenesisError::UnsupportedVersion { found: self.version });
+        self.parameters.validate()?;
+
+        let FoundingFile { file_id: found, content } = &self.founding_file;
+        check_length("founding_file.content", content.len(), 0, MAX_FOUNDING_FILE_LENGTH)?;
+        let expected = blake3::hash(content.as_bytes()).into();
+        ensure!(*found == expected, GenesisError::WrongFileId { found: *found, expected });
+
+        check_length("founders", self.founders.len(), REPLICA_COUNT, MAX_FOUNDER_COUNT)?;
+        for founder in &self.founders {
+            founder.keys.validate()?;
+            founder.profile.validate_format()?;
+            founder.profile.validate_limits(&self.parameters)?;
+        }
+        let node_keys = self.founders.iter().flat_map(|founder| [founder.keys.signing_key, founder.keys.transport_key]);
+        check_distinct("founders", node_keys)?;
+        check_distinct("accounts", self.accounts.iter().map(|account| account.key))?;
+        check_distinct("treasury.keys", &self.treasury.keys)?;
+        let (value, max) = (self.treasury.threshold.into(), self.treasury.keys.len() as u64);
+        ensure!(
+            (1..=max).contains(&value),
+            FormatError::OutOfRange { field: "treasury.threshold", value, min: 1, max }
+        );
+
+        let owner_keys = self.founders.iter().map(|founder| &founder.owner_key);
+        let mut keys = self.accounts.iter().map(|account| &account.key).chain(owner_keys).chain(&self.treasury.keys);
+        ensure!(keys.all(PublicKey::is_valid), FormatError::InvalidKey);
+        self.compute_supply().map(drop).ok_or(GenesisError::SupplyOverflow)
+    }
+
+    /// Sums the credits that exist at block 0, or returns `None` on overflow.
+    pub(crate) fn compute_supply(&self) -> Option<Credits> {
+        let price = self.parameters.compute_price(self.founding_file.content.len() as u64);
+        self.founders
+            .iter()
+            .flat_map(|founder| [price, self.parameters.compute_bond(founder.profile.capacity_bytes)])
+            .chain(self.accounts.iter().map(|account| account.balance))
+            .try_fold(0, Credits::checked_add)
+    }
+
+    /// Computes the network id. It hashes the whole document.
+    pub fn compute_network_id(&self) -> NetworkId {
+        hash_value("genesis", self)
+    }
+
+    /// Builds voter set 0.
+    pub fn build_voter_set(&self) -> VoterSet {
+        let weight = self.parameters.compute_founder_weight();
+        let to_voter = |founder: &Founder| Voter {
+            operator_id: founder.compute_id(),
+            signing_key: founder.keys.signing_key,
+            vrf_key: founder.keys.vrf_key,
+            weight,
+        };
+        VoterSet { set_id: 0, voters: self.founders.iter().map(to_voter).collect() }
+    }
+
+    /// Builds a light client's initial trust.
+    pub fn build_trusted_voters(&self) -> TrustedVoters {
+        TrustedVoters::from_genesis(self.compute_network_id(), self.build_voter_set())
+    }
+
+    /// Lists the deals of block 0. Volume `i` has one deal for the founding file and founders `i` to `i + 2`.
+    pub fn list_founding_deals(&self) -> Vec<AppendedDeals> {
+        let digest = hash_content(self.founding_file.content.as_bytes());
+        let build_deals = |volume_id: VolumeId| {
+            let entry = DealEntry {
+                account_id: AccountId::ZERO,
+                file_id: digest.file_id,
+                sha256: digest.sha256,
+                size: digest.size,
+                sequence: volume_id,
+                price: self.parameters.compute_price(digest.size),
+                first_chunk: 0,
+                height: 0,
+                recorded_at_ms: self.timestamp_ms,
+                expires_at_ms: self.timestamp_ms.saturating_add(self.parameters.retention_ms),
+            };
+            let prefix =
+                VolumePrefix { deal_root: entry.compute_leaf(), deal_count: 1, chunk_count: entry.end_chunk() };
+            AppendedDeals { volume_id, first_deal_index: 0, entries: vec![entry], prefix }
+        };
+        (0..self.founders.len() as VolumeId).map(build_deals).collect()
+    }
+}

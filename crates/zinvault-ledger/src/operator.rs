@@ -1,0 +1,168 @@
+//! An operator's entry in the state.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::{MAX_TEXT_LENGTH, check_length};
+use crate::crypto::{Keyring, PublicKey, VrfPublicKey};
+use crate::deal::VolumePrefix;
+use crate::error::{FormatError, ensure};
+use crate::ids::{AccountId, Credits, Height, OperatorId, VolumeId};
+use crate::parameters::Parameters;
+
+/// The most capacity or sealing rate that one operator may declare. It keeps sums over operators within 64 bits.
+const MAX_DECLARED_BYTES: u64 = 1 << 48;
+
+/// The public keys of an operator's node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorKeys {
+    pub signing_key: PublicKey,
+    pub vrf_key: VrfPublicKey,
+    pub transport_key: PublicKey,
+}
+
+impl From<&Keyring> for OperatorKeys {
+    fn from(keyring: &Keyring) -> Self {
+        Self {
+            signing_key: keyring.public_key(),
+            vrf_key: keyring.vrf_public_key(),
+            transport_key: keyring.transport_public_key(),
+        }
+    }
+}
+
+impl OperatorKeys {
+    pub(crate) fn validate(&self) -> Result<(), FormatError> {
+        let is_valid = self.signing_key.is_valid() && self.vrf_key.is_valid() && self.transport_key.is_valid();
+        is_valid.then_some(()).ok_or(FormatError::InvalidKey)
+    }
+}
+
+/// What an operator declares about itself.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorProfile {
+    /// Where peers connect, as `host:port`.
+    pub p2p_address: String,
+    /// The base URL of the node's HTTP API.
+    pub url: String,
+    pub capacity_bytes: u64,
+    /// The bytes a second that the operator can fetch and seal.
+    pub sealing_rate: u64,
+}
+
+impl OperatorProfile {
+    pub(crate) fn validate_format(&self) -> Result<(), FormatError> {
+        check_length("p2p_address", self.p2p_address.len(), 1, MAX_TEXT_LENGTH)?;
+        check_length("url", self.url.len(), 1, MAX_TEXT_LENGTH)
+    }
+
+    pub(crate) fn validate_limits(&self, parameters: &Parameters) -> Result<(), FormatError> {
+        let max = MAX_DECLARED_BYTES;
+        for (field, value, min) in [
+            ("capacity_bytes", self.capacity_bytes, parameters.volume_bytes),
+            ("sealing_rate", self.sealing_rate, parameters.min_sealing_rate),
+        ] {
+            ensure!((min..=max).contains(&value), FormatError::OutOfRange { field, value, min, max });
+        }
+        Ok(())
+    }
+}
+
+/// How far an operator is on its way out of the network.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    Active,
+    /// It keeps its copies until they are replaced, and gets no new ones.
+    Draining,
+    /// It has no copies and no weight. At `release_ms` of ledger time its bond returns and its entry is removed.
+    Unbonding {
+        release_ms: u64,
+    },
+}
+
+/// The fresh copy that an operator makes of one closed volume, one window per block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct RefreshJob {
+    pub volume_id: VolumeId,
+    /// The part of the volume that the windows cover.
+    pub prefix: VolumePrefix,
+    /// The first tip whose state lists a window of this job.
+    pub start_height: Height,
+    /// The tip at which the next job starts and the holder records the finished copy.
+    pub end_height: Height,
+}
+
+impl RefreshJob {
+    /// Returns the positions that are sealed on top of the tip at `tip_height`.
+    pub fn get_window(&self, tip_height: Height, parameters: &Parameters) -> Range<u64> {
+        let window_chunks = parameters.refresh_window_chunks;
+        let window_count = self.prefix.chunk_count.div_ceil(window_chunks).max(1);
+        let start = tip_height.saturating_sub(self.start_height) % window_count * window_chunks;
+        start..self.prefix.chunk_count.min(start + window_chunks)
+    }
+}
+
+/// Sums over an operator's copies.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Usage {
+    /// The capacity in use. An open volume counts as full.
+    pub reserved_bytes: u64,
+    /// The sealing work on record. A copy counts for at most one volume size.
+    pub sealed_bytes: u64,
+    /// What is assigned and not yet recorded as sealed.
+    pub backlog_bytes: u64,
+    pub open_volume_count: u64,
+    /// The copies that the genesis document assigned and that have not been replaced.
+    pub founding_copy_count: u64,
+}
+
+/// A bonded storage provider.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Operator {
+    pub id: OperatorId,
+    /// The number of operators that registered earlier.
+    pub registration_index: u32,
+    /// The account that pays the bond, receives the earnings and may change this entry.
+    pub owner_id: AccountId,
+    pub keys: OperatorKeys,
+    pub profile: OperatorProfile,
+    pub membership: Membership,
+    pub bond: Credits,
+    /// The part of the declared capacity that the growth limit has admitted.
+    pub active_capacity_bytes: u64,
+    /// Bytes ever assigned per byte of active capacity, with 32 fractional bits.
+    pub queue_position: u64,
+    pub usage: Usage,
+    /// Whether the newest voter set gives the operator a founder's starting weight.
+    pub has_founder_weight: bool,
+    /// Set when the operator misses a deadline in silence, and cleared by `OperatorAction::Resume`.
+    pub is_suspended: bool,
+    pub is_disk_full: bool,
+    /// The height at which `is_suspended` or `is_disk_full` last changed.
+    pub status_height: Height,
+    /// The ledger time of the operator's last record or block.
+    pub last_active_ms: u64,
+    /// The ledger time of the next scheduled audit.
+    pub next_audit_ms: u64,
+    /// The operator's own demands that are neither answered nor overdue.
+    pub open_demand_count: u64,
+    pub refresh: Option<RefreshJob>,
+    /// All that has been paid to the owner for storage.
+    pub storage_earnings: Credits,
+    /// All that has been paid to the owner for blocks.
+    pub block_earnings: Credits,
+    pub passed_audit_count: u64,
+    pub failed_audit_count: u64,
+}
+
+impl Operator {
+    /// Returns whether the operator may be assigned new copies, given free capacity.
+    pub fn is_assignable(&self) -> bool {
+        self.membership == Membership::Active && !self.is_suspended && !self.is_disk_full
+    }
+}

@@ -1,0 +1,257 @@
+//! The constants of one network, fixed in its genesis document.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{CHUNK_BYTES, Credits};
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+const DAY_MS: u64 = 86_400_000;
+/// The denominator of every `_ppm` parameter.
+pub const PARTS_PER_MILLION: u64 = 1_000_000;
+
+/// Why parameters are not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ParameterError {
+    #[error("unknown profile `{0}`, expected `production` or `dev`")]
+    UnknownProfile(String),
+    #[error("unknown parameter `{0}`")]
+    UnknownName(String),
+    #[error("parameter {name} is `{value}`, expected an unsigned integer")]
+    NotAnInteger { name: String, value: String },
+    #[error("parameter {name} is {value}, expected {min} to {max}")]
+    OutOfRange { name: &'static str, value: u64, min: u64, max: u64 },
+}
+
+/// The name and help text of one parameter, and its value in one [`Parameters`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ParameterDescription {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub value: u64,
+}
+
+fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(), ParameterError> {
+    (min..=max).contains(&value).then_some(()).ok_or(ParameterError::OutOfRange { name, value, min, max })
+}
+
+/// Each row is `name: production value, dev value, [minimum, maximum];`.
+macro_rules! define_parameters {
+    ($(#[doc = $help:literal] $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*) => {
+        /// The constants of one network. Names that end in `_intervals` count block intervals of ledger time.
+        #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct Parameters {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        impl Parameters {
+            /// Returns the profile with 10 s blocks.
+            pub fn production() -> Self {
+                Self { $($name: $production,)* }
+            }
+
+            /// Returns the profile with every time divided by ten, small volumes and one sealing round.
+            pub fn dev() -> Self {
+                Self { $($name: $dev,)* }
+            }
+
+            /// Lists every parameter.
+            pub fn list_descriptions(&self) -> Vec<ParameterDescription> {
+                vec![$(ParameterDescription { name: stringify!($name), help: $help.trim(), value: self.$name },)*]
+            }
+
+            fn find_field(&mut self, name: &str) -> Option<&mut u64> {
+                match name {
+                    $(stringify!($name) => Some(&mut self.$name),)*
+                    _ => None,
+                }
+            }
+
+            fn validate_ranges(&self) -> Result<(), ParameterError> {
+                $(check_range(stringify!($name), self.$name, $min, $max)?;)*
+                Ok(())
+            }
+        }
+    };
+}
+
+define_parameters! {
+    /// Blocks on top of a block before it yields receipts (k)
+    confirmation_depth: 6, 6, [2, 1_000];
+    /// Least time between a block and its child
+    min_delay_ms: 8_000, 800, [1, DAY_MS];
+    /// Mean time from the end of the minimum delay to the first due ticket
+    lottery_mean_ms: 2_000, 200, [1, DAY_MS];
+    /// Time after which the next witness rank may sign
+    witness_timeout_ms: 4_000, 400, [1, DAY_MS];
+    /// Assumed bound on the one-way delay of a link
+    delay_bound_ms: 2_000, 200, [0, DAY_MS];
+    /// Minimum delay while idle, and the most that ledger time advances in one block
+    idle_intervals: 3, 3, [1, 100];
+    /// Blocks for which one voter set is responsible
+    epoch_length: 24, 24, [3, 1_000_000];
+    /// Blocks for which a record may name a challenge
+    challenge_lifetime_blocks: 32, 32, [2, 1_000];
+    /// Passes of the sealing permutation
+    seal_rounds: 4, 1, [1, 64];
+    /// Size at which a volume closes
+    volume_bytes: GIB, 32 * MIB, [CHUNK_BYTES, 64 * GIB];
+    /// Number of deals at which a volume closes
+    volume_deal_limit: 65_536, 65_536, [1, 1 << 24];
+    /// Age at which a volume closes
+    volume_age_intervals: 17_280, 17_280, [1, 1 << 24];
+    /// Most open volumes that one operator holds
+    max_open_volumes: 8, 8, [1, 64];
+    /// Lead over the median queue position, in volumes, up to which an operator is assigned more
+    assignment_band_volumes: 2, 2, [1, 64];
+    /// Largest file
+    max_file_bytes: 16 * GIB, 16 * GIB, [1, 1_024 * GIB];
+    /// Longest lifetime of a small file's deal
+    deal_lifetime_blocks: 40, 40, [2, 10_000];
+    /// File bytes that add one block to a deal's longest lifetime
+    deal_lifetime_bytes_per_block: 4 * MIB, MIB, [CHUNK_BYTES, 1_024 * GIB];
+    /// Most deals in the batches of one block
+    max_block_deals: 100_000, 100_000, [1, 1 << 24];
+    /// Most upload chunks that are one operator's tickets for one block
+    upload_ticket_limit: 8_192, 512, [1, 1 << 24];
+    /// Chunks in one refresh window
+    refresh_window_chunks: 256, 32, [1, 1 << 20];
+    /// Least duration of a refresh job
+    refresh_min_blocks: 360, 360, [1, 1 << 24];
+    /// Time to answer an audit or a demand, and to record a seal beyond the time that sealing takes
+    deadline_intervals: 20, 20, [4, 100_000];
+    /// Time after a suspension in which the holder of a volume with two other copies can return
+    grace_intervals: 8, 8, [0, 100_000];
+    /// Time without sealing progress by any holder after which deals are voided
+    void_intervals: 60, 60, [4, 1_000_000];
+    /// Repair backlog, at the declared rate, above which an operator is assigned repairs last
+    repair_backlog_intervals: 15, 15, [1, 100_000];
+    /// Time between an operator's scheduled audits
+    audit_period_intervals: 360, 360, [1, 1 << 24];
+    /// Scheduled audits that together cover as many chunks as an operator claims
+    audits_per_scan: 24, 24, [1, 10_000];
+    /// Randomly sampled chunks in an answer to a scheduled audit
+    audit_sample_count: 8, 8, [1, 32];
+    /// Randomly sampled chunks in an answer to a demand
+    demand_sample_count: 24, 24, [1, 64];
+    /// Expected number of scanned chunks under an audit's threshold
+    audit_expected_hits: 64, 64, [1, 1_024];
+    /// Chunks under the threshold that an answer must contain
+    audit_required_hits: 24, 24, [1, 128];
+    /// Most unanswered demands by one operator, and against one operator by others than its co-holders
+    max_open_demands: 32, 32, [1, 10_000];
+    /// Credits locked by a demand
+    demand_deposit: 100_000, 100_000, [0, 1 << 40];
+    /// Paid storage term of a deal
+    retention_ms: 3_650 * DAY_MS, 365 * DAY_MS, [1, 365_000 * DAY_MS];
+    /// Credits per deal
+    price_per_file: 10_000, 10_000, [1, 1 << 40];
+    /// Credits per byte for the retention term
+    price_per_byte: 1, 1, [0, 1 << 20];
+    /// Part of each price that pays block producers
+    producer_cut_ppm: 100_000, 100_000, [0, PARTS_PER_MILLION];
+    /// Part of the producers' pool that each block pays out
+    producer_payout_ppm: 2_000, 2_000, [1, PARTS_PER_MILLION];
+    /// Credits bonded per GiB of capacity
+    bond_per_gib: 100_000_000, 100_000_000, [0, 1 << 32];
+    /// Least bond of an operator
+    min_bond: 10_000_000_000, 100_000_000, [1, 1 << 56];
+    /// Time from an operator's last duty to the return of its bond
+    unbonding_intervals: 259_200, 259_200, [1, 1 << 28];
+    /// Least sealing rate that an operator may declare, in bytes a second
+    min_sealing_rate: MIB, MIB, [1, 1 << 40];
+    /// Most that the total active capacity grows in one epoch
+    capacity_growth_ppm: 200, 100_000, [1, 100 * PARTS_PER_MILLION];
+    /// Most weight that moves at one handover, as a part of the total
+    weight_step_ppm: 100_000, 100_000, [1, PARTS_PER_MILLION];
+}
+
+impl Parameters {
+    /// Returns the profile called `name`.
+    pub fn from_profile(name: &str) -> Result<Self, ParameterError> {
+        match name {
+            "production" => Ok(Self::production()),
+            "dev" => Ok(Self::dev()),
+            _ => Err(ParameterError::UnknownProfile(name.to_owned())),
+        }
+    }
+
+    /// Sets the parameter `name`. Call [`Parameters::validate`] after the last change.
+    pub fn set_by_name(&mut self, name: &str, value: &str) -> Result<(), ParameterError> {
+        let field = self.find_field(name).ok_or_else(|| ParameterError::UnknownName(name.to_owned()))?;
+        *field = value
+            .parse()
+            .map_err(|_| ParameterError::NotAnInteger { name: name.to_owned(), value: value.to_owned() })?;
+        Ok(())
+    }
+
+    /// Checks each parameter's range and the relations between parameters.
+    pub fn validate(&self) -> Result<(), ParameterError> {
+        self.validate_ranges()?;
+        check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length - 1)?;
+        check_range("deadline_intervals", self.deadline_intervals, self.idle_intervals + 1, self.void_intervals)?;
+        check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits)
+    }
+
+    /// Returns the mean time between blocks while there is work.
+    pub fn block_interval_ms(&self) -> u64 {
+        self.min_delay_ms + self.lottery_mean_ms
+    }
+
+    /// Converts a number of block intervals to milliseconds.
+    pub fn intervals_to_ms(&self, interval_count: u64) -> u64 {
+        interval_count * self.block_interval_ms()
+    }
+
+    /// Returns the minimum delay after a block whose state is idle.
+    pub fn idle_interval_ms(&self) -> u64 {
+        self.intervals_to_ms(self.idle_intervals)
+    }
+
+    /// Returns `deadline_intervals` in milliseconds.
+    pub fn deadline_ms(&self) -> u64 {
+        self.intervals_to_ms(self.deadline_intervals)
+    }
+
+    /// Returns `seal_rounds` in the type that the sealing functions take.
+    pub fn seal_rounds(&self) -> u32 {
+        self.seal_rounds as u32
+    }
+
+    /// Computes the price of a deal for a file of `size` bytes.
+    pub fn compute_price(&self, size: u64) -> Credits {
+        self.price_per_byte.saturating_mul(size).saturating_add(self.price_per_file)
+    }
+
+    /// Computes how far above the including block's height the expiry of a deal for `size` bytes may lie.
+    ///
+    /// The result is `deal_lifetime_blocks` times a power of two, so that the replay window has few classes.
+    pub fn compute_deal_lifetime(&self, size: u64) -> u64 {
+        let transfer_blocks = size.min(self.max_file_bytes) / self.deal_lifetime_bytes_per_block;
+        (1 + transfer_blocks.div_ceil(self.deal_lifetime_blocks)).next_power_of_two() * self.deal_lifetime_blocks
+    }
+
+    /// Computes the bond for `capacity_bytes`.
+    pub fn compute_bond(&self, capacity_bytes: u64) -> Credits {
+        multiply_divide(capacity_bytes, self.bond_per_gib, GIB).max(self.min_bond)
+    }
+
+    /// Computes what a copy of `chunk_count` chunks counts for in assignment and in weight.
+    pub fn compute_counted_bytes(&self, chunk_count: u64) -> u64 {
+        chunk_count.saturating_mul(CHUNK_BYTES).min(self.volume_bytes)
+    }
+
+    /// Computes a founder's starting weight, in chunks: five times the largest lead that assignment permits.
+    ///
+    /// Two of seven founders with that lead stay under a third of the weight if the factor is above four.
+    pub fn compute_founder_weight(&self) -> u64 {
+        5 * (self.assignment_band_volumes + self.max_open_volumes + 1) * (self.volume_bytes / CHUNK_BYTES)
+    }
+}
+
+/// Computes `value * numerator / denominator`, rounded down and saturated. A zero `denominator` counts as one.
+pub(crate) fn multiply_divide(value: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1))).try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,323 @@
+//! The signed records that blocks contain.
+//!
+//! Every signature travels with its key. Verifying a record thus needs no state and has the same result on every
+//! fork; applying it compares the key with the one on the ledger.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+
+use crate::chunk_proof::ChunkProof;
+use crate::codec::hash_value;
+use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
+use crate::deal::{Deal, SignedDeal, VolumePrefix};
+use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::obligation::ObligationId;
+use crate::operator::{OperatorKeys, OperatorProfile};
+
+/// A signature and the key that it verifies under.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyedSignature {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl KeyedSignature {
+    /// Signs `digest`.
+    pub fn new(keyring: &Keyring, digest: &SigningDigest) -> Self {
+        Self { key: keyring.public_key(), signature: keyring.sign(digest) }
+    }
+
+    /// Returns the check of this signature against `digest`.
+    pub fn to_check(&self, digest: SigningDigest) -> SignatureCheck {
+        SignatureCheck { key: self.key, digest, signature: self.signature }
+    }
+}
+
+/// A record that one key signs.
+pub trait Signable: BorshSerialize + Sized {
+    /// The domain tag of the signature.
+    const DOMAIN: &'static str;
+
+    /// Computes what the key signs.
+    fn compute_digest(&self, network_id: &NetworkId) -> SigningDigest {
+        SigningDigest::new(Self::DOMAIN, network_id, self)
+    }
+
+    /// Signs the record.
+    fn sign(self, network_id: &NetworkId, keyring: &Keyring) -> Signed<Self> {
+        Signed { signer: KeyedSignature::new(keyring, &self.compute_digest(network_id)), body: self }
+    }
+}
+
+/// A record with its signature.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed<T> {
+    pub body: T,
+    pub signer: KeyedSignature,
+}
+
+impl<T: Signable> Signed<T> {
+    /// Returns the check of the signature.
+    pub fn to_check(&self, network_id: &NetworkId) -> SignatureCheck {
+        self.signer.to_check(self.body.compute_digest(network_id))
+    }
+}
+
+/// A deal with its account's signature and key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyedDeal {
+    pub deal: Deal,
+    pub signer: KeyedSignature,
+}
+
+impl KeyedDeal {
+    /// Attaches `account_key`, the account's current key on the ledger.
+    pub fn new(signed: SignedDeal, account_key: PublicKey) -> Self {
+        Self { deal: signed.deal, signer: KeyedSignature { key: account_key, signature: signed.signature } }
+    }
+
+    /// Returns the check of the account's signature.
+    pub fn to_check(&self, network_id: &NetworkId) -> SignatureCheck {
+        self.signer.to_check(self.deal.compute_digest(network_id))
+    }
+}
+
+/// One holder's statement that it has checked some files of a [`DealBatch`] and has them on disk.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub operator_id: OperatorId,
+    /// One bit per deal, least significant bit first.
+    pub accepted_bitmap: Vec<u8>,
+    pub signer: KeyedSignature,
+}
+
+impl Acknowledgement {
+    /// Signs for the deals whose entry in `accepted` is true. `deals_hash` is [`DealBatch::hash_deals`].
+    pub fn new(
+        network_id: &NetworkId,
+        keyring: &Keyring,
+        operator_id: OperatorId,
+        deals_hash: &Hash,
+        accepted: &[bool],
+    ) -> Self {
+        let pack_byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
+        let accepted_bitmap = accepted.chunks(8).map(pack_byte).collect();
+        let unsigned = Self { operator_id, accepted_bitmap, signer: KeyedSignature::default() };
+        Self { signer: KeyedSignature::new(keyring, &unsigned.to_check(network_id, deals_hash).digest), ..unsigned }
+    }
+
+    /// Returns whether the holder accepts the deal at `deal_index`.
+    pub fn is_accepted(&self, deal_index: usize) -> bool {
+        self.accepted_bitmap.get(deal_index / 8).is_some_and(|byte| byte >> (deal_index % 8) & 1 == 1)
+    }
+
+    /// Returns the check of the holder's signature.
+    pub fn to_check(&self, network_id: &NetworkId, deals_hash: &Hash) -> SignatureCheck {
+        let content = (deals_hash, &self.operator_id, &self.accepted_bitmap);
+        self.signer.to_check(SigningDigest::new("acknowledgement", network_id, &content))
+    }
+}
+
+/// Deals for one volume, with its three holders' acknowledgements in any order.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealBatch {
+    pub volume_id: VolumeId,
+    pub deals: Vec<KeyedDeal>,
+    pub acknowledgements: [Acknowledgement; REPLICA_COUNT],
+}
+
+impl DealBatch {
+    /// Computes the hash that acknowledgements sign. It excludes the accounts' signatures.
+    pub fn hash_deals(volume_id: VolumeId, deals: &[KeyedDeal]) -> Hash {
+        hash_value("deal-batch", &(volume_id, deals.iter().map(|keyed| &keyed.deal).collect::<Vec<_>>()))
+    }
+
+    /// Lists the deals that all three holders accept.
+    pub fn list_acknowledged_deals(&self) -> impl Iterator<Item = &KeyedDeal> {
+        let is_acknowledged = |index| self.acknowledgements.iter().all(|holder| holder.is_accepted(index));
+        self.deals.iter().enumerate().filter_map(move |(index, deal)| is_acknowledged(index).then_some(deal))
+    }
+}
+
+/// States that a copy is sealed and on disk. Uploads, repairs and finished refreshes all use it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealRecord {
+    pub volume_id: VolumeId,
+    /// The volume's content after some block, not older than its saved part.
+    pub prefix: VolumePrefix,
+    /// At most `prefix.chunk_count`, and at least the count on the ledger.
+    pub sealed_chunk_count: u64,
+    /// The copy's root on the ledger, which is zero before its first record.
+    pub previous_root: Hash,
+    /// The Merkle root over the first `sealed_chunk_count` leaves.
+    pub replica_root: Hash,
+}
+
+/// One operator's seal records, at most one per volume. A block skips those that do not apply.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealBatch {
+    pub operator_id: OperatorId,
+    /// A recent challenge, normally `State::latest_challenge`. The batch is valid only on chains that have it.
+    pub challenge: Hash,
+    pub records: Vec<SealRecord>,
+}
+
+impl Signable for SealBatch {
+    const DOMAIN: &'static str = "seal-batch";
+}
+
+/// Obliges a holder to prove chunks of its recorded copy on the ledger.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditDemand {
+    pub volume_id: VolumeId,
+    pub holder_id: OperatorId,
+    /// The positions that failed a spot check, possibly none. The ledger adds random ones.
+    pub positions: Vec<u64>,
+}
+
+/// Answers one obligation, with proofs against the version of the copy that it names.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditAnswer {
+    pub volume_id: VolumeId,
+    pub obligation_id: ObligationId,
+    /// One proof for each of the obligation's positions, in order.
+    pub samples: Vec<ChunkProof>,
+    /// Exactly the scan's required number of hits, in increasing order of position.
+    pub hits: Vec<ChunkProof>,
+}
+
+/// Proves that a recorded replica root commits to a chunk that does not decode to the file's bytes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BadChunkReport {
+    pub volume_id: VolumeId,
+    pub holder_id: OperatorId,
+    /// The copy's current root, or one that an open obligation names.
+    pub replica_root: Hash,
+    /// The holder's proof, with `chunk.content_path` replaced by the correct path of `plaintext`.
+    pub proof: ChunkProof,
+    /// The file's real bytes in that chunk, without padding.
+    pub plaintext: Vec<u8>,
+}
+
+/// What a node does with its operator's signing key.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OperatorAction {
+    DemandAudit(AuditDemand),
+    AnswerAudit(AuditAnswer),
+    ReportBadChunk(Box<BadChunkReport>),
+    /// Withdraws the operator's own copy with this root, and the obligations on it. It may then seal a new copy.
+    ReportLoss {
+        volume_id: VolumeId,
+        replica_root: Hash,
+    },
+    /// Ends the operator's suspension for silence.
+    Resume,
+    /// Stops or restarts new assignments. Setting it closes the operator's open volumes.
+    SetDiskFull(bool),
+}
+
+/// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OperatorRecord {
+    pub operator_id: OperatorId,
+    /// See [`SealBatch::challenge`].
+    pub challenge: Hash,
+    pub action: OperatorAction,
+}
+
+impl Signable for OperatorRecord {
+    const DOMAIN: &'static str = "operator-record";
+}
+
+/// An operator's keys with their consent to an owner, so that nobody can register another's keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
+pub struct ProvenKeys {
+    pub keys: OperatorKeys,
+    pub signature: Signature,
+}
+
+impl ProvenKeys {
+    /// Signs the public keys of `keyring` over to the account `owner_id`.
+    pub fn new(network_id: &NetworkId, keyring: &Keyring, owner_id: &AccountId) -> Self {
+        let unsigned = Self { keys: OperatorKeys::from(keyring), signature: Signature::ZERO };
+        Self { signature: keyring.sign(&unsigned.to_check(network_id, owner_id).digest), ..unsigned }
+    }
+
+    /// Returns the check of the signature.
+    pub fn to_check(&self, network_id: &NetworkId, owner_id: &AccountId) -> SignatureCheck {
+        let digest = SigningDigest::new("operator-keys", network_id, &(&self.keys, owner_id));
+        SignatureCheck { key: self.keys.signing_key, digest, signature: self.signature }
+    }
+}
+
+/// What an account's key authorizes. An operator's owner is an account, whose key can stay offline.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AccountAction {
+    /// Removes credits from the ledger. `reference` tells the treasury where to pay.
+    Withdraw {
+        amount: Credits,
+        reference: String,
+    },
+    RotateKey {
+        new_key: PublicKey,
+    },
+    SetManifest {
+        manifest: FileId,
+    },
+    DemandAudit(AuditDemand),
+    /// Creates an operator that this account owns, and pays its bond.
+    RegisterOperator {
+        keys: ProvenKeys,
+        profile: OperatorProfile,
+    },
+    /// Replaces the profile, and raises the bond to what the capacity requires.
+    UpdateOperator {
+        operator_id: OperatorId,
+        profile: OperatorProfile,
+    },
+    /// Takes effect at once for records, and with the next voter set for blocks and votes.
+    RotateOperatorKeys {
+        operator_id: OperatorId,
+        keys: ProvenKeys,
+    },
+    /// Starts draining the operator's copies. The bond returns after the unbonding period.
+    ExitOperator {
+        operator_id: OperatorId,
+    },
+}
+
+/// An [`AccountAction`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountRecord {
+    pub account_id: AccountId,
+    /// Must equal the account's nonce on the ledger.
+    pub nonce: u64,
+    pub action: AccountAction,
+}
+
+impl Signable for AccountRecord {
+    const DOMAIN: &'static str = "account-record";
+}
+
+/// Credits an account against an outside payment, and creates the account if it is new.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Deposit {
+    /// Must equal the number of earlier deposits.
+    pub sequence: u64,
+    /// The key from which the account's id is derived.
+    pub first_key: PublicKey,
+    pub amount: Credits,
+    /// Identifies the outside payment.
+    pub reference: String,
+}
+
+impl Signable for Deposit {
+    const DOMAIN: &'static str = "deposit";
+}
+
+/// A deposit with the signatures of a threshold of the treasury keys.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedDeposit {
+    pub deposit: Deposit,
+    pub signers: Vec<KeyedSignature>,
+}

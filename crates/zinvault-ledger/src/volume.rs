@@ -1,0 +1,195 @@
+//! A volume's entry in the state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use zinvault_seal::merkle::Accumulator;
+
+use crate::chunk_proof::ReplicaVersion;
+use crate::deal::VolumePrefix;
+use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::obligation::Obligation;
+use crate::parameters::Parameters;
+use crate::saved::RecordedSeal;
+
+/// Why a copy does not count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SuspensionReason {
+    /// Ends with `OperatorAction::Resume`.
+    OperatorSilent,
+    /// Ends with a late answer.
+    MissedAudit,
+    /// Ends with a seal record for the whole volume.
+    MissedSeal,
+    /// Ends with a seal record for the whole volume.
+    Lost,
+    /// The second loss within one audit period. Ends like `Lost`, but only while no replacement is assigned.
+    LostRepeatedly,
+    /// Never ends.
+    BadChunk,
+}
+
+/// An operator's role in a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaStatus {
+    /// A holder in good standing.
+    Active,
+    /// A holder in good standing whose operator is leaving.
+    Draining,
+    /// A holder whose copy has not counted from `since_ms` of ledger time on.
+    Suspended { reason: SuspensionReason, since_ms: u64 },
+    /// A replacement that is not a holder yet.
+    Repairing,
+}
+
+/// One operator's copy of a volume.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Replica {
+    pub operator_id: OperatorId,
+    pub status: ReplicaStatus,
+    /// What the last seal record states.
+    pub version: ReplicaVersion,
+    /// The height of the last seal record.
+    pub seal_height: Height,
+    /// The height at which the copy was assigned.
+    pub assigned_height: Height,
+    /// The ledger time by which a copy that is shorter than the volume must progress. `None` once it has passed.
+    pub seal_deadline_ms: Option<u64>,
+    /// A cause of suspension that only sealing or replacement removes.
+    pub fault: Option<SuspensionReason>,
+    /// The ledger time of the last reported loss.
+    pub last_loss_ms: Option<u64>,
+    pub obligations: Vec<Obligation>,
+    /// The height at which a demand was last answered. Demands signed below it are stale.
+    pub answer_height: Height,
+    /// The credits that this copy has yet to earn.
+    pub escrow: Credits,
+    /// The block timestamp up to which the copy has been paid.
+    pub paid_until_ms: u64,
+}
+
+impl Replica {
+    /// Returns whether the operator is one of the volume's three holders.
+    pub fn is_holder(&self) -> bool {
+        self.status != ReplicaStatus::Repairing
+    }
+
+    /// Returns whether the operator is a holder and its copy is not suspended.
+    pub fn is_in_good_standing(&self) -> bool {
+        matches!(self.status, ReplicaStatus::Active | ReplicaStatus::Draining)
+    }
+}
+
+/// Consecutive deals of one block that are not saved yet. They are saved or voided together.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Append {
+    pub height: Height,
+    /// The ledger time of that block.
+    pub ledger_time_ms: u64,
+    /// The position of the first deal's first chunk.
+    pub first_chunk: u64,
+    /// The accumulator before these deals, to which voiding returns.
+    pub previous_accumulator: Accumulator,
+    /// The volume's content after these deals.
+    pub prefix: VolumePrefix,
+    /// What each account paid. It enters escrow when the deals are saved.
+    pub charges: BTreeMap<AccountId, Credits>,
+    /// The first three seal records of the current holders that all cover these deals.
+    pub seals: Option<[RecordedSeal; REPLICA_COUNT]>,
+}
+
+/// A sequence of files that three operators hold.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    pub id: VolumeId,
+    /// All recorded deals. It shrinks only when deals are voided.
+    pub prefix: VolumePrefix,
+    pub accumulator: Accumulator,
+    /// The deals for which a `Saved` outcome has been emitted.
+    pub saved_prefix: VolumePrefix,
+    /// The deals after `saved_prefix`, oldest first.
+    pub appends: Vec<Arc<Append>>,
+    /// The three holders, followed by their replacements if there are any.
+    pub replicas: Vec<Replica>,
+    /// In ledger time.
+    pub opened_ms: u64,
+    pub closed_height: Option<Height>,
+    /// Whether deals have been voided. Their positions are never used again.
+    pub is_truncated: bool,
+    /// The ledger time at which the deals that no copy covers are voided.
+    pub void_deadline_ms: Option<u64>,
+    /// The block timestamp at which the last deal's term ends and the volume is removed.
+    pub expires_at_ms: u64,
+}
+
+impl Volume {
+    /// Returns whether holders may start new uploads to the volume.
+    pub fn is_open(&self) -> bool {
+        self.closed_height.is_none()
+    }
+
+    /// Returns whether a block at `height` may append a file of `size` bytes, given holders in good standing.
+    ///
+    /// A closed volume takes uploads that were under way, for one deal lifetime and up to twice its deal limit.
+    pub fn can_append(&self, size: u64, height: Height, parameters: &Parameters) -> bool {
+        !self.is_truncated
+            && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
+            && self
+                .closed_height
+                .is_none_or(|closed| closed > 0 && height <= closed + parameters.compute_deal_lifetime(size))
+    }
+
+    /// Returns the copies of the three holders, suspended ones included.
+    pub fn holders(&self) -> &[Replica] {
+        self.replicas.get(..REPLICA_COUNT).unwrap_or_default()
+    }
+
+    /// Returns the copies of the replacements.
+    pub fn repairers(&self) -> &[Replica] {
+        self.replicas.get(REPLICA_COUNT..).unwrap_or_default()
+    }
+
+    /// Returns the ids of the three holders.
+    pub fn holder_ids(&self) -> [OperatorId; REPLICA_COUNT] {
+        std::array::from_fn(|index| self.replicas[index].operator_id)
+    }
+
+    /// Finds the copy of a holder or a replacement.
+    pub fn find_replica(&self, operator_id: &OperatorId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.operator_id == *operator_id)
+    }
+
+    /// Lists the holders in good standing whose recorded copies cover the first `chunk_count` chunks.
+    pub fn list_good_copies(&self, chunk_count: u64) -> impl Iterator<Item = &Replica> {
+        self.holders()
+            .iter()
+            .filter(move |holder| holder.is_in_good_standing() && holder.version.sealed_chunk_count >= chunk_count)
+    }
+
+    /// Counts the holders in good standing whose copies cover every saved file.
+    pub fn count_good_copies(&self) -> usize {
+        self.list_good_copies(self.saved_prefix.chunk_count).count()
+    }
+
+    /// Returns whether some recorded deals are not saved yet.
+    pub fn has_waiting_receipts(&self) -> bool {
+        !self.appends.is_empty()
+    }
+
+    /// Returns whether the ledger expects `operator_id` to extend its copy to the volume's length.
+    pub fn needs_sealing_by(&self, operator_id: &OperatorId) -> bool {
+        self.find_replica(operator_id).is_some_and(|replica| {
+            replica.version.sealed_chunk_count < self.prefix.chunk_count
+                && replica.fault != Some(SuspensionReason::BadChunk)
+        })
+    }
+
+    /// Returns whether a seal record may name `prefix`.
+    pub fn has_prefix(&self, prefix: &VolumePrefix) -> bool {
+        self.saved_prefix == *prefix || self.appends.iter().any(|append| append.prefix == *prefix)
+    }
+}
