@@ -68,7 +68,7 @@ static SUPPORTED_KERNELS: LazyLock<Vec<Kernel>> = LazyLock::new(|| {
         detect_kernel!("avx512", radix29::Radix29<vector::Avx512>, 2, "avx512f"),
         #[cfg(target_arch = "x86_64")]
         detect_kernel!("avx2", radix29::Radix29<vector::Avx2>, 2, "avx2"),
-        detect_kernel!("portable", portable::Radix64, 2),
+        detect_kernel!("portable", portable::Radix64, 4),
     ];
     kernels.into_iter().flatten().collect()
 });

@@ -9,7 +9,7 @@ const TOP_LIMB_BITS: usize = 256 - 4 * LIMB_BITS;
 const FOLD_FACTOR: u64 = PRIME_OFFSET << (5 * LIMB_BITS - 256);
 
 /// Only the low 52 bits of a limb count. The multiplier ignores the rest, so carries are never masked off.
-/// The top limb is below 2^48 + 2^5.
+/// The top limb is below 2^48 + 2^17.
 #[derive(Clone, Copy)]
 pub(super) struct Radix52([Avx512; 5]);
 
@@ -77,17 +77,20 @@ fn add_carries(limbs: &mut [Avx512]) {
 }
 
 /// Reduces a product whose columns are below 2^56, and whose top column is below 2^45.
+///
+/// The top limb is folded first, because all that reaches it later is small. The carry chains of the upper and the
+/// lower columns then overlap.
 #[inline(always)]
 fn reduce_columns(mut columns: [Avx512; 10]) -> Radix52 {
     let fold_factor = Avx512::splat(FOLD_FACTOR);
-    let (low, high) = columns.split_at_mut(5);
-    add_carries(high);
+    let top = columns[4].add(columns[9].multiply_64(fold_factor));
+    let bottom = columns[0].add_low_product(top.shift_right(TOP_LIMB_BITS), Avx512::splat(PRIME_OFFSET));
+    let mut limbs = [bottom, columns[1], columns[2], columns[3], top.keep_low_bits(TOP_LIMB_BITS)];
+    add_carries(&mut columns[5..9]);
     unroll!(index in [0, 1, 2, 3] {
-        add_product(low, index, high[index], fold_factor);
+        add_product(&mut limbs, index, columns[index + 5], fold_factor);
     });
-    let top = low[4].add(high[4].multiply_64(fold_factor));
-    let bottom = low[0].add_low_product(top.shift_right(TOP_LIMB_BITS), Avx512::splat(PRIME_OFFSET));
-    let mut limbs = [bottom, low[1], low[2], low[3], top.keep_low_bits(TOP_LIMB_BITS)];
+    limbs[4] = limbs[4].add_low_product(columns[8].shift_right(LIMB_BITS), fold_factor);
     add_carries(&mut limbs);
     Radix52(limbs)
 }

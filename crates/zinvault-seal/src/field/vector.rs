@@ -43,6 +43,31 @@ macro_rules! wrap_intrinsics {
     };
 }
 
+/// Defines `vpmuludq` as assembly. LLVM treats its intrinsic as a 64-bit multiplication of masked values, reassociates
+/// those, and then has to emulate some of them with several instructions.
+macro_rules! define_multiply_32 {
+    ($name:ident, $vector:ty, $register_class:ident, $feature:literal) => {
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn $name(left: $vector, right: $vector) -> $vector {
+            let product;
+            // SAFETY: The instruction belongs to the enabled feature and touches only its operand registers.
+            unsafe {
+                std::arch::asm!(
+                    "vpmuludq {}, {}, {}",
+                    lateout($register_class) product,
+                    in($register_class) left,
+                    in($register_class) right,
+                    options(pure, nomem, nostack, preserves_flags),
+                );
+            }
+            product
+        }
+    };
+}
+define_multiply_32!(multiply_32_avx2, __m256i, ymm_reg, "avx2");
+define_multiply_32!(multiply_32_avx512, __m512i, zmm_reg, "avx512f");
+
 #[derive(Clone, Copy)]
 pub(super) struct Avx2(__m256i);
 
@@ -56,7 +81,7 @@ impl Vector for Avx2 {
         fn add(self, other: Self) -> Self { Self(_mm256_add_epi64(self.0, other.0)) }
         fn and(self, other: Self) -> Self { Self(_mm256_and_si256(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
-        fn multiply_32(self, other: Self) -> Self { Self(_mm256_mul_epu32(self.0, other.0)) }
+        fn multiply_32(self, other: Self) -> Self { Self(multiply_32_avx2(self.0, other.0)) }
         fn shift_left(self, bit_count: usize) -> Self {
             Self(_mm256_sllv_epi64(self.0, Self::splat(bit_count as u64).0))
         }
@@ -89,7 +114,7 @@ impl Vector for Avx512 {
         fn add(self, other: Self) -> Self { Self(_mm512_add_epi64(self.0, other.0)) }
         fn and(self, other: Self) -> Self { Self(_mm512_and_si512(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
-        fn multiply_32(self, other: Self) -> Self { Self(_mm512_mul_epu32(self.0, other.0)) }
+        fn multiply_32(self, other: Self) -> Self { Self(multiply_32_avx512(self.0, other.0)) }
         fn shift_left(self, bit_count: usize) -> Self {
             Self(_mm512_sllv_epi64(self.0, Self::splat(bit_count as u64).0))
         }
