@@ -6,5 +6,6 @@
 pub mod durable;
 mod error;
 pub mod index;
+pub mod staging;
 
 pub use error::{IoContext, StoreError, StoreResult};

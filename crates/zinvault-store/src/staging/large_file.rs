@@ -1,0 +1,150 @@
+//! A staged file of its own: a deal frame, the file's bytes, then its outboard.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tempfile::NamedTempFile;
+use zinvault_ledger::deal::Deal;
+use zinvault_seal::Hash;
+use zinvault_seal::content::{ContentHasher, Subtree, get_outboard_length, verify_outboard};
+
+use super::{ContentMismatch, Location, StagedFile, encode_deal_frame};
+use crate::{IoContext, StoreError, StoreResult, durable};
+
+pub(super) const EXTENSION: &str = "file";
+pub(super) const PARTIAL_EXTENSION: &str = "partial";
+
+/// Bounds the dirty pages of one upload. On a journalling file system they delay the sync of every other file.
+const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+
+/// Receives a large file. Its memory is the outboard, 0.4% of the file's size.
+#[derive(Debug)]
+pub struct LargeFileWriter {
+    deal: Deal,
+    file: NamedTempFile,
+    hasher: ContentHasher,
+}
+
+impl LargeFileWriter {
+    pub(super) fn create(directory: &Path, deal: Deal) -> StoreResult<Self> {
+        let file = super::create_unique_file(directory, PARTIAL_EXTENSION)?;
+        file.as_file().write_all(&encode_deal_frame(&deal)).with_path("write", file.path())?;
+        Ok(Self { deal, file, hasher: ContentHasher::new() })
+    }
+
+    /// Hashes and writes the next `bytes` of the file.
+    pub fn append(&mut self, bytes: &[u8]) -> StoreResult<()> {
+        let previous_size = self.hasher.size();
+        self.hasher.update(bytes);
+        self.file.as_file().write_all(bytes).with_path("write", self.file.path())?;
+        if previous_size / SYNC_INTERVAL_BYTES < self.hasher.size() / SYNC_INTERVAL_BYTES {
+            self.file.as_file().sync_data().with_path("sync", self.file.path())?;
+        }
+        Ok(())
+    }
+
+    /// Compares the appended bytes with the deal.
+    pub fn verify(self) -> Result<VerifiedLargeFile, ContentMismatch> {
+        let digest = self.hasher.finalize();
+        super::check_digest(&digest, &self.deal)?;
+        Ok(VerifiedLargeFile { deal: self.deal, file: self.file, outboard: digest.outboard })
+    }
+}
+
+/// A written file that matches its deal, and is not yet durable.
+#[derive(Debug)]
+pub struct VerifiedLargeFile {
+    deal: Deal,
+    file: NamedTempFile,
+    outboard: Vec<u8>,
+}
+
+impl VerifiedLargeFile {
+    pub(super) fn persist(self) -> StoreResult<StagedFile> {
+        let mut partial_file = self.file.as_file();
+        let written = partial_file.write_all(&self.outboard).and_then(|()| partial_file.sync_data());
+        written.with_path("write", self.file.path())?;
+        let path = self.file.path().with_extension(EXTENSION);
+        let file = self.file.persist(&path).map_err(|error| error.error).with_path("rename a file to", &path)?;
+        durable::sync_parent_directory(&path).inspect_err(|_| super::delete_file(&path))?;
+        Ok(build_staged_file(self.deal, path, file))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct LargeFile {
+    path: PathBuf,
+    file: File,
+    content_offset: u64,
+    is_removed: AtomicBool,
+}
+
+impl LargeFile {
+    pub fn read_segment(&self, deal: &Deal, segment_index: u64) -> StoreResult<Vec<u8>> {
+        let segment = Subtree::for_segment(deal.size, segment_index)
+            .map_err(|error| StoreError::InvalidArgument(error.to_string()))?;
+        let content = self.read_range(segment.byte_range().start, segment.byte_count())?;
+        let read_node = |offset| -> Result<Hash, Box<dyn std::error::Error>> {
+            let mut node = Hash::ZERO;
+            self.file.read_exact_at(&mut node.0, self.content_offset + deal.size + offset)?;
+            Ok(node)
+        };
+        let result =
+            segment.build_path(read_node).and_then(|path| Ok(segment.verify(&deal.file_id, &content, &path)?));
+        result.map_err(|error| StoreError::corrupt(&self.path, error))?;
+        Ok(content)
+    }
+
+    pub fn read_outboard(&self, deal: &Deal) -> StoreResult<Vec<u8>> {
+        let outboard = self.read_range(deal.size, get_outboard_length(deal.size) as usize)?;
+        verify_outboard(&deal.file_id, deal.size, &outboard).map_err(|error| StoreError::corrupt(&self.path, error))?;
+        Ok(outboard)
+    }
+
+    /// Overwrites the deal frame. It lies within the first sector, which a disk writes atomically.
+    pub fn write_header(&self, deal: &Deal) -> StoreResult<()> {
+        self.file.write_all_at(&encode_deal_frame(deal), 0).with_path("write", &self.path)
+    }
+
+    pub fn sync(&self) -> StoreResult<()> {
+        self.file.sync_data().with_path("sync", &self.path)
+    }
+
+    pub fn mark_removed(&self) {
+        self.is_removed.store(true, Ordering::SeqCst);
+    }
+
+    fn read_range(&self, offset: u64, length: usize) -> StoreResult<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, self.content_offset + offset).with_path("read", &self.path)?;
+        Ok(bytes)
+    }
+}
+
+impl Drop for LargeFile {
+    fn drop(&mut self) {
+        if *self.is_removed.get_mut() {
+            super::delete_file(&self.path);
+        }
+    }
+}
+
+/// Opens the complete file at `path`, or deletes it if its deal frame is damaged.
+pub(super) fn recover_large_file(path: PathBuf) -> StoreResult<Option<StagedFile>> {
+    let mut file = File::options().read(true).write(true).open(&path).with_path("open", &path)?;
+    let Some((deal, _)) = super::read_deal_frame(&mut file, &path)? else {
+        tracing::warn!(path = %path.display(), "deleting a staged file with a damaged header");
+        return durable::remove_optional_file(&path).map(|()| None);
+    };
+    Ok(Some(build_staged_file(deal, path, file)))
+}
+
+fn build_staged_file(deal: Deal, path: PathBuf, file: File) -> StagedFile {
+    let content_offset = encode_deal_frame(&deal).len() as u64;
+    let large_file = LargeFile { path, file, content_offset, is_removed: AtomicBool::new(false) };
+    StagedFile { deal, location: Location::OwnFile(Arc::new(large_file)) }
+}

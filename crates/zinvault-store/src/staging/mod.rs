@@ -1,0 +1,276 @@
+//! Acknowledged plaintext, from its upload until the operator's seal of it is final or the deal has expired.
+//!
+//! A file of at most [`MAX_SMALL_FILE_SIZE`] is appended to a shared log, so that one `fdatasync` covers a whole batch.
+//! A larger one is streamed to a file of its own. Every read is verified against the file id, because sealing a
+//! damaged byte would be provable fraud.
+//!
+//! Additions are durable when they return. Removals are not, so a removed file may reappear after a restart, until
+//! [`StagingStore::remove_expired_files`] is called again.
+
+mod large_file;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use zinvault_ledger::codec;
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::{DealId, Height};
+use zinvault_seal::Hash;
+use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, hash_content};
+
+use self::large_file::LargeFile;
+pub use self::large_file::{LargeFileWriter, VerifiedLargeFile};
+use self::log::{Log, LogRecord};
+use crate::{IoContext, StoreError, StoreResult, durable};
+
+/// The largest file that is handled in memory and stored in the log.
+pub const MAX_SMALL_FILE_SIZE: u64 = SEGMENT_LENGTH as u64;
+
+const MAX_DEAL_FRAME_LENGTH: usize = 256;
+
+/// Why bytes are not the file that a deal names.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ContentMismatch {
+    #[error("the content has {actual} bytes, but the deal's size is {expected}")]
+    Size { actual: u64, expected: u64 },
+    #[error("the content's BLAKE3 hash is {actual}, but the deal's file_id is {expected}")]
+    FileId { actual: Hash, expected: Hash },
+    #[error("the content's SHA-256 hash is {actual}, but the deal's sha256 is {expected}")]
+    Sha256 { actual: Hash, expected: Hash },
+}
+
+fn check_digest(digest: &ContentDigest, deal: &Deal) -> Result<(), ContentMismatch> {
+    if digest.size != deal.size {
+        Err(ContentMismatch::Size { actual: digest.size, expected: deal.size })
+    } else if digest.file_id != deal.file_id {
+        Err(ContentMismatch::FileId { actual: digest.file_id, expected: deal.file_id })
+    } else if digest.sha256 != deal.sha256 {
+        Err(ContentMismatch::Sha256 { actual: digest.sha256, expected: deal.sha256 })
+    } else {
+        Ok(())
+    }
+}
+
+/// Bytes in memory that match their deal's size, BLAKE3 hash and SHA-256 hash.
+#[derive(Debug, Clone)]
+pub struct VerifiedSmallFile {
+    deal: Deal,
+    content: Bytes,
+    outboard: Bytes,
+}
+
+impl VerifiedSmallFile {
+    /// Hashes `content`, which has at most [`MAX_SMALL_FILE_SIZE`] bytes, and compares it with `deal`.
+    pub fn new(deal: Deal, content: Bytes) -> Result<Self, ContentMismatch> {
+        let digest = hash_content(&content);
+        check_digest(&digest, &deal)?;
+        Ok(Self { deal, content, outboard: digest.outboard.into() })
+    }
+
+    /// Returns the file's bytes.
+    pub fn content(&self) -> &Bytes {
+        &self.content
+    }
+}
+
+/// A staged file. It stays readable through this handle after its removal from the store.
+#[derive(Debug, Clone)]
+pub struct StagedFile {
+    deal: Deal,
+    location: Location,
+}
+
+#[derive(Debug, Clone)]
+enum Location {
+    Log(LogRecord),
+    OwnFile(Arc<LargeFile>),
+}
+
+impl StagedFile {
+    /// Reads and verifies one segment of [`SEGMENT_LENGTH`] bytes. The last segment may be shorter.
+    pub fn read_segment(&self, segment_index: u64) -> StoreResult<Vec<u8>> {
+        match &self.location {
+            Location::Log(record) => record.read_segment(&self.deal, segment_index),
+            Location::OwnFile(file) => file.read_segment(&self.deal, segment_index),
+        }
+    }
+
+    /// Reads and verifies the outboard.
+    pub fn read_outboard(&self) -> StoreResult<Bytes> {
+        match &self.location {
+            Location::Log(record) => Ok(record.outboard.clone()),
+            Location::OwnFile(file) => file.read_outboard(&self.deal).map(Bytes::from),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Index {
+    files: HashMap<DealId, StagedFile>,
+    staged_bytes: u64,
+}
+
+impl Index {
+    /// Keeps the copy with the later expiry, whose stored header outlasts every acknowledgement of the deal.
+    fn insert(&mut self, deal_id: DealId, file: StagedFile) {
+        if self.files.get(&deal_id).is_some_and(|existing| existing.deal.expiry_height > file.deal.expiry_height) {
+            return mark_removed(&file);
+        }
+        self.remove(&deal_id);
+        self.staged_bytes += file.deal.size;
+        self.files.insert(deal_id, file);
+    }
+
+    fn remove(&mut self, deal_id: &DealId) -> Option<StagedFile> {
+        let file = self.files.remove(deal_id)?;
+        self.staged_bytes -= file.deal.size;
+        mark_removed(&file);
+        Some(file)
+    }
+}
+
+/// The disk space is freed when the last handle is dropped.
+fn mark_removed(file: &StagedFile) {
+    match &file.location {
+        Location::Log(record) => record.mark_removed(),
+        Location::OwnFile(file) => file.mark_removed(),
+    }
+}
+
+/// The staging directory of one node.
+pub struct StagingStore {
+    directory: PathBuf,
+    log: Log,
+    index: Mutex<Index>,
+}
+
+impl StagingStore {
+    /// Opens or creates `directory`. Incomplete files and log records that a crash left behind are discarded.
+    pub fn open(directory: &Path) -> StoreResult<Self> {
+        durable::create_directory(directory)?;
+        let mut files = Vec::new();
+        for entry in std::fs::read_dir(directory).with_path("list", directory)? {
+            let path = entry.with_path("list", directory)?.path();
+            match path.extension().and_then(|extension| extension.to_str()) {
+                Some(log::EXTENSION) => files.extend(log::recover_log_file(path)?),
+                Some(large_file::EXTENSION) => files.extend(large_file::recover_large_file(path)?),
+                Some(large_file::PARTIAL_EXTENSION) => durable::remove_optional_file(&path)?,
+                _ => {}
+            }
+        }
+        let store = Self { directory: directory.to_owned(), log: Log::default(), index: Mutex::default() };
+        store.insert_files(files);
+        Ok(store)
+    }
+
+    /// Durably adds `files`. Concurrent calls share their `fdatasync`.
+    pub fn add_small_files(&self, files: &[VerifiedSmallFile]) -> StoreResult<()> {
+        if !files.is_empty() {
+            self.insert_files(self.log.append_files(&self.directory, files)?);
+        }
+        Ok(())
+    }
+
+    /// Starts to receive the file of `deal`. Dropping the writer deletes what it has written.
+    pub fn create_large_file(&self, deal: Deal) -> StoreResult<LargeFileWriter> {
+        LargeFileWriter::create(&self.directory, deal)
+    }
+
+    /// Durably adds `file`.
+    pub fn add_large_file(&self, file: VerifiedLargeFile) -> StoreResult<()> {
+        self.insert_files(vec![file.persist()?]);
+        Ok(())
+    }
+
+    /// If the large file of `deal` is staged, durably keeps it until `deal.expiry_height` and returns `true`.
+    pub fn extend_large_file(&self, deal: &Deal) -> StoreResult<bool> {
+        let mut index = self.index.lock();
+        let Some(StagedFile { deal: staged_deal, location: Location::OwnFile(file) }) =
+            index.files.get_mut(&deal.compute_id())
+        else {
+            return Ok(false);
+        };
+        if (staged_deal.size, staged_deal.sha256) != (deal.size, deal.sha256) {
+            return Ok(false);
+        }
+        if staged_deal.expiry_height < deal.expiry_height {
+            file.write_header(deal)?;
+            *staged_deal = *deal;
+        }
+        let file = file.clone();
+        drop(index);
+        file.sync().map(|()| true)
+    }
+
+    /// Returns the file of `deal_id`, if it is staged. It does no I/O.
+    pub fn get_file(&self, deal_id: &DealId) -> Option<StagedFile> {
+        self.index.lock().files.get(deal_id).cloned()
+    }
+
+    /// Removes the files of those `deal_ids` that are staged.
+    pub fn remove_files(&self, deal_ids: &[DealId]) {
+        let mut index = self.index.lock();
+        let removed_files: Vec<StagedFile> = deal_ids.iter().filter_map(|deal_id| index.remove(deal_id)).collect();
+        // Dropping a handle may unlink a large file, which must not delay other users of the index.
+        drop(index);
+        drop(removed_files);
+    }
+
+    /// Removes every file whose deal has an expiry height below `min_expiry_height`.
+    pub fn remove_expired_files(&self, min_expiry_height: Height) {
+        let mut index = self.index.lock();
+        let expired_files = index.files.iter().filter(|(_, file)| file.deal.expiry_height < min_expiry_height);
+        let deal_ids: Vec<DealId> = expired_files.map(|(deal_id, _)| *deal_id).collect();
+        let removed_files: Vec<StagedFile> = deal_ids.iter().filter_map(|deal_id| index.remove(deal_id)).collect();
+        drop(index);
+        drop(removed_files);
+    }
+
+    /// Returns the total size of the staged files.
+    pub fn get_staged_bytes(&self) -> u64 {
+        self.index.lock().staged_bytes
+    }
+
+    fn insert_files(&self, files: Vec<StagedFile>) {
+        let deal_ids: Vec<DealId> = files.iter().map(|file| file.deal.compute_id()).collect();
+        let mut index = self.index.lock();
+        for (deal_id, file) in deal_ids.into_iter().zip(files) {
+            index.insert(deal_id, file);
+        }
+    }
+}
+
+/// Encodes the frame that precedes a file's bytes. Its length is the same for every deal.
+fn encode_deal_frame(deal: &Deal) -> Vec<u8> {
+    let mut frame = Vec::new();
+    durable::append_frame(&mut frame, &codec::encode(deal));
+    frame
+}
+
+/// Reads a deal frame and returns it with its length, or `None` if it is truncated or fails its checksum.
+fn read_deal_frame(reader: &mut impl std::io::Read, path: &Path) -> StoreResult<Option<(Deal, u64)>> {
+    let Some(payload) = durable::read_frame(reader, MAX_DEAL_FRAME_LENGTH).with_path("read", path)? else {
+        return Ok(None);
+    };
+    let deal = codec::decode(&payload, MAX_DEAL_FRAME_LENGTH).map_err(|error| StoreError::corrupt(path, error))?;
+    Ok(Some((deal, (durable::FRAME_HEADER_LENGTH + payload.len()) as u64)))
+}
+
+/// Creates a file with a unique name in `directory`, which is deleted on drop unless it is persisted.
+fn create_unique_file(directory: &Path, extension: &str) -> StoreResult<tempfile::NamedTempFile> {
+    let suffix = format!(".{extension}");
+    let result = tempfile::Builder::new().prefix("").rand_bytes(16).suffix(&suffix).tempfile_in(directory);
+    result.with_path("create a file in", directory)
+}
+
+fn delete_file(path: &Path) {
+    if let Err(error) = durable::remove_optional_file(path) {
+        tracing::warn!(%error, "a staging file stays on disk until the next restart");
+    }
+}
