@@ -13,6 +13,7 @@ mod chain;
 mod error;
 mod files;
 pub mod server;
+mod submit;
 mod upload;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::*;
 pub use error::*;
 pub use files::*;
+pub use submit::*;
 pub use upload::*;
 
 /// The longest request body that a node decodes.
@@ -57,4 +59,5 @@ define_routes! {
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+    "/rpc/v1/submit": SubmitRequest => (), 1;
 }
