@@ -117,7 +117,7 @@ pub enum BatchError {
     Stale,
     #[error("position {position} is outside the {sealed_chunk_count} sealed chunks")]
     PositionNotSealed { position: u64, sealed_chunk_count: u64 },
-    #[error("the demander or the holder has reached the limit of {max_open_demands} open demands")]
+    #[error("a limit of {max_open_demands} open demands on the holder is reached")]
     TooManyDemands { max_open_demands: u64 },
     #[error("obligation {obligation_id} does not exist yet")]
     UnknownObligation { obligation_id: ObligationId },
@@ -143,9 +143,11 @@ impl BatchError {
         match self {
             Self::Format(_) | Self::FraudNotProven { .. } => Rejection::NeverValid,
             Self::WrongNonce { found, expected } if found < expected => Rejection::Obsolete,
-            Self::Stale | Self::KeyInUse { .. } | Self::NotOwner { .. } | Self::OperatorLeaving { .. } => {
-                Rejection::Obsolete
-            }
+            Self::Stale
+            | Self::TooManyDemands { .. }
+            | Self::KeyInUse { .. }
+            | Self::NotOwner { .. }
+            | Self::OperatorLeaving { .. } => Rejection::Obsolete,
             Self::NoDealApplies(cause) if cause.is_permanent() => Rejection::Obsolete,
             Self::BlockFull
             | Self::UnknownAccount { .. }
@@ -161,7 +163,6 @@ impl BatchError {
             | Self::UnknownPrefix { .. }
             | Self::WrongReplicaRoot { .. }
             | Self::PositionNotSealed { .. }
-            | Self::TooManyDemands { .. }
             | Self::UnknownObligation { .. }
             | Self::WrongSamples { .. }
             | Self::WrongHits { .. }

@@ -13,6 +13,7 @@ pub mod genesis;
 pub mod header;
 pub mod ids;
 pub mod light;
+pub mod lottery;
 pub mod obligation;
 pub mod operator;
 pub mod outcome;
@@ -20,6 +21,8 @@ pub mod parameters;
 mod random;
 pub mod records;
 pub mod saved;
+pub mod state;
+pub mod transition;
 pub mod volume;
 pub mod voters;
 

@@ -11,6 +11,7 @@ use crate::deal::VolumePrefix;
 use crate::error::{FormatError, ensure};
 use crate::ids::{AccountId, Credits, Height, OperatorId, VolumeId};
 use crate::parameters::Parameters;
+use crate::random::RandomStream;
 
 /// The most capacity or sealing rate that one operator may declare. It keeps sums over operators within 64 bits.
 const MAX_DECLARED_BYTES: u64 = 1 << 48;
@@ -143,14 +144,16 @@ pub struct Operator {
     /// Set when the operator misses a deadline in silence, and cleared by `OperatorAction::Resume`.
     pub is_suspended: bool,
     pub is_disk_full: bool,
+    /// Set by proven fraud. None of the operator's copies counts again.
+    pub is_expelled: bool,
     /// The height at which `is_suspended` or `is_disk_full` last changed.
     pub status_height: Height,
     /// The ledger time of the operator's last record or block.
     pub last_active_ms: u64,
     /// The ledger time of the next scheduled audit.
     pub next_audit_ms: u64,
-    /// The operator's own demands that are neither answered nor overdue.
-    pub open_demand_count: u64,
+    /// The ledger time until which assignment prefers others, after the operator failed at a copy.
+    pub probation_end_ms: u64,
     pub refresh: Option<RefreshJob>,
     /// All that has been paid to the owner for storage.
     pub storage_earnings: Credits,
@@ -161,6 +164,50 @@ pub struct Operator {
 }
 
 impl Operator {
+    /// Creates an operator without copies or active capacity.
+    pub(crate) fn new(
+        registration_index: u32,
+        owner_id: AccountId,
+        keys: OperatorKeys,
+        profile: OperatorProfile,
+        parameters: &Parameters,
+        now_ms: u64,
+    ) -> Self {
+        // The offset spreads the operators' audits over the period.
+        let period_ms = parameters.intervals_to_ms(parameters.audit_period_intervals);
+        let audit_offset_ms = RandomStream::new("audit-offset", &registration_index).draw_below(period_ms);
+        Self {
+            id: OperatorId::from_first_key(&keys.signing_key),
+            registration_index,
+            owner_id,
+            keys,
+            membership: Membership::Active,
+            bond: parameters.compute_bond(profile.capacity_bytes),
+            profile,
+            active_capacity_bytes: 0,
+            queue_position: 0,
+            usage: Usage::default(),
+            has_founder_weight: false,
+            is_suspended: false,
+            is_disk_full: false,
+            is_expelled: false,
+            status_height: 0,
+            last_active_ms: now_ms,
+            next_audit_ms: now_ms + period_ms / 4 + audit_offset_ms,
+            probation_end_ms: 0,
+            refresh: None,
+            storage_earnings: 0,
+            block_earnings: 0,
+            passed_audit_count: 0,
+            failed_audit_count: 0,
+        }
+    }
+
+    /// Returns whether the next voter set takes away the operator's founder weight.
+    pub(crate) fn is_founder_weight_lapsing(&self) -> bool {
+        self.has_founder_weight && self.usage.founding_copy_count == 0
+    }
+
     /// Returns whether the operator may be assigned new copies, given free capacity.
     pub fn is_assignable(&self) -> bool {
         self.membership == Membership::Active && !self.is_suspended && !self.is_disk_full

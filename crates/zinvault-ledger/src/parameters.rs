@@ -140,7 +140,7 @@ define_parameters! {
     audit_expected_hits: 64, 64, [1, 1_024];
     /// Chunks under the threshold that an answer must contain
     audit_required_hits: 24, 24, [1, 128];
-    /// Most unanswered demands by one operator, and against one operator by others than its co-holders
+    /// Open demands on one operator above which only its co-holders may add more
     max_open_demands: 32, 32, [1, 10_000];
     /// Credits locked by a demand
     demand_deposit: 100_000, 100_000, [0, 1 << 40];

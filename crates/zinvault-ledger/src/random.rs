@@ -18,11 +18,14 @@ impl RandomStream {
         Self(blake3::Hasher::new_keyed(&hash_value(domain, seed).0).finalize_xof())
     }
 
-    /// Draws a number below `bound`, with a bias under 2^-64. A `bound` of zero yields zero.
+    /// Draws a number below `bound`. A `bound` of zero yields zero.
+    ///
+    /// It scales a fraction instead of taking a remainder, so that a small change of `bound`, such as a total weight,
+    /// changes the result only slightly and cannot be used to grind.
     pub(crate) fn draw_below(&mut self, bound: u64) -> u64 {
-        let mut bytes = [0; 16];
+        let mut bytes = [0; 8];
         self.0.fill(&mut bytes);
-        (u128::from_le_bytes(bytes) % u128::from(bound.max(1))) as u64
+        ((u128::from(u64::from_le_bytes(bytes)) * u128::from(bound)) >> 64) as u64
     }
 
     /// Draws one of `items`, or returns `None` if there are none.

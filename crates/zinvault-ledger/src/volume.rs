@@ -8,11 +8,15 @@ use serde::Serialize;
 use zinvault_seal::merkle::Accumulator;
 
 use crate::chunk_proof::ReplicaVersion;
-use crate::deal::VolumePrefix;
+use crate::deal::{DealEntry, VolumePrefix};
+use crate::error::BatchError;
 use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::Obligation;
 use crate::parameters::Parameters;
 use crate::saved::RecordedSeal;
+
+/// A file above this size starts a new [`Append`], so that the files before it do not wait for its sealing.
+const LARGE_FILE_BYTES: u64 = 4 << 20;
 
 /// Why a copy does not count.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -73,6 +77,31 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Creates an empty copy.
+    pub(crate) fn new(operator_id: OperatorId, status: ReplicaStatus, assigned_height: Height) -> Self {
+        Self {
+            operator_id,
+            status,
+            version: ReplicaVersion::default(),
+            seal_height: 0,
+            assigned_height,
+            seal_deadline_ms: None,
+            fault: None,
+            last_loss_ms: None,
+            obligations: Vec::new(),
+            answer_height: 0,
+            escrow: 0,
+            paid_until_ms: 0,
+        }
+    }
+
+    /// Returns the ledger time at which a suspended holder's grace period ends, if its suspension has one.
+    pub(crate) fn find_grace_end_ms(&self, parameters: &Parameters) -> Option<u64> {
+        let ReplicaStatus::Suspended { reason, since_ms } = self.status else { return None };
+        let has_grace = !matches!(reason, SuspensionReason::BadChunk | SuspensionReason::LostRepeatedly);
+        has_grace.then(|| since_ms + parameters.intervals_to_ms(parameters.grace_intervals))
+    }
+
     /// Returns whether the operator is one of the volume's three holders.
     pub fn is_holder(&self) -> bool {
         self.status != ReplicaStatus::Repairing
@@ -127,9 +156,91 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Creates an open, empty volume.
+    pub(crate) fn new(id: VolumeId, holder_ids: [OperatorId; REPLICA_COUNT], height: Height, opened_ms: u64) -> Self {
+        Self {
+            id,
+            prefix: VolumePrefix::default(),
+            accumulator: Accumulator::default(),
+            saved_prefix: VolumePrefix::default(),
+            appends: Vec::new(),
+            replicas: holder_ids.map(|holder_id| Replica::new(holder_id, ReplicaStatus::Active, height)).into(),
+            opened_ms,
+            closed_height: None,
+            is_truncated: false,
+            void_deadline_ms: None,
+            expires_at_ms: u64::MAX,
+        }
+    }
+
+    /// Appends `entries`, which start at the volume's end, at ledger time `now_ms`.
+    pub(crate) fn append_entries(&mut self, entries: &[DealEntry], now_ms: u64) {
+        let is_large = |entry: &DealEntry| entry.size > LARGE_FILE_BYTES;
+        for run in entries.chunk_by(|_, next| !is_large(next)) {
+            let first = &run[0];
+            let extended = self.appends.pop_if(|last| last.height == first.height && !is_large(first));
+            let mut append = extended.map(Arc::unwrap_or_clone).unwrap_or_else(|| Append {
+                height: first.height,
+                ledger_time_ms: now_ms,
+                first_chunk: first.first_chunk,
+                previous_accumulator: self.accumulator.clone(),
+                prefix: self.prefix,
+                charges: BTreeMap::new(),
+                seals: None,
+            });
+            for entry in run {
+                self.accumulator.push(entry.compute_leaf());
+                *append.charges.entry(entry.account_id).or_default() += entry.price;
+                self.prefix.deal_count += 1;
+                self.prefix.chunk_count = entry.end_chunk();
+                self.expires_at_ms = entry.expires_at_ms;
+            }
+            self.prefix.deal_root = self.accumulator.compute_root();
+            append.prefix = self.prefix;
+            self.appends.push(Arc::new(append));
+        }
+    }
+
+    /// Finds the index of `operator_id` in `replicas`.
+    pub(crate) fn find_replica_index(&self, operator_id: &OperatorId) -> Result<usize, BatchError> {
+        let index = self.replicas.iter().position(|replica| replica.operator_id == *operator_id);
+        index.ok_or(BatchError::NotHolder { operator_id: *operator_id, volume_id: self.id })
+    }
+
+    /// Counts the holders that are to be replaced.
+    pub(crate) fn count_outgoing_holders(&self) -> usize {
+        self.holders().iter().filter(|holder| holder.status != ReplicaStatus::Active).count()
+    }
+
+    /// Returns whether the volume lacks a replacement, or has one that stalled although a holder could serve it.
+    pub(crate) fn needs_repairer(&self) -> bool {
+        let has_source = self.count_good_copies() > 0;
+        let working_repairers = self.repairers().iter().filter(|repairer| repairer.fault.is_none() || !has_source);
+        working_repairers.count() < self.count_outgoing_holders()
+    }
+
+    /// Returns the length of the longest recorded copy, in chunks.
+    pub(crate) fn longest_copy_length(&self) -> u64 {
+        self.replicas.iter().map(|replica| replica.version.sealed_chunk_count).max().unwrap_or(0)
+    }
+
     /// Returns whether holders may start new uploads to the volume.
     pub fn is_open(&self) -> bool {
         self.closed_height.is_none()
+    }
+
+    /// Returns whether the genesis document created the volume.
+    pub fn is_founding(&self) -> bool {
+        self.closed_height == Some(0)
+    }
+
+    /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, then the rest.
+    pub fn get_repair_priority(&self) -> u8 {
+        match (self.count_good_copies(), self.has_waiting_receipts()) {
+            (0 | 1, _) => 0,
+            (_, true) => 1,
+            (_, false) => 2,
+        }
     }
 
     /// Returns whether a block at `height` may append a file of `size` bytes, given holders in good standing.
@@ -137,10 +248,9 @@ impl Volume {
     /// A closed volume takes uploads that were under way, for one deal lifetime and up to twice its deal limit.
     pub fn can_append(&self, size: u64, height: Height, parameters: &Parameters) -> bool {
         !self.is_truncated
+            && !self.is_founding()
             && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
-            && self
-                .closed_height
-                .is_none_or(|closed| closed > 0 && height <= closed + parameters.compute_deal_lifetime(size))
+            && self.closed_height.is_none_or(|closed| height <= closed + parameters.compute_deal_lifetime(size))
     }
 
     /// Returns the copies of the three holders, suspended ones included.

@@ -1,0 +1,158 @@
+//! Which chunks are tickets, when a ticket is due, and who witnesses a block.
+
+use std::ops::Range;
+
+use zinvault_seal::Hash;
+
+use crate::block::TicketKind;
+use crate::deal::VolumePrefix;
+use crate::error::BlockError;
+use crate::header::WitnessProof;
+use crate::ids::{Height, NetworkId, OperatorId, VolumeId};
+use crate::random::{RandomStream, read_u64};
+use crate::state::State;
+use crate::voters::{Voter, VoterSet};
+
+/// The fractional bits of a logarithm.
+const LOG_PRECISION: u32 = 48;
+/// The natural logarithm of 2, with 64 fractional bits.
+const LN_2: u128 = 0xB172_17F7_D1CF_79AB;
+
+/// Consecutive chunks of one volume that are an operator's tickets.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TicketRange {
+    pub kind: TicketKind,
+    pub volume_id: VolumeId,
+    /// The prefix to which a ticket's deal proof leads.
+    pub prefix: VolumePrefix,
+    pub positions: Range<u64>,
+}
+
+impl TicketRange {
+    /// Returns the number of tickets.
+    pub fn ticket_count(&self) -> u64 {
+        self.positions.end - self.positions.start
+    }
+}
+
+impl State {
+    /// Lists the operator's tickets for the tip's child: what the tip appended to its volumes, then its refresh window.
+    pub fn list_ticket_ranges(&self, operator_id: &OperatorId) -> Vec<TicketRange> {
+        let mut ranges = Vec::new();
+        let mut remaining_count = self.parameters().upload_ticket_limit;
+        for volume in self.list_unsealed_volumes(operator_id) {
+            // Founding copies yield tickets as refresh work only.
+            if let Some(append) = volume.appends.iter().find(|append| append.height == self.height())
+                && append.height > 0
+                && remaining_count > 0
+                && volume.holder_ids().contains(operator_id)
+            {
+                let ticket_count = remaining_count.min(volume.prefix.chunk_count - append.first_chunk);
+                remaining_count -= ticket_count;
+                let (positions, prefix) = (append.first_chunk..append.first_chunk + ticket_count, volume.prefix);
+                ranges.push(TicketRange { kind: TicketKind::Upload, volume_id: volume.id, prefix, positions });
+            }
+        }
+        if let Some(job) = self.get_operator(operator_id).and_then(|operator| operator.refresh) {
+            let (positions, prefix) = (job.get_window(self.height(), self.parameters()), job.prefix);
+            ranges.push(TicketRange { kind: TicketKind::Refresh, volume_id: job.volume_id, prefix, positions });
+        }
+        ranges
+    }
+
+    /// Computes the earliest timestamp of a child that `ticket` wins, when the tip's witness has `witness_rank`.
+    ///
+    /// Returns `None` if the operator has no weight or no tickets.
+    pub fn compute_due_ms(&self, operator_id: &OperatorId, ticket: &Hash, witness_rank: u16) -> Option<u64> {
+        let (parameters, voters) = (self.parameters(), self.child_voters());
+        let (_, voter) = voters.find_voter(operator_id)?;
+        let ticket_count: u64 = self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum();
+        let mean_delay_ms = u128::from(parameters.lottery_mean_ms * ticket_count)
+            * u128::from(voters.compute_total_weight())
+            / u128::from(voter.weight);
+        let delay_ms = compute_exponential_variate(ticket).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
+        let fixed_delay_ms = self.min_delay_ms() + u64::from(witness_rank) * parameters.witness_timeout_ms;
+        let due_ms = u128::from(self.timestamp_ms()) + u128::from(fixed_delay_ms) + delay_ms;
+        (ticket_count > 0).then(|| due_ms.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Checks that `proof` witnesses the tip.
+    pub fn verify_witness(&self, proof: &WitnessProof) -> Result<(), BlockError> {
+        verify_witness(self.network_id(), self.voters(), self.height(), &self.tip_hash(), proof)
+    }
+}
+
+/// Computes -ln(1 - u) with [`LOG_PRECISION`] fractional bits, where u is `ticket` read as a fraction.
+fn compute_exponential_variate(ticket: &Hash) -> u128 {
+    let complement = (!read_u64(ticket)).max(1);
+    let shift = complement.leading_zeros();
+    // Each squaring of the mantissa, which lies in [1, 2) with 63 fractional bits, yields one bit of its logarithm.
+    let mut mantissa = u128::from(complement << shift);
+    let mut mantissa_log = 0;
+    for _ in 0..LOG_PRECISION {
+        mantissa = (mantissa * mantissa) >> 63;
+        let bit = mantissa >> 64;
+        mantissa >>= bit;
+        mantissa_log = mantissa_log << 1 | bit;
+    }
+    (((u128::from(shift + 1) << LOG_PRECISION) - mantissa_log) * LN_2) >> 64
+}
+
+/// Lists the witnesses for the blocks at `height` by rank: every voter once, drawn in proportion to weight.
+pub fn list_witnesses<'a>(
+    network_id: &NetworkId,
+    voters: &'a VoterSet,
+    height: Height,
+) -> impl Iterator<Item = &'a Voter> + use<'a> {
+    let mut random = RandomStream::new("witness-schedule", &(network_id, height));
+    let mut remaining_voters: Vec<_> = voters.voters.iter().collect();
+    let mut remaining_weight = voters.compute_total_weight();
+    std::iter::from_fn(move || {
+        let point = random.draw_below(remaining_weight);
+        let mut cumulative_weight = 0u64;
+        let index = remaining_voters.iter().position(|voter| {
+            cumulative_weight = cumulative_weight.saturating_add(voter.weight);
+            point < cumulative_weight
+        })?;
+        let voter = remaining_voters.remove(index);
+        remaining_weight = remaining_weight.saturating_sub(voter.weight);
+        Some(voter)
+    })
+}
+
+/// Checks that `proof` witnesses the block `block_hash` at `height`, for which `voters` is responsible.
+pub fn verify_witness(
+    network_id: &NetworkId,
+    voters: &VoterSet,
+    height: Height,
+    block_hash: &Hash,
+    proof: &WitnessProof,
+) -> Result<(), BlockError> {
+    let digest = WitnessProof::compute_digest(network_id, block_hash);
+    let witness = list_witnesses(network_id, voters, height).nth(proof.rank.into());
+    let is_valid = witness.is_some_and(|witness| witness.vrf_key.verify(&digest, &proof.vrf));
+    is_valid.then_some(()).ok_or(BlockError::BadWitness { rank: proof.rank, height })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixed_point_logarithm_is_accurate_and_monotonic() {
+        let mut random = RandomStream::new("test", &0u8);
+        let mut fractions: Vec<_> = (0..6_400).map(|index| random.draw_below(u64::MAX) >> (index % 64)).collect();
+        fractions.sort_unstable();
+        let mut previous_variate = 0;
+        for fraction in fractions {
+            let mut ticket = Hash::ZERO;
+            ticket.0[..8].copy_from_slice(&fraction.to_be_bytes());
+            let variate = compute_exponential_variate(&ticket);
+            let expected = -(-(fraction as f64) / 2f64.powi(64)).ln_1p();
+            assert!((variate as f64 / 2f64.powi(48) - expected).abs() < 1e-14 + expected * 1e-11, "{fraction}");
+            assert!(variate >= previous_variate);
+            previous_variate = variate;
+        }
+        assert_eq!(compute_exponential_variate(&Hash([255; 32])) >> LOG_PRECISION, 44);
+    }
+}

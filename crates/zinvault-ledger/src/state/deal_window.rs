@@ -1,0 +1,81 @@
+//! The ids of recent deals, which stop replays.
+//!
+//! Each block adds immutable sorted segments, so states share all earlier ids and no id is hashed twice.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+
+use crate::codec::hash_value;
+use crate::ids::{DealId, Height};
+
+/// Gives 16 filter bits per id.
+const IDS_PER_FILTER_WORD: usize = 4;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(init = compute_derived_fields)]
+struct Segment {
+    /// The last height at which these ids are replays.
+    last_height: Height,
+    sorted_ids: Vec<DealId>,
+    #[borsh(skip)]
+    hash: Hash,
+    /// A blocked Bloom filter, which answers most look-ups with one memory access.
+    #[borsh(skip)]
+    filter: Vec<u64>,
+}
+
+/// The filter word selector and the bits of one id. Ids are hashes, so their bytes serve directly.
+fn split_filter_key(id: &DealId) -> (usize, u64) {
+    let selector = u32::from_le_bytes(std::array::from_fn(|index| id.0[index]));
+    (selector as usize, id.0[4..8].iter().fold(0, |mask, byte| mask | 1 << (byte % 64)))
+}
+
+impl Segment {
+    fn compute_derived_fields(&mut self) {
+        self.hash = hash_value("deal-window-segment", self);
+        let word_count = (self.sorted_ids.len() / IDS_PER_FILTER_WORD).next_power_of_two();
+        self.filter = vec![0; word_count];
+        for (selector, mask) in self.sorted_ids.iter().map(split_filter_key) {
+            self.filter[selector & (word_count - 1)] |= mask;
+        }
+    }
+}
+
+/// See the module documentation.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DealWindow {
+    segments: Arc<Vec<Arc<Segment>>>,
+}
+
+impl DealWindow {
+    pub(crate) fn contains(&self, id: &DealId) -> bool {
+        let (selector, mask) = split_filter_key(id);
+        self.segments.iter().any(|segment| {
+            segment.filter[selector & (segment.filter.len() - 1)] & mask == mask
+                && segment.sorted_ids.binary_search(id).is_ok()
+        })
+    }
+
+    /// Drops the ids whose last height is `height`, and adds `new_ids` with their last heights.
+    pub(crate) fn advance(&mut self, height: Height, new_ids: BTreeMap<DealId, Height>) {
+        let mut ids_by_last_height = BTreeMap::<Height, Vec<DealId>>::new();
+        for (id, last_height) in new_ids {
+            ids_by_last_height.entry(last_height).or_default().push(id);
+        }
+        let segments = Arc::make_mut(&mut self.segments);
+        segments.retain(|segment| segment.last_height > height);
+        for (last_height, sorted_ids) in ids_by_last_height {
+            let mut segment = Segment { last_height, sorted_ids, hash: Hash::ZERO, filter: Vec::new() };
+            segment.sorted_ids.shrink_to_fit();
+            segment.compute_derived_fields();
+            segments.push(Arc::new(segment));
+        }
+    }
+
+    pub(crate) fn compute_hash(&self) -> Hash {
+        hash_value("deal-window", &self.segments.iter().map(|segment| segment.hash).collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,82 @@
+//! Look-up structures that are functions of the volumes, and therefore neither hashed nor stored.
+
+use imbl::OrdSet;
+
+use crate::ids::{OperatorId, VolumeId};
+use crate::parameters::Parameters;
+use crate::volume::{Replica, ReplicaStatus, Volume};
+
+/// A set of copies that can be listed by operator.
+pub(crate) type ReplicaSet = OrdSet<(OperatorId, VolumeId)>;
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct VolumeIndex {
+    pub(crate) assigned: ReplicaSet,
+    pub(crate) unsealed: ReplicaSet,
+    pub(crate) obligated: ReplicaSet,
+    pub(crate) open: OrdSet<VolumeId>,
+    /// The volumes with something to seal, repair or answer.
+    pub(crate) busy: OrdSet<VolumeId>,
+    /// The ledger time at which each volume may next change without a record.
+    pub(crate) timers: OrdSet<(u64, VolumeId)>,
+    /// The block timestamp at which each volume expires.
+    pub(crate) expiries: OrdSet<(u64, VolumeId)>,
+}
+
+impl VolumeIndex {
+    /// Replaces the entries of `old` by those of `new`, two versions of one volume.
+    pub(crate) fn update(&mut self, old: Option<&Volume>, new: Option<&Volume>, parameters: &Parameters) {
+        let change = [old, new];
+        update_set(&mut self.assigned, change, |volume| list_replica_keys(volume, |_| true));
+        update_set(&mut self.unsealed, change, |volume| {
+            list_replica_keys(volume, |replica| volume.needs_sealing_by(&replica.operator_id))
+        });
+        update_set(&mut self.obligated, change, |volume| {
+            list_replica_keys(volume, |replica| !replica.obligations.is_empty())
+        });
+        update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
+        update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
+        update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
+        update_set(&mut self.expiries, change, |volume| Some((volume.expires_at_ms, volume.id)));
+    }
+}
+
+/// Leaves unchanged keys alone, because each write copies a node that other states share.
+fn update_set<K: Ord + Copy, I: IntoIterator<Item = K>>(
+    set: &mut OrdSet<K>,
+    change: [Option<&Volume>; 2],
+    list_keys: impl Fn(&Volume) -> I,
+) {
+    let [old_keys, new_keys] = change.map(|volume| volume.into_iter().flat_map(&list_keys).collect::<Vec<_>>());
+    for key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
+        set.remove(key);
+    }
+    set.extend(new_keys.into_iter().filter(|key| !old_keys.contains(key)));
+}
+
+fn list_replica_keys(volume: &Volume, predicate: impl Fn(&&Replica) -> bool) -> Vec<(OperatorId, VolumeId)> {
+    volume.replicas.iter().filter(predicate).map(|replica| (replica.operator_id, volume.id)).collect()
+}
+
+fn is_busy(volume: &Volume) -> bool {
+    volume.has_waiting_receipts()
+        || volume.replicas.iter().any(|replica| {
+            replica.status != ReplicaStatus::Active
+                || replica.seal_deadline_ms.is_some()
+                || replica.obligations.iter().any(|obligation| obligation.demander.is_some())
+        })
+}
+
+fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
+    if volume.needs_repairer() || volume.appends.first().is_some_and(|append| append.seals.is_some()) {
+        return Some(0);
+    }
+    let closing_ms = volume.opened_ms + parameters.intervals_to_ms(parameters.volume_age_intervals);
+    let has_finished_repairer = volume.repairers().iter().any(|replica| !volume.needs_sealing_by(&replica.operator_id));
+    let replica_timers = volume.replicas.iter().flat_map(|replica| {
+        let grace_end_ms = replica.find_grace_end_ms(parameters).filter(|_| has_finished_repairer);
+        let pending_obligations = replica.obligations.iter().filter(|obligation| !obligation.is_overdue);
+        pending_obligations.map(|obligation| obligation.deadline_ms).chain(replica.seal_deadline_ms).chain(grace_end_ms)
+    });
+    replica_timers.chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
+}

@@ -1,0 +1,284 @@
+//! An ordered map that is cheap to clone and has a Merkle root: a crit-bit trie with shared nodes.
+//!
+//! The shape depends only on the keys. Hashes are computed on demand and cached in the nodes, so a root costs one
+//! hash per node that changed.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+
+use crate::codec::hash_value;
+use crate::ids::{AccountId, OperatorId, VolumeId};
+
+/// A key of fixed length.
+pub trait MapKey: Copy + Eq + BorshSerialize {
+    /// The index of this key's map among the parts of the state root.
+    const PART_INDEX: usize;
+
+    /// Returns bytes that sort as the keys do.
+    fn to_bytes(self) -> impl AsRef<[u8]>;
+}
+
+impl MapKey for AccountId {
+    const PART_INDEX: usize = 0;
+
+    fn to_bytes(self) -> impl AsRef<[u8]> {
+        self.0
+    }
+}
+
+impl MapKey for OperatorId {
+    const PART_INDEX: usize = 1;
+
+    fn to_bytes(self) -> impl AsRef<[u8]> {
+        self.0
+    }
+}
+
+impl MapKey for VolumeId {
+    const PART_INDEX: usize = 2;
+
+    fn to_bytes(self) -> impl AsRef<[u8]> {
+        self.to_be_bytes()
+    }
+}
+
+fn get_bit(key: impl MapKey, bit_index: u8) -> usize {
+    let byte = key.to_bytes().as_ref().get(usize::from(bit_index / 8)).copied().unwrap_or(0);
+    usize::from(byte >> (7 - bit_index % 8) & 1)
+}
+
+fn find_first_different_bit<K: MapKey>(left: K, right: K) -> Option<u8> {
+    let (left, right) = (left.to_bytes(), right.to_bytes());
+    let differences = left.as_ref().iter().zip(right.as_ref()).map(|(left, right)| left ^ right);
+    let (byte_index, difference) = differences.enumerate().find(|(_, difference)| *difference != 0)?;
+    Some(byte_index as u8 * 8 + difference.leading_zeros() as u8)
+}
+
+fn hash_entry(key: &impl MapKey, value: &impl BorshSerialize) -> Hash {
+    hash_value("map-entry", &(key, value))
+}
+
+fn hash_branch(bit_index: u8, children: [Hash; 2]) -> Hash {
+    hash_value("map-branch", &(bit_index, children))
+}
+
+#[derive(Clone)]
+enum Content<K, V> {
+    Entry(K, Arc<V>),
+    Branch(u8, [Arc<Node<K, V>>; 2]),
+}
+
+#[derive(Clone)]
+struct Node<K, V> {
+    hash: OnceLock<Hash>,
+    content: Content<K, V>,
+}
+
+impl<K: MapKey, V: Clone + BorshSerialize> Node<K, V> {
+    fn new(content: Content<K, V>) -> Arc<Self> {
+        Arc::new(Self { hash: OnceLock::new(), content })
+    }
+
+    fn compute_hash(&self) -> Hash {
+        *self.hash.get_or_init(|| match &self.content {
+            Content::Entry(key, value) => hash_entry(key, value),
+            Content::Branch(bit_index, [left, right]) => {
+                hash_branch(*bit_index, [left.compute_hash(), right.compute_hash()])
+            }
+        })
+    }
+
+    /// Follows the bits of `key` to an entry, and reports each branch's bit index and other child.
+    fn find_closest(&self, key: K, mut visit_sibling: impl FnMut(u8, &Self)) -> (K, &Arc<V>) {
+        let mut node = self;
+        loop {
+            match &node.content {
+                Content::Entry(key, value) => return (*key, value),
+                Content::Branch(bit_index, children) => {
+                    let side = get_bit(key, *bit_index);
+                    visit_sibling(*bit_index, &children[1 - side]);
+                    node = &children[side];
+                }
+            }
+        }
+    }
+
+    /// Unshares the branches on the path of `key` for which `should_descend` holds, and returns the next node.
+    fn descend(mut node: &mut Arc<Self>, key: K, should_descend: impl Fn(u8) -> bool) -> &mut Arc<Self> {
+        while matches!(node.content, Content::Branch(bit_index, _) if should_descend(bit_index)) {
+            let Content::Branch(bit_index, children) = Self::unshare(node) else { unreachable!("matched above") };
+            node = &mut children[get_bit(key, *bit_index)];
+        }
+        node
+    }
+
+    fn unshare(node: &mut Arc<Self>) -> &mut Content<K, V> {
+        let node = Arc::make_mut(node);
+        node.hash.take();
+        &mut node.content
+    }
+}
+
+/// See the module documentation.
+#[derive(Clone)]
+pub(crate) struct MerkleMap<K, V> {
+    root: Option<Arc<Node<K, V>>>,
+}
+
+impl<K, V> Default for MerkleMap<K, V> {
+    fn default() -> Self {
+        Self { root: None }
+    }
+}
+
+impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
+    pub(crate) fn get(&self, key: K) -> Option<&V> {
+        let (closest_key, value) = self.root.as_ref()?.find_closest(key, |_, _| {});
+        (closest_key == key).then_some(value)
+    }
+
+    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.get(key)?;
+        match Node::unshare(Node::descend(self.root.as_mut()?, key, |_| true)) {
+            Content::Entry(_, value) => Some(Arc::make_mut(value)),
+            Content::Branch(..) => None,
+        }
+    }
+
+    /// Returns the value that `key` had.
+    pub(crate) fn insert(&mut self, key: K, value: impl Into<Arc<V>>) -> Option<Arc<V>> {
+        let entry = Node::new(Content::Entry(key, value.into()));
+        let Some(root) = &mut self.root else {
+            self.root = Some(entry);
+            return None;
+        };
+        let (closest_key, closest_value) = root.find_closest(key, |_, _| {});
+        let Some(new_bit_index) = find_first_different_bit(closest_key, key) else {
+            let previous_value = closest_value.clone();
+            *Node::descend(root, key, |_| true) = entry;
+            return Some(previous_value);
+        };
+        let node = Node::descend(root, key, |bit_index| bit_index < new_bit_index);
+        let mut children = [entry, node.clone()];
+        children.rotate_left(get_bit(key, new_bit_index));
+        *node = Node::new(Content::Branch(new_bit_index, children));
+        None
+    }
+
+    pub(crate) fn remove(&mut self, key: K) -> Option<Arc<V>> {
+        let root = self.root.as_mut()?;
+        let mut parent_bit_index = 0;
+        let (closest_key, value) = root.find_closest(key, |bit_index, _| parent_bit_index = bit_index);
+        let value = (closest_key == key).then(|| value.clone())?;
+        let parent = Node::descend(root, key, |bit_index| bit_index < parent_bit_index);
+        match &parent.content {
+            Content::Branch(bit_index, children) => *parent = children[1 - get_bit(key, *bit_index)].clone(),
+            Content::Entry(..) => self.root = None,
+        }
+        Some(value)
+    }
+
+    /// Iterates in key order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        let mut stack: Vec<_> = self.root.iter().collect();
+        std::iter::from_fn(move || {
+            loop {
+                match &stack.pop()?.content {
+                    Content::Entry(key, value) => return Some((key, value.as_ref())),
+                    Content::Branch(_, [left, right]) => stack.extend([right, left]),
+                }
+            }
+        })
+    }
+
+    pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    pub(crate) fn compute_root(&self) -> Hash {
+        self.root.as_ref().map_or(Hash::ZERO, |root| root.compute_hash())
+    }
+
+    pub(crate) fn build_proof(&self, key: K) -> MapProof<K, V> {
+        let mut siblings = Vec::new();
+        let closest_entry = self.root.as_ref().map(|root| {
+            let (closest_key, value) =
+                root.find_closest(key, |bit_index, sibling| siblings.push((bit_index, sibling.compute_hash())));
+            (closest_key, V::clone(value))
+        });
+        MapProof { closest_entry, siblings }
+    }
+}
+
+impl<K: MapKey, V: Clone + BorshSerialize> BorshSerialize for MerkleMap<K, V> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.iter().collect::<Vec<_>>().serialize(writer)
+    }
+}
+
+impl<K: MapKey + BorshDeserialize, V: Clone + BorshSerialize + BorshDeserialize> BorshDeserialize for MerkleMap<K, V> {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut map = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (key, value) = <(K, V)>::deserialize_reader(reader)?;
+            map.insert(key, value);
+        }
+        Ok(map)
+    }
+}
+
+/// The path that a key's bits select. It ends at that key's entry, or at another if the key is absent.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MapProof<K, V> {
+    closest_entry: Option<(K, V)>,
+    /// From the root downward.
+    siblings: Vec<(u8, Hash)>,
+}
+
+impl<K: MapKey, V: BorshSerialize> MapProof<K, V> {
+    /// Computes the root of the map in which `key` has the returned value.
+    pub(crate) fn evaluate(&self, key: K) -> (Hash, Option<&V>) {
+        let Some((closest_key, value)) = &self.closest_entry else { return (Hash::ZERO, None) };
+        let root = self.siblings.iter().rev().fold(hash_entry(closest_key, value), |node, &(bit_index, sibling)| {
+            hash_branch(bit_index, if get_bit(key, bit_index) == 0 { [node, sibling] } else { [sibling, node] })
+        });
+        (root, (*closest_key == key).then_some(value))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::random::RandomStream;
+
+    #[test]
+    fn random_edits_match_a_btree_map_and_leave_clones_unchanged() {
+        let mut random = RandomStream::new("test", &1u8);
+        let (mut map, mut model) = (MerkleMap::<u32, u64>::default(), BTreeMap::new());
+        for step in 0..3_000 {
+            let (clone, clone_model, clone_root) = (map.clone(), model.clone(), map.compute_root());
+            let key = (random.draw_below(8) << random.draw_below(29)) as u32;
+            match random.draw_below(3) {
+                0 => assert_eq!(map.insert(key, step).map(|value| *value), model.insert(key, step)),
+                1 => assert_eq!(map.remove(key).map(|value| *value), model.remove(&key)),
+                _ => map.get_mut(key).into_iter().chain(model.get_mut(&key)).for_each(|value| *value += 1),
+            }
+            assert!(map.iter().eq(&model) && clone.iter().eq(&clone_model));
+            assert_eq!(map.compute_root() == clone_root, model == clone_model);
+            assert_eq!(map.build_proof(key).evaluate(key), (map.compute_root(), model.get(&key)));
+            let rebuilt: MerkleMap<u32, u64> = borsh::from_slice(&borsh::to_vec(&map).unwrap()).unwrap();
+            assert_eq!(rebuilt.compute_root(), map.compute_root());
+        }
+    }
+
+    #[test]
+    fn proof_of_another_key_does_not_show_absence() {
+        let mut map = MerkleMap::<u32, u64>::default();
+        (0..10).for_each(|key| drop(map.insert(key, 0)));
+        assert_ne!(map.build_proof(3).evaluate(4).0, map.compute_root());
+    }
+}

@@ -1,0 +1,302 @@
+//! The state after one block. Clones share all that they have in common.
+
+mod commitment;
+mod deal_window;
+mod founding;
+mod index;
+mod merkle_map;
+mod usage;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::Accumulator;
+
+pub use self::commitment::{
+    AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
+};
+use self::deal_window::DealWindow;
+use self::index::{ReplicaSet, VolumeIndex};
+pub use self::merkle_map::MapKey;
+use self::merkle_map::MerkleMap;
+pub(crate) use self::usage::compute_queue_distance;
+use crate::account::Account;
+use crate::deal::Deal;
+use crate::error::{DealError, ensure};
+use crate::genesis::Treasury;
+use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, VolumeId};
+use crate::obligation::Obligation;
+use crate::operator::Operator;
+use crate::parameters::Parameters;
+use crate::volume::Volume;
+use crate::voters::{VoterSet, get_set_id};
+
+/// What the genesis document fixes.
+pub(crate) struct Constants {
+    pub(crate) network_id: NetworkId,
+    pub(crate) parameters: Parameters,
+    pub(crate) treasury: Treasury,
+}
+
+/// The part of the state that belongs to no account, operator or volume.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Globals {
+    pub(crate) height: Height,
+    pub(crate) timestamp_ms: u64,
+    pub(crate) ledger_time_ms: u64,
+    /// The challenges that recent headers commit to, with those headers' heights, newest first.
+    pub(crate) recent_challenges: VecDeque<(Hash, Height)>,
+    /// The hashes of the blocks below the tip.
+    pub(crate) history: Accumulator,
+    pub(crate) voters: Arc<VoterSet>,
+    pub(crate) next_voters: Option<Arc<VoterSet>>,
+    /// The last block that somebody waits to see buried.
+    pub(crate) last_work_height: Height,
+    pub(crate) volume_count: u32,
+    pub(crate) registration_count: u32,
+    pub(crate) obligation_count: u64,
+    pub(crate) assignment_count: u64,
+    pub(crate) deposit_count: u64,
+    /// Deposits less withdrawals.
+    pub(crate) supply: Credits,
+    pub(crate) producer_pool: Credits,
+    /// The operators that the next block suspends, after a restart without them.
+    pub(crate) lost_operator_ids: Vec<OperatorId>,
+}
+
+/// The ledger after the block `tip_hash`.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) constants: Arc<Constants>,
+    pub(crate) tip_hash: Hash,
+    pub(crate) globals: Globals,
+    pub(crate) accounts: MerkleMap<AccountId, Account>,
+    pub(crate) operators: MerkleMap<OperatorId, Operator>,
+    /// Written only through `put_volume` and `remove_volume`, which maintain `index` and each operator's usage.
+    volumes: MerkleMap<VolumeId, Volume>,
+    pub(crate) deal_window: DealWindow,
+    index: VolumeIndex,
+}
+
+impl State {
+    /// Returns the genesis hash.
+    pub fn network_id(&self) -> &NetworkId {
+        &self.constants.network_id
+    }
+
+    /// Returns the network's parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.constants.parameters
+    }
+
+    /// Returns the tip's height.
+    pub fn height(&self) -> Height {
+        self.globals.height
+    }
+
+    /// Returns the tip's hash.
+    pub fn tip_hash(&self) -> Hash {
+        self.tip_hash
+    }
+
+    /// Returns the tip's timestamp.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.globals.timestamp_ms
+    }
+
+    /// Returns the time in which deadlines run. It starts at zero and advances at most one idle interval per block.
+    pub fn ledger_time_ms(&self) -> u64 {
+        self.globals.ledger_time_ms
+    }
+
+    /// Returns the challenge that the tip's header commits to, which new records should name.
+    pub fn latest_challenge(&self) -> Hash {
+        self.globals.recent_challenges.front().map_or(*self.network_id(), |(challenge, _)| *challenge)
+    }
+
+    /// Finds the height of the header that commits to `challenge`, if records may still name it.
+    pub fn find_challenge_height(&self, challenge: &Hash) -> Option<Height> {
+        self.globals.recent_challenges.iter().find_map(|(recent, height)| (recent == challenge).then_some(*height))
+    }
+
+    /// Returns the accumulator over the hashes of the blocks below the tip.
+    pub fn history(&self) -> &Accumulator {
+        &self.globals.history
+    }
+
+    /// Returns the voter set that is responsible for the tip.
+    pub fn voters(&self) -> &Arc<VoterSet> {
+        &self.globals.voters
+    }
+
+    /// Returns the set after [`State::voters`], which is known from `confirmation_depth` blocks before the handover.
+    pub fn next_voters(&self) -> Option<&Arc<VoterSet>> {
+        self.globals.next_voters.as_ref()
+    }
+
+    /// Returns the voter set that is responsible for the tip's children.
+    pub fn child_voters(&self) -> &Arc<VoterSet> {
+        let set_id = get_set_id(self.height() + 1, self.parameters().epoch_length);
+        self.next_voters().filter(|voters| voters.set_id == set_id).unwrap_or(self.voters())
+    }
+
+    /// Returns whether there is nothing to seal, repair or bury.
+    pub fn is_idle(&self) -> bool {
+        let burial_height = self.globals.last_work_height + self.parameters().confirmation_depth;
+        self.index.busy.is_empty() && self.height() >= burial_height
+    }
+
+    /// Returns the least time between the tip and its child.
+    pub fn min_delay_ms(&self) -> u64 {
+        if self.is_idle() { self.parameters().idle_interval_ms() } else { self.parameters().min_delay_ms }
+    }
+
+    /// Returns all deposits less all withdrawals.
+    pub fn supply(&self) -> Credits {
+        self.globals.supply
+    }
+
+    /// Returns the credits that later blocks pay to their producers.
+    pub fn producer_pool(&self) -> Credits {
+        self.globals.producer_pool
+    }
+
+    /// Returns the `sequence` of the next deposit.
+    pub fn next_deposit_sequence(&self) -> u64 {
+        self.globals.deposit_count
+    }
+
+    /// Sums the credits in every part of the state, which always gives [`State::supply`].
+    pub fn sum_credits(&self) -> Credits {
+        let replicas = || self.list_volumes().flat_map(|volume| &volume.replicas);
+        let appends = self.list_volumes().flat_map(|volume| &volume.appends);
+        (self.accounts.values().map(|account| account.balance))
+            .chain(self.list_operators().map(|operator| operator.bond))
+            .chain(appends.flat_map(|append| append.charges.values().copied()))
+            .chain(replicas().map(|replica| replica.escrow))
+            .chain(replicas().flat_map(|replica| &replica.obligations).map(|obligation| obligation.deposit))
+            .fold(self.producer_pool(), Credits::saturating_add)
+    }
+
+    /// Looks up an account.
+    pub fn get_account(&self, account_id: &AccountId) -> Option<&Account> {
+        self.accounts.get(*account_id)
+    }
+
+    /// Looks up an operator.
+    pub fn get_operator(&self, operator_id: &OperatorId) -> Option<&Operator> {
+        self.operators.get(*operator_id)
+    }
+
+    /// Looks up a volume.
+    pub fn get_volume(&self, volume_id: VolumeId) -> Option<&Volume> {
+        self.volumes.get(volume_id)
+    }
+
+    /// Returns the id of the next volume to open. A lower id that has no volume was removed.
+    pub fn next_volume_id(&self) -> VolumeId {
+        self.globals.volume_count
+    }
+
+    /// Lists all operators in order of id.
+    pub fn list_operators(&self) -> impl Iterator<Item = &Operator> {
+        self.operators.values()
+    }
+
+    /// Lists all volumes. This and every other list of volumes is in order of id.
+    pub fn list_volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.volumes.values()
+    }
+
+    /// Lists the volumes that take new uploads.
+    pub fn list_open_volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.index.open.iter().filter_map(|&volume_id| self.get_volume(volume_id))
+    }
+
+    /// Lists the volumes with waiting receipts, an open demand, or a holder that is to be replaced.
+    pub fn list_busy_volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.index.busy.iter().filter_map(|&volume_id| self.get_volume(volume_id))
+    }
+
+    /// Lists the volumes in which the operator is a holder or a replacement.
+    pub fn list_operator_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
+        self.list_indexed_volumes(&self.index.assigned, *operator_id)
+    }
+
+    /// Lists the volumes for which [`Volume::needs_sealing_by`] holds.
+    pub fn list_unsealed_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
+        self.list_indexed_volumes(&self.index.unsealed, *operator_id)
+    }
+
+    /// Lists the operator's unanswered obligations, overdue ones included.
+    pub fn list_obligations(
+        &self,
+        operator_id: &OperatorId,
+    ) -> impl Iterator<Item = (VolumeId, &Obligation)> + use<'_> {
+        let operator_id = *operator_id;
+        self.list_indexed_volumes(&self.index.obligated, operator_id).flat_map(move |volume| {
+            let obligations = volume.find_replica(&operator_id).into_iter().flat_map(|replica| &replica.obligations);
+            obligations.map(|obligation| (volume.id, obligation))
+        })
+    }
+
+    fn list_indexed_volumes<'a>(
+        &'a self,
+        set: &'a ReplicaSet,
+        operator_id: OperatorId,
+    ) -> impl Iterator<Item = &'a Volume> {
+        let keys = set.range((operator_id, 0)..=(operator_id, VolumeId::MAX));
+        keys.filter_map(|&(_, volume_id)| self.get_volume(volume_id))
+    }
+
+    pub(crate) fn count_open_volumes(&self) -> usize {
+        self.index.open.len()
+    }
+
+    /// Lists the volumes whose timer or expiry has been reached.
+    pub(crate) fn list_due_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
+        let timers = self.index.timers.iter().take_while(|(time_ms, _)| *time_ms <= self.ledger_time_ms());
+        let expiries = self.index.expiries.iter().take_while(|(time_ms, _)| *time_ms <= self.timestamp_ms());
+        timers.chain(expiries).map(|&(_, volume_id)| volume_id)
+    }
+
+    /// Returns whether the deal was recorded within the last two deal lifetimes. It may have been voided since.
+    pub fn has_recent_deal(&self, deal_id: &DealId) -> bool {
+        self.deal_window.contains(deal_id)
+    }
+
+    /// Checks that the tip's child could charge for `deal`, and returns the price.
+    ///
+    /// The signature, the account's key and the volume are not checked.
+    pub fn check_deal(&self, deal: &Deal) -> Result<Credits, DealError> {
+        self.check_deal_at(deal, &deal.compute_id(), self.height() + 1).map(|(price, _)| price)
+    }
+
+    pub(crate) fn check_deal_at(
+        &self,
+        deal: &Deal,
+        deal_id: &DealId,
+        height: Height,
+    ) -> Result<(Credits, &Account), DealError> {
+        let Deal { account_id, size, expiry_height, .. } = *deal;
+        let max_file_bytes = self.parameters().max_file_bytes;
+        ensure!(size <= max_file_bytes, DealError::TooLarge { size, max_file_bytes });
+        ensure!(!self.has_recent_deal(deal_id), DealError::Replay);
+        ensure!(height <= expiry_height, DealError::Expired { expiry_height, height });
+        let max_expiry_height = height + self.parameters().compute_deal_lifetime(size);
+        ensure!(expiry_height <= max_expiry_height, DealError::ExpiryTooFar { expiry_height, max_expiry_height });
+        let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
+        let (balance, price) = (account.balance, self.parameters().compute_price(size));
+        ensure!(price <= balance, DealError::InsufficientBalance { balance, price });
+        Ok((price, account))
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut fields = formatter.debug_struct("State");
+        fields.field("height", &self.height()).field("tip_hash", &self.tip_hash).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,72 @@
+//! The only writes to volumes. They keep the index and the operators' sums consistent.
+
+use std::sync::Arc;
+
+use super::State;
+use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
+use crate::operator::Usage;
+use crate::parameters::{Parameters, multiply_divide};
+use crate::volume::Volume;
+
+/// Computes how far `assigned_bytes` advance the queue position of an operator with `capacity_bytes`.
+pub(crate) fn compute_queue_distance(assigned_bytes: u64, capacity_bytes: u64) -> u64 {
+    if capacity_bytes == 0 { 0 } else { multiply_divide(assigned_bytes, 1 << 32, capacity_bytes) }
+}
+
+/// Computes one copy's part of its operator's usage, and the bytes for which it counts in the queue.
+fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Parameters) -> Option<(Usage, u64)> {
+    let replica = volume.find_replica(operator_id)?;
+    let (chunk_count, sealed_chunk_count) = (volume.prefix.chunk_count, replica.version.sealed_chunk_count);
+    let usage = Usage {
+        reserved_bytes: (chunk_count * CHUNK_BYTES).max(if volume.is_open() { parameters.volume_bytes } else { 0 }),
+        sealed_bytes: if replica.is_holder() { parameters.compute_counted_bytes(sealed_chunk_count) } else { 0 },
+        backlog_bytes: chunk_count.saturating_sub(sealed_chunk_count) * CHUNK_BYTES,
+        open_volume_count: volume.is_open().into(),
+        founding_copy_count: (volume.is_founding() && replica.assigned_height == 0).into(),
+    };
+    Some((usage, parameters.compute_counted_bytes(chunk_count)))
+}
+
+impl State {
+    pub(crate) fn put_volume(&mut self, volume: Volume) {
+        let new = Arc::new(volume);
+        let old = self.volumes.insert(new.id, new.clone());
+        self.account_for_change(old.as_deref(), Some(&new));
+    }
+
+    pub(crate) fn remove_volume(&mut self, volume_id: VolumeId) {
+        let old = self.volumes.remove(volume_id);
+        self.account_for_change(old.as_deref(), None);
+    }
+
+    fn account_for_change(&mut self, old: Option<&Volume>, new: Option<&Volume>) {
+        let parameters = &self.constants.parameters;
+        self.index.update(old, new, parameters);
+
+        let replicas = old.into_iter().chain(new).flat_map(|volume| &volume.replicas);
+        let mut operator_ids: Vec<_> = replicas.map(|replica| replica.operator_id).collect();
+        operator_ids.sort_unstable();
+        operator_ids.dedup();
+        for operator_id in operator_ids {
+            let [before, after] = [old, new].map(|volume| {
+                volume.and_then(|volume| measure_copy(volume, &operator_id, parameters)).unwrap_or_default()
+            });
+            if before != after
+                && let Some(operator) = self.operators.get_mut(operator_id)
+            {
+                let ((old_usage, old_bytes), (new_usage, new_bytes)) = (before, after);
+                let adjust = |get: fn(&Usage) -> u64| get(&operator.usage) + get(&new_usage) - get(&old_usage);
+                operator.usage = Usage {
+                    reserved_bytes: adjust(|usage| usage.reserved_bytes),
+                    sealed_bytes: adjust(|usage| usage.sealed_bytes),
+                    backlog_bytes: adjust(|usage| usage.backlog_bytes),
+                    open_volume_count: adjust(|usage| usage.open_volume_count),
+                    founding_copy_count: adjust(|usage| usage.founding_copy_count),
+                };
+                let distance =
+                    compute_queue_distance(new_bytes.saturating_sub(old_bytes), operator.active_capacity_bytes);
+                operator.queue_position = operator.queue_position.saturating_add(distance);
+            }
+        }
+    }
+}

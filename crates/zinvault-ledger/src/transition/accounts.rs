@@ -1,0 +1,131 @@
+//! Deposits, and the records that an account signs for itself or as an operator's owner.
+
+use super::Transition;
+use crate::account::Account;
+use crate::error::{BatchError, FormatError, ensure};
+use crate::ids::{AccountId, OperatorId};
+use crate::obligation::Demander;
+use crate::operator::{Membership, Operator, OperatorKeys, OperatorProfile};
+use crate::outcome::Outcome;
+use crate::records::{AccountAction, AccountRecord, Deposit, Signed, SignedDeposit};
+
+impl Transition<'_> {
+    pub(super) fn apply_deposit(&mut self, signed: &SignedDeposit) -> Result<(), BatchError> {
+        let Deposit { sequence, first_key, amount, .. } = signed.deposit;
+        let treasury = &self.state.constants.treasury;
+        let found = signed.signers.iter().filter(|signer| treasury.keys.contains(&signer.key)).count();
+        let threshold = treasury.threshold;
+        ensure!(found >= threshold as usize, FormatError::BelowTreasuryThreshold { found, threshold });
+        let globals = &mut self.state.globals;
+        let expected = globals.deposit_count;
+        ensure!(sequence == expected, BatchError::WrongNonce { found: sequence, expected });
+        globals.supply = globals.supply.checked_add(amount).ok_or(BatchError::SupplyOverflow { amount })?;
+        globals.deposit_count += 1;
+
+        let account_id = AccountId::from_first_key(&first_key);
+        if self.state.get_account(&account_id).is_none() {
+            self.state.accounts.insert(account_id, Account::new(first_key));
+        }
+        self.get_account_mut(&account_id).balance += amount;
+        self.outcomes.push(Outcome::Deposited { account_id, amount });
+        self.require_burial();
+        Ok(())
+    }
+
+    pub(super) fn apply_account_record(&mut self, signed: &Signed<AccountRecord>) -> Result<(), BatchError> {
+        let AccountRecord { account_id, nonce, ref action } = signed.body;
+        let account = self.state.get_account(&account_id).ok_or(BatchError::UnknownAccount { account_id })?;
+        ensure!(nonce == account.nonce, BatchError::WrongNonce { found: nonce, expected: account.nonce });
+        ensure!(signed.signer.key == account.key, BatchError::WrongKey { key: signed.signer.key });
+        self.apply_account_action(account_id, action)?;
+        self.get_account_mut(&account_id).nonce += 1;
+        self.require_burial();
+        Ok(())
+    }
+
+    fn apply_account_action(&mut self, account_id: AccountId, action: &AccountAction) -> Result<(), BatchError> {
+        match *action {
+            AccountAction::Withdraw { amount, ref reference } => {
+                self.debit_account(&account_id, amount)?;
+                self.state.globals.supply -= amount;
+                self.outcomes.push(Outcome::Withdrawn { account_id, amount, reference: reference.clone() });
+            }
+            AccountAction::RotateKey { new_key } => self.get_account_mut(&account_id).key = new_key,
+            AccountAction::SetManifest { manifest } => self.get_account_mut(&account_id).manifest = Some(manifest),
+            AccountAction::DemandAudit(ref demand) => {
+                self.apply_demand(Demander::Account(account_id), demand, self.height())?;
+            }
+            AccountAction::RegisterOperator { keys, ref profile } => {
+                self.register_operator(account_id, keys.keys, profile)?;
+            }
+            AccountAction::UpdateOperator { operator_id, ref profile } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.update_operator(account_id, &operator_id, profile)?;
+            }
+            AccountAction::RotateOperatorKeys { operator_id, keys } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.check_keys_unused(&keys.keys)?;
+                self.get_operator_mut(&operator_id).keys = keys.keys;
+            }
+            AccountAction::ExitOperator { operator_id } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.start_draining(&operator_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn authorize_owner(&self, account_id: AccountId, operator_id: OperatorId) -> Result<(), BatchError> {
+        let operator = self.state.get_operator(&operator_id).ok_or(BatchError::UnknownOperator { operator_id })?;
+        ensure!(operator.owner_id == account_id, BatchError::NotOwner { account_id, operator_id });
+        ensure!(operator.membership == Membership::Active, BatchError::OperatorLeaving { operator_id });
+        Ok(())
+    }
+
+    fn check_keys_unused(&self, keys: &OperatorKeys) -> Result<(), BatchError> {
+        let derived_id = OperatorId::from_first_key(&keys.signing_key);
+        let user = self.state.list_operators().find(|operator| {
+            operator.id == derived_id
+                || operator.keys.signing_key == keys.signing_key
+                || operator.keys.transport_key == keys.transport_key
+        });
+        user.map_or(Ok(()), |operator| Err(BatchError::KeyInUse { operator_id: operator.id }))
+    }
+
+    fn register_operator(
+        &mut self,
+        owner_id: AccountId,
+        keys: OperatorKeys,
+        profile: &OperatorProfile,
+    ) -> Result<(), BatchError> {
+        profile.validate_limits(self.parameters)?;
+        self.check_keys_unused(&keys)?;
+        let index = self.state.globals.registration_count;
+        let operator = Operator::new(index, owner_id, keys, profile.clone(), self.parameters, self.now_ms());
+        self.debit_account(&owner_id, operator.bond)?;
+        self.state.globals.registration_count += 1;
+        self.outcomes.push(Outcome::OperatorRegistered { operator_id: operator.id });
+        self.state.operators.insert(operator.id, operator);
+        Ok(())
+    }
+
+    /// A lower capacity takes effect at once, but no part of a bond returns before the operator exits.
+    fn update_operator(
+        &mut self,
+        owner_id: AccountId,
+        operator_id: &OperatorId,
+        profile: &OperatorProfile,
+    ) -> Result<(), BatchError> {
+        profile.validate_limits(self.parameters)?;
+        let operator = self.get_operator(operator_id);
+        let is_growing = profile.capacity_bytes > operator.profile.capacity_bytes;
+        let required_bond = if is_growing { self.parameters.compute_bond(profile.capacity_bytes) } else { 0 };
+        let added_bond = required_bond.saturating_sub(operator.bond);
+        self.debit_account(&owner_id, added_bond)?;
+        let operator = self.get_operator_mut(operator_id);
+        operator.bond += added_bond;
+        operator.active_capacity_bytes = operator.active_capacity_bytes.min(profile.capacity_bytes);
+        operator.profile.clone_from(profile);
+        Ok(())
+    }
+}

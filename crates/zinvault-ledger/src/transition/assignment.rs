@@ -1,0 +1,173 @@
+//! Fair queuing: who holds a new volume, and who replaces a failed holder.
+
+use super::Transition;
+use super::seals::compute_sealing_ms;
+use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::operator::Operator;
+use crate::outcome::Outcome;
+use crate::random::RandomStream;
+use crate::state::compute_queue_distance;
+use crate::volume::Volume;
+
+/// A small network keeps this many volumes open, so that some stay writable when a third of its operators fail.
+const MIN_OPEN_VOLUME_COUNT: usize = 16;
+/// The band has at least this many operators, if that many are eligible.
+const MIN_BAND_WIDTH: usize = 4;
+/// The attempts at rejection sampling before a draw falls back to a uniform choice.
+const MAX_DRAW_ATTEMPTS: usize = 256;
+
+/// What assignment needs to know of an assignable operator.
+#[derive(Clone, Copy)]
+struct Candidate {
+    id: OperatorId,
+    registration_index: u32,
+    queue_position: u64,
+    /// The queue position less the permitted lead. The operator is in the band if this is not above the median.
+    band_position: u64,
+    capacity_bytes: u64,
+    free_bytes: u64,
+    open_volume_count: u64,
+    backlog_bytes: u64,
+    sealing_rate: u64,
+    is_on_probation: bool,
+}
+
+/// Finds the median of `positions`, or a higher one where that leaves fewer than [`MIN_BAND_WIDTH`] at or below it.
+pub(super) fn find_reference_position(mut positions: Vec<u64>) -> u64 {
+    let Some(last_index) = positions.len().checked_sub(1) else { return 0 };
+    let index = (last_index / 2).max(MIN_BAND_WIDTH - 1).min(last_index);
+    *positions.select_nth_unstable(index).1
+}
+
+/// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
+fn prefer_candidates(candidates: &mut Vec<&Candidate>, min_count: usize, predicate: impl Fn(&Candidate) -> bool) {
+    if candidates.iter().filter(|candidate| predicate(candidate)).take(min_count).count() == min_count {
+        candidates.retain(|candidate| predicate(candidate));
+    }
+}
+
+/// Keeps the `candidates` that are not far ahead of their median, and returns that median.
+fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
+    let reference = find_reference_position(candidates.iter().map(|candidate| candidate.queue_position).collect());
+    candidates.retain(|candidate| candidate.band_position <= reference);
+    reference
+}
+
+impl Transition<'_> {
+    /// Assigns replacements for `short_volume_ids`, the most endangered first, and then opens volumes.
+    pub(super) fn assign_copies(&mut self, mut short_volume_ids: Vec<VolumeId>) {
+        let assignable = self.state.list_operators().filter(|operator| operator.is_assignable());
+        let mut candidates: Vec<_> = assignable.map(|operator| self.build_candidate(operator)).collect();
+        candidates.sort_unstable_by_key(|candidate| candidate.registration_index);
+
+        short_volume_ids.sort_by_cached_key(|&id| self.state.get_volume(id).map(Volume::get_repair_priority));
+        for volume_id in short_volume_ids {
+            while let Ok(mut volume) = self.load_volume(volume_id)
+                && volume.needs_repairer()
+                && let Some(operator_id) = self.choose_repairer(&candidates, &volume)
+            {
+                self.start_repair(&mut volume, operator_id);
+                self.state.put_volume(volume);
+                self.update_candidate(&mut candidates, &operator_id);
+            }
+        }
+
+        // A quarter of the operators' open slots stays free, or a closing volume's holders would be drawn together.
+        let slot_count = candidates.len() * self.parameters.max_open_volumes as usize;
+        let target_count = candidates.len().max(MIN_OPEN_VOLUME_COUNT).min(slot_count.div_ceil(REPLICA_COUNT + 1));
+        while self.state.count_open_volumes() < target_count
+            && let Some(holder_ids) = self.choose_holders(&candidates)
+        {
+            let volume_id = self.state.next_volume_id();
+            self.state.globals.volume_count += 1;
+            self.state.put_volume(Volume::new(volume_id, holder_ids, self.height(), self.now_ms()));
+            self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
+            holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
+        }
+    }
+
+    fn build_candidate(&self, operator: &Operator) -> Candidate {
+        let capacity_bytes = operator.active_capacity_bytes;
+        let lead_bytes = self.parameters.assignment_band_volumes * self.parameters.volume_bytes;
+        Candidate {
+            id: operator.id,
+            registration_index: operator.registration_index,
+            queue_position: operator.queue_position,
+            band_position: operator.queue_position.saturating_sub(compute_queue_distance(lead_bytes, capacity_bytes)),
+            capacity_bytes,
+            free_bytes: capacity_bytes.saturating_sub(operator.usage.reserved_bytes),
+            open_volume_count: operator.usage.open_volume_count,
+            backlog_bytes: operator.usage.backlog_bytes,
+            sealing_rate: operator.profile.sealing_rate,
+            is_on_probation: self.now_ms() < operator.probation_end_ms,
+        }
+    }
+
+    fn update_candidate(&self, candidates: &mut [Candidate], operator_id: &OperatorId) {
+        let updated = self.build_candidate(self.get_operator(operator_id));
+        if let Ok(index) = candidates.binary_search_by_key(&updated.registration_index, |old| old.registration_index) {
+            candidates[index] = updated;
+        }
+    }
+
+    fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
+        let parameters = self.parameters;
+        let mut band: Vec<_> =
+            candidates.iter().filter(|candidate| candidate.free_bytes >= parameters.volume_bytes).collect();
+        prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_on_probation);
+        let reference = restrict_to_band(&mut band);
+        band.retain(|candidate| candidate.open_volume_count < parameters.max_open_volumes);
+        if band.len() < REPLICA_COUNT {
+            return None;
+        }
+        // Only the first holder is drawn from those without an open volume, who may all come from one closed volume.
+        let mut choices = band.clone();
+        prefer_candidates(&mut choices, 1, |candidate| candidate.open_volume_count == 0);
+        let mut holder_ids = [OperatorId::ZERO; REPLICA_COUNT];
+        for holder_id in &mut holder_ids {
+            *holder_id = self.draw_candidate(&choices, reference)?;
+            band.retain(|candidate| candidate.id != *holder_id);
+            choices.clone_from(&band);
+        }
+        Some(holder_ids)
+    }
+
+    fn choose_repairer(&mut self, candidates: &[Candidate], volume: &Volume) -> Option<OperatorId> {
+        let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
+        let mut band: Vec<_> = (candidates.iter())
+            .filter(|candidate| candidate.free_bytes >= byte_count && volume.find_replica(&candidate.id).is_none())
+            .collect();
+        prefer_candidates(&mut band, 1, |candidate| !candidate.is_on_probation);
+        let compute_finish_ms =
+            |candidate: &&Candidate| compute_sealing_ms(candidate.backlog_bytes + byte_count, candidate.sealing_rate);
+        let earliest_ms = band.iter().map(compute_finish_ms).min()?;
+        let backlog_limit_ms = self.parameters.intervals_to_ms(self.parameters.repair_backlog_intervals);
+        let latest_ms = backlog_limit_ms.max(earliest_ms.saturating_add(earliest_ms / 32));
+        band.retain(|candidate| compute_finish_ms(candidate) <= latest_ms);
+        let reference = restrict_to_band(&mut band);
+        self.draw_candidate(&band, reference)
+    }
+
+    /// Draws from `band` in proportion to capacity, with double odds at or below the `reference` position.
+    ///
+    /// The draw proposes registration indices until one is accepted. An operator that enters or leaves the band thus
+    /// changes only the draws that propose it, and cannot shift a draw onto another.
+    fn draw_candidate(&mut self, band: &[&Candidate], reference: u64) -> Option<OperatorId> {
+        let get_odds =
+            |candidate: &&Candidate| candidate.capacity_bytes << u32::from(candidate.queue_position <= reference);
+        let max_odds = band.iter().map(get_odds).max()?;
+        let seed = (self.state.network_id(), self.state.globals.assignment_count);
+        let mut random = RandomStream::new("assignment", &seed);
+        self.state.globals.assignment_count += 1;
+        for _ in 0..MAX_DRAW_ATTEMPTS {
+            let proposal = random.draw_below(self.state.globals.registration_count.into()) as u32;
+            let required_odds = random.draw_below(max_odds);
+            if let Ok(index) = band.binary_search_by_key(&proposal, |candidate| candidate.registration_index)
+                && get_odds(&band[index]) > required_odds
+            {
+                return Some(band[index].id);
+            }
+        }
+        random.draw_item(band).map(|candidate| candidate.id)
+    }
+}

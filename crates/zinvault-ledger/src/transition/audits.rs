@@ -1,0 +1,243 @@
+//! Demands, scheduled audits, their answers and deadlines, and proofs of fraud.
+
+use zinvault_seal::content::Subtree;
+
+use super::Transition;
+use crate::error::{BatchError, ensure};
+use crate::ids::{Credits, Height, OperatorId, VolumeId};
+use crate::obligation::{Demander, Obligation, Scan};
+use crate::outcome::Outcome;
+use crate::parameters::multiply_divide;
+use crate::random::RandomStream;
+use crate::records::{AuditAnswer, AuditDemand, BadChunkReport};
+use crate::volume::{Replica, SuspensionReason, Volume};
+
+/// The most open demands of one demander on one holder, or on one copy where receipts wait.
+const MAX_DEMANDS_PER_DEMANDER: u64 = 4;
+/// The most copies that one scheduled audit covers.
+const MAX_COPIES_PER_AUDIT: usize = 256;
+
+impl Transition<'_> {
+    pub(super) fn apply_demand(
+        &mut self,
+        demander: Demander,
+        demand: &AuditDemand,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let mut volume = self.load_volume(demand.volume_id)?;
+        let index = volume.find_replica_index(&demand.holder_id)?;
+        let replica = &volume.replicas[index];
+        let sealed_chunk_count = replica.version.sealed_chunk_count;
+        let position = demand.positions.iter().copied().max().unwrap_or(0);
+        ensure!(position < sealed_chunk_count, BatchError::PositionNotSealed { position, sealed_chunk_count });
+        let is_duplicate = |open: &Obligation| open.demander == Some(demander) && open.version == replica.version;
+        let is_stale = signing_height < replica.answer_height || replica.obligations.iter().any(is_duplicate);
+        ensure!(!is_stale && demander != Demander::Operator(demand.holder_id), BatchError::Stale);
+        self.check_demand_limits(demander, &volume, &demand.holder_id)?;
+        let deposit = self.take_demand_deposit(demander)?;
+
+        let replica = &mut volume.replicas[index];
+        let mut random = self.create_audit_randomness(&demand.holder_id);
+        let samples = (0..self.parameters.demand_sample_count).map(|_| random.draw_below(sealed_chunk_count));
+        let positions = samples.chain(demand.positions.iter().copied()).collect();
+        self.open_obligation(volume.id, replica, positions, None, Some((demander, deposit)));
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    /// Co-holders have limits of their own, so that outsiders cannot exhaust the demands that protect receipts.
+    fn check_demand_limits(
+        &self,
+        demander: Demander,
+        volume: &Volume,
+        holder_id: &OperatorId,
+    ) -> Result<(), BatchError> {
+        let is_co_holder = matches!(demander, Demander::Operator(id) if volume.find_replica(&id).is_some());
+        let protects_receipts = is_co_holder && volume.has_waiting_receipts();
+        let (mut total_count, mut own_count) = (0, 0);
+        for (volume_id, obligation) in self.state.list_obligations(holder_id) {
+            if !protects_receipts || volume_id == volume.id {
+                total_count += u64::from(obligation.demander.is_some() && !protects_receipts);
+                own_count += u64::from(obligation.demander == Some(demander));
+            }
+        }
+        let total_limit = self.parameters.max_open_demands * if is_co_holder { 2 } else { 1 };
+        for (count, max_open_demands) in [(total_count, total_limit), (own_count, MAX_DEMANDS_PER_DEMANDER)] {
+            ensure!(count < max_open_demands, BatchError::TooManyDemands { max_open_demands });
+        }
+        Ok(())
+    }
+
+    /// The seed has nothing that the block's producer chooses.
+    fn create_audit_randomness(&self, operator_id: &OperatorId) -> RandomStream {
+        RandomStream::new("audit", &(self.state.latest_challenge(), operator_id))
+    }
+
+    /// Opens obligations on a random run of the operator's recorded chunks, which wraps around at the last volume.
+    pub(super) fn open_scheduled_audit(&mut self, operator_id: &OperatorId) {
+        let copies: Vec<_> = (self.state.list_operator_volumes(operator_id))
+            .filter_map(|volume| {
+                let holder = volume.list_good_copies(1).find(|holder| holder.operator_id == *operator_id)?;
+                Some((volume.id, holder.version.sealed_chunk_count))
+            })
+            .collect();
+        let claimed_count: u64 = copies.iter().map(|(_, chunk_count)| chunk_count).sum();
+        let mut random = self.create_audit_randomness(operator_id);
+        let run_start = random.draw_below(claimed_count);
+        let run_end = run_start + claimed_count.div_ceil(self.parameters.audits_per_scan);
+
+        let mut offset = 0;
+        let ranges = copies.iter().chain(&copies).filter_map(|&(volume_id, chunk_count)| {
+            let positions = run_start.saturating_sub(offset)..run_end.saturating_sub(offset).min(chunk_count);
+            offset += chunk_count;
+            (!positions.is_empty()).then_some((volume_id, positions))
+        });
+        for (volume_id, positions) in ranges.take(MAX_COPIES_PER_AUDIT) {
+            let Ok(mut volume) = self.load_volume(volume_id) else { continue };
+            let Ok(index) = volume.find_replica_index(operator_id) else { continue };
+            let length = positions.end - positions.start;
+            let samples =
+                (0..self.parameters.audit_sample_count).map(|_| positions.start + random.draw_below(length)).collect();
+            let scan = Scan {
+                positions,
+                key: crate::codec::hash_value("scan-key", &self.state.latest_challenge()),
+                threshold: multiply_divide(u64::MAX, self.parameters.audit_expected_hits, length),
+                required_hit_count: self.parameters.audit_required_hits.min(length) as u32,
+            };
+            self.open_obligation(volume_id, &mut volume.replicas[index], samples, Some(scan), None);
+            self.state.put_volume(volume);
+        }
+    }
+
+    fn open_obligation(
+        &mut self,
+        volume_id: VolumeId,
+        replica: &mut Replica,
+        mut positions: Vec<u64>,
+        scan: Option<Scan>,
+        demand: Option<(Demander, Credits)>,
+    ) {
+        positions.sort_unstable();
+        positions.dedup();
+        let (obligation_id, operator_id) = (self.state.globals.obligation_count, replica.operator_id);
+        self.state.globals.obligation_count += 1;
+        let (demander, deposit) = demand.unzip();
+        replica.obligations.push(Obligation {
+            id: obligation_id,
+            height: self.height(),
+            version: replica.version,
+            positions,
+            scan,
+            demander,
+            deposit: deposit.unwrap_or(0),
+            deadline_ms: self.now_ms() + self.parameters.deadline_ms(),
+            is_overdue: false,
+        });
+        self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });
+    }
+
+    pub(super) fn apply_answer(&mut self, operator_id: OperatorId, answer: &AuditAnswer) -> Result<(), BatchError> {
+        let AuditAnswer { volume_id, obligation_id, .. } = *answer;
+        let mut volume = self.load_volume(volume_id)?;
+        let replica_index = volume.find_replica_index(&operator_id)?;
+        let replica = &mut volume.replicas[replica_index];
+        ensure!(obligation_id < self.state.globals.obligation_count, BatchError::UnknownObligation { obligation_id });
+        let index = replica.obligations.iter().position(|open| open.id == obligation_id).ok_or(BatchError::Stale)?;
+        self.verify_answer(&operator_id, &replica.obligations[index], answer)?;
+
+        let mut obligation = replica.obligations.remove(index);
+        let mut payment = 0;
+        match obligation.demander {
+            None => payment = self.take_accrued_escrow(replica, volume.expires_at_ms),
+            // An account pays for the answer. An operator does not, because checking others is its duty.
+            Some(Demander::Account(_)) => payment = obligation.deposit,
+            Some(Demander::Operator(_)) => self.refund_demand_deposit(&mut obligation),
+        }
+        if obligation.demander.is_some() && obligation.version == replica.version {
+            replica.answer_height = self.height();
+        }
+        self.pay_holder(&operator_id, payment);
+        self.get_operator_mut(&operator_id).passed_audit_count += 1;
+        self.outcomes.push(Outcome::AuditPassed { volume_id, operator_id, obligation_id, payment });
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    fn verify_answer(
+        &self,
+        operator_id: &OperatorId,
+        obligation: &Obligation,
+        answer: &AuditAnswer,
+    ) -> Result<(), BatchError> {
+        let (obligation_id, hits) = (obligation.id, &answer.hits);
+        let sample_positions = answer.samples.iter().map(|proof| &proof.position);
+        ensure!(sample_positions.eq(&obligation.positions), BatchError::WrongSamples { obligation_id });
+        let has_valid_hits = obligation.scan.as_ref().map_or(hits.is_empty(), |scan| {
+            hits.len() == scan.required_hit_count as usize
+                && hits.is_sorted_by(|left, right| left.position < right.position)
+                && hits.iter().all(|hit| scan.positions.contains(&hit.position) && scan.is_hit(&hit.chunk.sealed))
+        });
+        ensure!(has_valid_hits, BatchError::WrongHits { obligation_id });
+        for proof in answer.samples.iter().chain(hits) {
+            proof.verify(self.state.network_id(), operator_id, &obligation.version, self.parameters.seal_rounds())?;
+        }
+        Ok(())
+    }
+
+    /// Marks the obligations whose deadline has passed.
+    pub(super) fn fail_overdue_obligations(&mut self, volume: &mut Volume) {
+        let (volume_id, now_ms) = (volume.id, self.now_ms());
+        for replica in &mut volume.replicas {
+            let operator_id = replica.operator_id;
+            for obligation in &mut replica.obligations {
+                if !obligation.is_overdue && obligation.deadline_ms <= now_ms {
+                    obligation.is_overdue = true;
+                    self.refund_demand_deposit(obligation);
+                    self.get_operator_mut(&operator_id).failed_audit_count += 1;
+                    self.outcomes.push(Outcome::AuditFailed { volume_id, operator_id, obligation_id: obligation.id });
+                    self.suspend_if_silent(&operator_id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn cancel_obligations(&mut self, replica: &mut Replica) {
+        for mut obligation in replica.obligations.drain(..) {
+            self.refund_demand_deposit(&mut obligation);
+        }
+    }
+
+    pub(super) fn apply_bad_chunk_report(
+        &mut self,
+        reporter_id: &OperatorId,
+        report: &BadChunkReport,
+    ) -> Result<(), BatchError> {
+        let BadChunkReport { volume_id, holder_id, replica_root, ref proof, ref plaintext } = *report;
+        let mut volume = self.load_volume(volume_id)?;
+        let index = volume.find_replica_index(&holder_id)?;
+        let replica = &mut volume.replicas[index];
+        ensure!(!self.get_operator(&holder_id).is_expelled, BatchError::Stale);
+        let version = (replica.obligations.iter().map(|obligation| &obligation.version).chain([&replica.version]))
+            .find(|version| version.replica_root == replica_root)
+            .ok_or(BatchError::WrongReplicaRoot { found: replica_root, expected: replica.version.replica_root })?;
+        proof.verify_deal(&version.prefix)?;
+        proof.verify_replica_path(&replica_root, version.sealed_chunk_count)?;
+
+        // The root commits to the sealed bytes but not to the content path, so the reporter must show that the path
+        // is right. Only then does a failed decoding incriminate the holder.
+        let entry = &proof.deal.entry;
+        let is_path_correct = Subtree::for_chunk(entry.size, proof.get_chunk_index()?)
+            .and_then(|subtree| subtree.verify(&entry.file_id, plaintext, &proof.chunk.content_path))
+            .is_ok();
+        let is_sealed =
+            proof.verify_sealing(self.state.network_id(), &holder_id, self.parameters.seal_rounds()).is_ok();
+        ensure!(is_path_correct && !is_sealed, BatchError::FraudNotProven { position: proof.position });
+
+        replica.fault = Some(SuspensionReason::BadChunk);
+        self.reset_copy(replica);
+        self.store_volume(volume);
+        let forfeited_bond = self.expel_operator(&holder_id, reporter_id);
+        self.outcomes.push(Outcome::FraudProven { volume_id, operator_id: holder_id, forfeited_bond });
+        Ok(())
+    }
+}

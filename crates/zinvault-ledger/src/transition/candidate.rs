@@ -1,0 +1,73 @@
+//! The checks of a block's header, witness proof and ticket. None reads a stored file.
+
+use crate::block::{Block, TicketKind, TicketProof};
+use crate::error::{BlockError, ensure};
+use crate::header::Header;
+use crate::outcome::Outcome;
+use crate::state::State;
+
+pub(super) fn check_parent(parent: &State, header: &Header) -> Result<(), BlockError> {
+    let Header { height, parent_hash, .. } = *header;
+    let is_child = parent_hash == parent.tip_hash() && height == parent.height() + 1;
+    is_child.then_some(()).ok_or(BlockError::WrongParent { height, parent_hash })
+}
+
+/// Checks everything that does not need the block's batches: that its producer has won the lottery on this parent.
+pub fn verify_candidate(parent: &State, block: &Block) -> Result<(), BlockError> {
+    let header = block.header();
+    let Header { producer_id, timestamp_ms, .. } = *header;
+    check_parent(parent, header)?;
+    ensure!(block.is_body_committed(), BlockError::BodyNotCommitted);
+
+    let producer_key = parent.child_voters().find_voter(&producer_id).map(|(_, voter)| voter.signing_key);
+    ensure!(producer_key == Some(header.producer_key), BlockError::UnknownProducer { producer_id });
+    let digest = header.compute_digest(parent.network_id());
+    ensure!(header.producer_key.verify(&digest, &block.signed_header.signature), BlockError::BadSignature);
+
+    let witness_rank = match (&header.parent_witness, parent.height()) {
+        (None, 0) => 0,
+        (None, _) => return Err(BlockError::Unwitnessed),
+        (Some(proof), 0) => return Err(BlockError::BadWitness { rank: proof.rank, height: 0 }),
+        (Some(proof), _) => parent.verify_witness(proof).map(|()| proof.rank)?,
+    };
+    verify_ticket(parent, header, &block.ticket)?;
+    let due_ms = parent.compute_due_ms(&producer_id, &block.ticket.compute_ticket(), witness_rank).unwrap_or(u64::MAX);
+    ensure!(timestamp_ms >= due_ms, BlockError::Early { timestamp_ms, due_ms });
+    Ok(())
+}
+
+fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Result<(), BlockError> {
+    let (volume_id, proof) = (ticket.volume_id, &ticket.proof);
+    let (position, file_id) = (proof.position, proof.deal.entry.file_id);
+    let unrecorded_error = BlockError::UnrecordedFile { file_id, volume_id };
+    let volume = parent.get_volume(volume_id).ok_or(unrecorded_error.clone())?;
+    let range = (parent.list_ticket_ranges(&header.producer_id).into_iter())
+        .find(|range| range.kind == ticket.kind && range.volume_id == volume_id && range.positions.contains(&position));
+    let Some(range) = range else {
+        let is_recorded = position < volume.prefix.chunk_count;
+        return Err(if is_recorded { BlockError::UnlistedChunk { volume_id, position } } else { unrecorded_error });
+    };
+    ensure!(proof.deal.verify(&range.prefix), unrecorded_error);
+
+    let (salt, challenge) = (proof.chunk.salt, header.compute_challenge());
+    ensure!(salt == challenge, BlockError::WrongTip { salt, challenge });
+
+    let verify_sealing = |id| proof.verify_sealing(parent.network_id(), &id, parent.parameters().seal_rounds());
+    verify_sealing(header.producer_id).map_err(|cause| {
+        let sealer_id = volume.holder_ids().into_iter().find(|&holder_id| verify_sealing(holder_id).is_ok());
+        sealer_id.map_or(BlockError::NotSealed(cause), |operator_id| BlockError::ForeignCopy { operator_id })
+    })
+}
+
+/// Checks that a block won on an upload chunk records its producer's seal of that chunk, given the block's outcomes.
+pub fn verify_ticket_record(block: &Block, outcomes: &[Outcome]) -> Result<(), BlockError> {
+    let ticket = &block.ticket;
+    let covers_ticket = |outcome: &Outcome| {
+        matches!(outcome, Outcome::SealRecorded { volume_id, operator_id, version }
+            if *volume_id == ticket.volume_id
+                && *operator_id == block.header().producer_id
+                && ticket.proof.verify_replica_path(&version.replica_root, version.sealed_chunk_count).is_ok())
+    };
+    let is_recorded = ticket.kind == TicketKind::Refresh || outcomes.iter().any(covers_ticket);
+    is_recorded.then_some(()).ok_or(BlockError::TicketNotRecorded { volume_id: ticket.volume_id })
+}

@@ -1,0 +1,166 @@
+//! A block in the middle of being applied. The sibling modules add the rules as methods.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zinvault_seal::{Hash, merkle};
+
+use super::AppliedBlock;
+use crate::batch::{Batch, VerifiedBatch};
+use crate::block::{MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof, compute_proofs_root};
+use crate::crypto::PublicKey;
+use crate::error::{BatchError, ensure};
+use crate::header::Header;
+use crate::ids::{DealId, Height, OperatorId, VolumeId};
+use crate::operator::Operator;
+use crate::outcome::{AppendedDeals, Outcome};
+use crate::parameters::Parameters;
+use crate::state::State;
+use crate::volume::Volume;
+
+/// How much of a block's limits its batches use.
+#[derive(Clone, Copy, Default)]
+struct BodySize {
+    batch_count: usize,
+    byte_count: usize,
+    deal_count: usize,
+}
+
+pub(super) struct Transition<'a> {
+    pub(super) parameters: &'a Parameters,
+    /// Its height, times and latest challenge are already those of the new block.
+    pub(super) state: State,
+    pub(super) outcomes: Vec<Outcome>,
+    pub(super) appended: BTreeMap<VolumeId, AppendedDeals>,
+    /// This block's deals, each with the last height at which its id counts as a replay.
+    pub(super) new_deal_ids: BTreeMap<DealId, Height>,
+    /// The volumes to reconcile at the end of the block.
+    pub(super) dirty_volume_ids: BTreeSet<VolumeId>,
+    body_size: BodySize,
+}
+
+impl<'a> Transition<'a> {
+    pub(super) fn new(parent: &'a State) -> Self {
+        let (outcomes, appended, new_deal_ids, dirty_volume_ids, body_size) = Default::default();
+        let (parameters, state) = (parent.parameters(), parent.clone());
+        Self { parameters, state, outcomes, appended, new_deal_ids, dirty_volume_ids, body_size }
+    }
+
+    /// Advances to the block of `header`, whose commitments are not read.
+    pub(super) fn begin_block(parent: &'a State, header: &Header) -> Self {
+        let mut transition = Self::new(parent);
+        let (globals, parameters) = (&mut transition.state.globals, parent.parameters());
+        let elapsed_ms = header.timestamp_ms.saturating_sub(globals.timestamp_ms);
+        globals.height = header.height;
+        globals.timestamp_ms = header.timestamp_ms;
+        globals.ledger_time_ms += elapsed_ms.min(parameters.idle_interval_ms());
+        globals.history.push(parent.tip_hash());
+        globals.recent_challenges.push_front((header.compute_challenge(), header.height));
+        if parent.child_voters().set_id != parent.voters().set_id {
+            (globals.voters, globals.next_voters) = (parent.child_voters().clone(), None);
+        }
+        transition.pay_producer(&header.producer_id);
+        transition
+    }
+
+    /// Applies `batch`, or returns an error and changes nothing.
+    pub(super) fn apply_batch(&mut self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        let mut size = self.body_size;
+        size.batch_count += 1;
+        size.byte_count = size.byte_count.saturating_add(batch.encoded_length());
+        size.deal_count += if let Batch::Deals(deals) = batch.batch() { deals.deals.len() } else { 0 };
+        let fits = size.batch_count <= MAX_BLOCK_BATCHES
+            && size.byte_count <= MAX_BODY_LENGTH
+            && size.deal_count as u64 <= self.parameters.max_block_deals;
+        ensure!(fits, BatchError::BlockFull);
+        match batch.batch() {
+            Batch::Deals(deals) => self.apply_deal_batch(deals),
+            Batch::Seals(signed) => self.apply_seal_batch(signed),
+            Batch::Operator(signed) => self.apply_operator_record(signed),
+            Batch::Account(signed) => self.apply_account_record(signed),
+            Batch::Deposit(signed) => self.apply_deposit(signed),
+        }?;
+        self.body_size = size;
+        Ok(())
+    }
+
+    /// Runs the end of the block, and returns `header` with its commitments filled in.
+    pub(super) fn finish_block(
+        mut self,
+        header: Header,
+        ticket: &TicketProof,
+        batches: &[VerifiedBatch],
+    ) -> (Header, AppliedBlock) {
+        let short_volume_ids = self.reconcile_volumes();
+        self.assign_copies(short_volume_ids);
+        self.advance_operators();
+        self.prepare_next_epoch();
+
+        let Self { mut state, outcomes, appended, new_deal_ids, parameters, .. } = self;
+        state.deal_window.advance(header.height, new_deal_ids);
+        state.globals.recent_challenges.truncate(parameters.challenge_lifetime_blocks as usize);
+        let record_leaves = batches.iter().map(VerifiedBatch::record_leaf);
+        let header = Header {
+            records_root: merkle::compute_root([ticket.compute_record_leaf()].into_iter().chain(record_leaves)),
+            proofs_root: compute_proofs_root(ticket, &batches.iter().map(VerifiedBatch::hash).collect::<Vec<_>>()),
+            outcomes_root: merkle::compute_root(outcomes.iter().map(Outcome::compute_leaf)),
+            outcome_count: outcomes.len() as u32,
+            state_root: state.compute_root(),
+            voter_set_hash: state.voters().compute_hash(),
+            next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
+            history_root: state.history().compute_root(),
+            ..header
+        };
+        state.tip_hash = header.compute_hash();
+        (header, AppliedBlock { state, outcomes, appended: appended.into_values().collect() })
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.state.height()
+    }
+
+    /// Returns the ledger time of the new block.
+    pub(super) fn now_ms(&self) -> u64 {
+        self.state.ledger_time_ms()
+    }
+
+    /// Keeps the chain at full pace until this block is buried.
+    pub(super) fn require_burial(&mut self) {
+        self.state.globals.last_work_height = self.height();
+    }
+
+    /// Returns an operator that a volume names or that was just looked up.
+    pub(super) fn get_operator(&self, operator_id: &OperatorId) -> &Operator {
+        self.state.get_operator(operator_id).expect("an operator is removed only when no volume names it")
+    }
+
+    /// See [`Transition::get_operator`].
+    pub(super) fn get_operator_mut(&mut self, operator_id: &OperatorId) -> &mut Operator {
+        self.state.operators.get_mut(*operator_id).expect("an operator is removed only when no volume names it")
+    }
+
+    /// Checks that `key` is the operator's current signing key.
+    pub(super) fn authenticate_operator(&self, operator_id: OperatorId, key: PublicKey) -> Result<(), BatchError> {
+        let operator = self.state.get_operator(&operator_id).ok_or(BatchError::UnknownOperator { operator_id })?;
+        ensure!(operator.keys.signing_key == key, BatchError::WrongKey { key });
+        Ok(())
+    }
+
+    /// Returns the height of the tip that the signer of `challenge` had seen.
+    pub(super) fn get_signing_height(&self, challenge: Hash) -> Result<Height, BatchError> {
+        self.state.find_challenge_height(&challenge).ok_or(BatchError::UnknownChallenge { challenge })
+    }
+
+    /// Returns a copy of the volume to edit and pass to [`Transition::store_volume`].
+    pub(super) fn load_volume(&self, volume_id: VolumeId) -> Result<Volume, BatchError> {
+        self.state.get_volume(volume_id).cloned().ok_or(BatchError::UnknownVolume { volume_id })
+    }
+
+    pub(super) fn store_volume(&mut self, volume: Volume) {
+        self.dirty_volume_ids.insert(volume.id);
+        self.state.put_volume(volume);
+    }
+
+    pub(super) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
+        self.dirty_volume_ids.extend(self.state.list_operator_volumes(operator_id).map(|volume| volume.id));
+    }
+}

@@ -1,0 +1,77 @@
+//! Charges for acknowledged deals and appends them to their volume.
+
+use super::Transition;
+use crate::deal::{Deal, DealEntry};
+use crate::error::{BatchError, DealError, ensure};
+use crate::outcome::AppendedDeals;
+use crate::records::{DealBatch, KeyedDeal};
+use crate::volume::Volume;
+
+/// A retry that is signed up to one lifetime after the deal's block expires within two.
+const REPLAY_WINDOW_LIFETIMES: u64 = 2;
+
+impl Transition<'_> {
+    pub(super) fn apply_deal_batch(&mut self, batch: &DealBatch) -> Result<(), BatchError> {
+        let volume_id = batch.volume_id;
+        let mut volume = self.load_volume(volume_id)?;
+        for acknowledgement in &batch.acknowledgements {
+            let operator_id = acknowledgement.operator_id;
+            self.authenticate_operator(operator_id, acknowledgement.signer.key)?;
+            let holder = volume.find_replica(&operator_id).filter(|holder| holder.is_in_good_standing());
+            ensure!(
+                holder.is_some_and(|holder| holder.fault.is_none()),
+                BatchError::NotHolder { operator_id, volume_id }
+            );
+        }
+
+        let mut entries: Vec<DealEntry> = Vec::with_capacity(batch.deals.len());
+        let mut reported_error = DealError::NotAcknowledged;
+        for deal in batch.list_acknowledged_deals() {
+            let first_chunk = entries.last().map_or(volume.prefix.chunk_count, DealEntry::end_chunk);
+            match self.charge_deal(deal, &volume, first_chunk) {
+                Ok(entry) => entries.push(entry),
+                // One deal that may apply later makes the whole batch worth keeping.
+                Err(error) if reported_error.is_permanent() => reported_error = error,
+                Err(_) => {}
+            }
+        }
+        ensure!(!entries.is_empty(), BatchError::NoDealApplies(reported_error));
+
+        let first_deal_index = volume.prefix.deal_count;
+        volume.append_entries(&entries, self.now_ms());
+        let prefix = volume.prefix;
+        let empty = AppendedDeals { volume_id, first_deal_index, entries: Vec::new(), prefix };
+        let appended = self.appended.entry(volume_id).or_insert(empty);
+        appended.entries.append(&mut entries);
+        appended.prefix = prefix;
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    fn charge_deal(&mut self, keyed: &KeyedDeal, volume: &Volume, first_chunk: u64) -> Result<DealEntry, DealError> {
+        let Deal { account_id, file_id, sha256, size, sequence, .. } = keyed.deal;
+        let (deal_id, height) = (keyed.deal.compute_id(), self.height());
+        ensure!(!self.new_deal_ids.contains_key(&deal_id), DealError::Replay);
+        let (price, account) = self.state.check_deal_at(&keyed.deal, &deal_id, height)?;
+        ensure!(account.key == keyed.signer.key, DealError::WrongKey { key: keyed.signer.key });
+        ensure!(volume.can_append(size, height, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
+
+        self.get_account_mut(&account_id).balance -= price;
+        let window_length = REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size);
+        self.new_deal_ids.insert(deal_id, height + window_length);
+        let recorded_at_ms = self.state.timestamp_ms();
+        let expires_at_ms = recorded_at_ms.saturating_add(self.parameters.retention_ms);
+        Ok(DealEntry {
+            account_id,
+            file_id,
+            sha256,
+            size,
+            sequence,
+            price,
+            first_chunk,
+            height,
+            recorded_at_ms,
+            expires_at_ms,
+        })
+    }
+}

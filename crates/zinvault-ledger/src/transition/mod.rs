@@ -1,0 +1,126 @@
+//! The state transition: validating, applying and building blocks.
+//!
+//! A block's batches apply in order, each atomically. The end of the block then reconciles every volume that a
+//! record touched or whose timer is due, assigns copies, and advances the operators' schedules.
+
+mod accounts;
+mod assignment;
+mod audits;
+mod builder;
+mod candidate;
+mod context;
+mod deals;
+mod epoch;
+mod money;
+mod operators;
+mod reconcile;
+mod repair;
+mod saving;
+mod seals;
+
+use zinvault_seal::merkle;
+
+pub use self::builder::{BlockTemplate, BuiltBlock, build_block};
+pub use self::candidate::{verify_candidate, verify_ticket_record};
+use self::context::Transition;
+pub use self::epoch::RestartError;
+pub use self::saving::SAVED_DELAY_BLOCKS;
+use crate::batch::{Batch, VerifiedBatch};
+use crate::block::Block;
+use crate::error::{BatchError, BlockError, ensure};
+use crate::header::Header;
+use crate::outcome::{AppendedDeals, Outcome};
+use crate::records::OperatorAction;
+use crate::saved::SavedProof;
+use crate::state::State;
+
+/// The result of applying a block.
+#[derive(Debug, Clone)]
+pub struct AppliedBlock {
+    pub state: State,
+    /// The leaves under the header's `outcomes_root`.
+    pub outcomes: Vec<Outcome>,
+    /// In order of volume id.
+    pub appended: Vec<AppendedDeals>,
+}
+
+/// Builds the proof of each `Saved` among `outcomes`, which are all those of the block at `outcome_height`.
+pub fn build_saved_proofs(outcome_height: u64, outcomes: &[Outcome]) -> Vec<SavedProof> {
+    let tree: merkle::MerkleTree = outcomes.iter().map(Outcome::compute_leaf).collect();
+    let build_proof = |(outcome_index, outcome): (u32, &Outcome)| {
+        let &Outcome::Saved(saved) = outcome else { return None };
+        Some(SavedProof { saved, outcome_height, outcome_index, path: tree.build_path(outcome_index.into())? })
+    };
+    (0..).zip(outcomes).filter_map(build_proof).collect()
+}
+
+/// Checks every rule for `block` as a child of `parent`'s tip, and applies it.
+///
+/// Whether the timestamp is near the wall clock and whether the block itself is witnessed are not checked.
+pub fn apply_block(parent: &State, block: &Block, batches: &[VerifiedBatch]) -> Result<AppliedBlock, BlockError> {
+    verify_candidate(parent, block)?;
+    apply_candidate(parent, block, batches)
+}
+
+/// Does the rest of [`apply_block`] for a block that has passed [`verify_candidate`].
+pub fn apply_candidate(parent: &State, block: &Block, batches: &[VerifiedBatch]) -> Result<AppliedBlock, BlockError> {
+    let applied = execute_block(parent, block, batches)?;
+    verify_ticket_record(block, &applied.outcomes)?;
+    Ok(applied)
+}
+
+/// Applies `block` and checks the header's commitments, but not its signature, witness proof, ticket or timestamp.
+pub fn execute_block(parent: &State, block: &Block, batches: &[VerifiedBatch]) -> Result<AppliedBlock, BlockError> {
+    let header = block.header();
+    candidate::check_parent(parent, header)?;
+    ensure!(batches.iter().map(VerifiedBatch::hash).eq(block.batch_hashes.iter().copied()), BlockError::WrongBatches);
+    let mut transition = Transition::begin_block(parent, header);
+    for (index, batch) in batches.iter().enumerate() {
+        transition.apply_batch(batch).map_err(|cause| BlockError::Batch { index, cause })?;
+    }
+    let (expected, applied) = transition.finish_block(header.clone(), &block.ticket, batches);
+    check_commitments(header, &expected)?;
+    Ok(applied)
+}
+
+fn check_commitments(header: &Header, expected: &Header) -> Result<(), BlockError> {
+    for (field, found, expected) in [
+        ("records_root", header.records_root, expected.records_root),
+        ("proofs_root", header.proofs_root, expected.proofs_root),
+        ("outcomes_root", header.outcomes_root, expected.outcomes_root),
+        ("state_root", header.state_root, expected.state_root),
+        ("voter_set_hash", header.voter_set_hash, expected.voter_set_hash),
+        ("next_voter_set_hash", header.next_voter_set_hash, expected.next_voter_set_hash),
+        ("history_root", header.history_root, expected.history_root),
+    ] {
+        ensure!(found == expected, BlockError::WrongCommitment { field, found, expected });
+    }
+    let (found, expected) = (header.outcome_count, expected.outcome_count);
+    ensure!(found == expected, BlockError::WrongOutcomeCount { found, expected });
+    Ok(())
+}
+
+/// Opens the first volumes for uploads and starts the founders' refresh jobs.
+pub(crate) fn open_first_volumes(state: State) -> State {
+    let mut transition = Transition::new(&state);
+    transition.assign_copies(Vec::new());
+    transition.advance_operators();
+    transition.state
+}
+
+impl State {
+    /// Checks that `batch` would apply as the first batch of the tip's child.
+    pub fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        let mut transition = Transition::new(self);
+        transition.state.globals.height += 1;
+        transition.apply_batch(batch)
+    }
+
+    /// If `batch` answers an open obligation, returns that obligation's deadline in ledger time.
+    pub fn find_answer_deadline_ms(&self, batch: &Batch) -> Option<u64> {
+        let Batch::Operator(signed) = batch else { return None };
+        let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return None };
+        let obligations = &self.get_volume(answer.volume_id)?.find_replica(&signed.body.operator_id)?.obligations;
+        Some(obligations.iter().find(|obligation| obligation.id == answer.obligation_id)?.deadline_ms)
+    }
+}

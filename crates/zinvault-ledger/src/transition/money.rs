@@ -1,0 +1,111 @@
+//! Transfers of credits. No sum can overflow, because deposits keep the total supply within 64 bits.
+
+use super::Transition;
+use crate::account::Account;
+use crate::error::BatchError;
+use crate::ids::{AccountId, Credits, OperatorId, REPLICA_COUNT};
+use crate::obligation::{Demander, Obligation};
+use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+use crate::volume::{Append, Replica, Volume};
+
+fn subtract_credits(source: &mut Credits, required: Credits) -> Result<(), BatchError> {
+    *source = source.checked_sub(required).ok_or(BatchError::InsufficientCredits { available: *source, required })?;
+    Ok(())
+}
+
+impl Transition<'_> {
+    /// Returns an account that the state names or that was just looked up.
+    pub(super) fn get_account_mut(&mut self, account_id: &AccountId) -> &mut Account {
+        self.state.accounts.get_mut(*account_id).expect("accounts are never removed")
+    }
+
+    pub(super) fn debit_account(&mut self, account_id: &AccountId, amount: Credits) -> Result<(), BatchError> {
+        subtract_credits(&mut self.get_account_mut(account_id).balance, amount)
+    }
+
+    pub(super) fn credit_owner(&mut self, operator_id: &OperatorId, amount: Credits) {
+        let owner_id = self.get_operator(operator_id).owner_id;
+        self.get_account_mut(&owner_id).balance += amount;
+    }
+
+    /// Pays from the pool as it stands before the block, so no record can raise its own block's reward.
+    pub(super) fn pay_producer(&mut self, producer_id: &OperatorId) {
+        let reward =
+            multiply_divide(self.state.producer_pool(), self.parameters.producer_payout_ppm, PARTS_PER_MILLION);
+        if let Some(producer) = self.state.operators.get_mut(*producer_id) {
+            producer.block_earnings = producer.block_earnings.saturating_add(reward);
+            self.state.globals.producer_pool -= reward;
+            self.credit_owner(producer_id, reward);
+            self.record_activity(producer_id);
+        }
+    }
+
+    pub(super) fn pay_holder(&mut self, operator_id: &OperatorId, amount: Credits) {
+        let operator = self.get_operator_mut(operator_id);
+        operator.storage_earnings = operator.storage_earnings.saturating_add(amount);
+        self.credit_owner(operator_id, amount);
+    }
+
+    /// Divides the charges for saved deals between the holders' escrows and the producers' pool.
+    pub(super) fn fund_escrow(&mut self, volume: &mut Volume, append: &Append) {
+        let total: Credits = append.charges.values().sum();
+        let producer_cut = multiply_divide(total, self.parameters.producer_cut_ppm, PARTS_PER_MILLION);
+        let holder_share = (total - producer_cut) / REPLICA_COUNT as u64;
+        for holder in &mut volume.replicas[..REPLICA_COUNT] {
+            if holder.escrow == 0 {
+                holder.paid_until_ms = self.state.timestamp_ms();
+            }
+            holder.escrow += holder_share;
+        }
+        self.state.globals.producer_pool += total - holder_share * REPLICA_COUNT as u64;
+    }
+
+    pub(super) fn refund_charges(&mut self, append: &Append) {
+        for (account_id, amount) in &append.charges {
+            self.get_account_mut(account_id).balance += amount;
+        }
+    }
+
+    /// Removes the part of the escrow that belongs to the time since the last payment, and returns it.
+    pub(super) fn take_accrued_escrow(&self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
+        let end_ms = self.state.timestamp_ms().min(expires_at_ms);
+        let start_ms = std::mem::replace(&mut replica.paid_until_ms, end_ms);
+        let amount =
+            multiply_divide(replica.escrow, end_ms.saturating_sub(start_ms), expires_at_ms.saturating_sub(start_ms));
+        replica.escrow -= amount;
+        amount
+    }
+
+    /// Settles a copy that leaves the ledger, and returns the escrow that it did not earn.
+    pub(super) fn settle_copy(&mut self, mut replica: Replica, expires_at_ms: u64) -> Credits {
+        self.cancel_obligations(&mut replica);
+        if replica.is_in_good_standing() {
+            let payment = self.take_accrued_escrow(&mut replica, expires_at_ms);
+            self.pay_holder(&replica.operator_id, payment);
+        }
+        replica.escrow
+    }
+
+    /// An operator's deposit comes from its bond, so that its node's key cannot spend the owner's balance.
+    pub(super) fn take_demand_deposit(&mut self, demander: Demander) -> Result<Credits, BatchError> {
+        let deposit = self.parameters.demand_deposit;
+        subtract_credits(self.get_deposit_source(demander), deposit).map(|()| deposit)
+    }
+
+    pub(super) fn refund_demand_deposit(&mut self, obligation: &mut Obligation) {
+        if let Some(demander) = obligation.demander {
+            *self.get_deposit_source(demander) += std::mem::take(&mut obligation.deposit);
+        }
+    }
+
+    /// The pool takes the place of an operator that has left the network.
+    fn get_deposit_source(&mut self, demander: Demander) -> &mut Credits {
+        match demander {
+            Demander::Account(account_id) => &mut self.get_account_mut(&account_id).balance,
+            Demander::Operator(operator_id) => match self.state.operators.get_mut(operator_id) {
+                Some(operator) => &mut operator.bond,
+                None => &mut self.state.globals.producer_pool,
+            },
+        }
+    }
+}

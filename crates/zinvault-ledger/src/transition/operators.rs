@@ -1,0 +1,159 @@
+//! An operator's own records, its suspension and exit, and its audit and refresh schedules.
+
+use super::Transition;
+use crate::error::{BatchError, ensure};
+use crate::ids::{Credits, Height, OperatorId};
+use crate::obligation::Demander;
+use crate::operator::{Membership, Operator, RefreshJob};
+use crate::outcome::Outcome;
+use crate::random::RandomStream;
+use crate::records::{OperatorAction, OperatorRecord, Signed};
+use crate::volume::Volume;
+
+/// The reporter of fraud gets this fraction of the bond, so that reporting oneself still loses most of it.
+const REPORTER_REWARD_DIVISOR: u64 = 10;
+
+impl Transition<'_> {
+    pub(super) fn apply_operator_record(&mut self, signed: &Signed<OperatorRecord>) -> Result<(), BatchError> {
+        let OperatorRecord { operator_id, challenge, ref action } = signed.body;
+        self.authenticate_operator(operator_id, signed.signer.key)?;
+        let signing_height = self.get_signing_height(challenge)?;
+        match *action {
+            OperatorAction::DemandAudit(ref demand) => {
+                self.apply_demand(Demander::Operator(operator_id), demand, signing_height)?;
+            }
+            OperatorAction::AnswerAudit(ref answer) => self.apply_answer(operator_id, answer)?,
+            OperatorAction::ReportBadChunk(ref report) => self.apply_bad_chunk_report(&operator_id, report)?,
+            OperatorAction::ReportLoss { volume_id, replica_root } => {
+                self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
+            }
+            OperatorAction::Resume => {
+                let operator = self.get_operator(&operator_id);
+                ensure!(operator.is_suspended && signing_height >= operator.status_height, BatchError::Stale);
+                self.change_status(&operator_id).is_suspended = false;
+                self.outcomes.push(Outcome::OperatorResumed { operator_id });
+            }
+            OperatorAction::SetDiskFull(is_full) => {
+                let operator = self.get_operator(&operator_id);
+                let is_current = (operator.status_height..self.height()).contains(&signing_height);
+                ensure!(operator.is_disk_full != is_full && is_current, BatchError::Stale);
+                self.change_status(&operator_id).is_disk_full = is_full;
+            }
+        }
+        self.record_activity(&operator_id);
+        Ok(())
+    }
+
+    pub(super) fn record_activity(&mut self, operator_id: &OperatorId) {
+        self.get_operator_mut(operator_id).last_active_ms = self.now_ms();
+    }
+
+    /// Returns the operator for a change that affects all its copies.
+    fn change_status(&mut self, operator_id: &OperatorId) -> &mut Operator {
+        self.mark_operator_volumes_dirty(operator_id);
+        let height = self.height();
+        let operator = self.get_operator_mut(operator_id);
+        operator.status_height = height;
+        operator
+    }
+
+    /// Suspends an operator that has missed a deadline, unless it was active in the second half of that deadline.
+    pub(super) fn suspend_if_silent(&mut self, operator_id: &OperatorId) {
+        if self.get_operator(operator_id).last_active_ms + self.parameters.deadline_ms() / 2 <= self.now_ms() {
+            self.suspend_operator(operator_id);
+        }
+    }
+
+    pub(super) fn suspend_operator(&mut self, operator_id: &OperatorId) {
+        if !self.get_operator(operator_id).is_suspended {
+            self.change_status(operator_id).is_suspended = true;
+            self.outcomes.push(Outcome::OperatorSuspended { operator_id: *operator_id });
+        }
+    }
+
+    pub(super) fn start_draining(&mut self, operator_id: &OperatorId) {
+        self.change_status(operator_id).membership = Membership::Draining;
+    }
+
+    /// Takes the bond of an operator whose fraud is proven, and returns the amount.
+    pub(super) fn expel_operator(&mut self, operator_id: &OperatorId, reporter_id: &OperatorId) -> Credits {
+        self.start_draining(operator_id);
+        let operator = self.get_operator_mut(operator_id);
+        (operator.is_expelled, operator.active_capacity_bytes) = (true, 0);
+        let bond = std::mem::take(&mut operator.bond);
+        let reward = bond / REPORTER_REWARD_DIVISOR;
+        self.credit_owner(reporter_id, reward);
+        self.state.globals.producer_pool += bond - reward;
+        bond
+    }
+
+    /// Runs what is due for each operator. Most blocks read every operator and write few.
+    pub(super) fn advance_operators(&mut self) {
+        let (now_ms, height) = (self.now_ms(), self.height());
+        for operator_id in self.select_operators(|operator| operator.next_audit_ms <= now_ms) {
+            let period_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+            self.get_operator_mut(&operator_id).next_audit_ms += period_ms;
+            self.open_scheduled_audit(&operator_id);
+        }
+        for operator_id in self.select_operators(|operator| !self.has_running_refresh(operator)) {
+            let job = self.choose_refresh_job(self.get_operator(&operator_id), height);
+            if job != self.get_operator(&operator_id).refresh {
+                self.get_operator_mut(&operator_id).refresh = job;
+            }
+        }
+        for operator_id in self.select_operators(|operator| operator.membership != Membership::Active) {
+            self.advance_exit(operator_id);
+        }
+        // A lapse completes a repair, so the handover that carries it must not wait for idle blocks.
+        if self.state.list_operators().any(Operator::is_founder_weight_lapsing) {
+            self.require_burial();
+        }
+    }
+
+    pub(super) fn select_operators(&self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
+        self.state.list_operators().filter(|operator| predicate(operator)).map(|operator| operator.id).collect()
+    }
+
+    fn has_running_refresh(&self, operator: &Operator) -> bool {
+        let job = operator.refresh.filter(|job| self.height() < job.end_height);
+        let volume = job.and_then(|job| self.state.get_volume(job.volume_id));
+        volume.is_some_and(|volume| volume.holder_ids().contains(&operator.id))
+    }
+
+    fn choose_refresh_job(&self, operator: &Operator, start_height: Height) -> Option<RefreshJob> {
+        // Unsaved deals can be voided, so a job covers only saved ones. Founding deals are never voided.
+        let get_prefix = |volume: &Volume| if volume.is_founding() { volume.prefix } else { volume.saved_prefix };
+        let volumes: Vec<_> = (self.state.list_operator_volumes(&operator.id))
+            .filter(|volume| !volume.is_open() && volume.holder_ids().contains(&operator.id))
+            .filter(|volume| get_prefix(volume).chunk_count > 0)
+            .collect();
+        let seed = (self.state.network_id(), operator.registration_index, start_height);
+        let mut random = RandomStream::new("refresh", &seed);
+        let volume = random.draw_item(&volumes)?;
+        let prefix = get_prefix(volume);
+        let min_blocks = self.parameters.refresh_min_blocks;
+        // The random part keeps jobs that start together from ending together.
+        let block_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_blocks)
+            + random.draw_below(min_blocks / 4);
+        Some(RefreshJob { volume_id: volume.id, prefix, start_height, end_height: start_height + block_count })
+    }
+
+    fn advance_exit(&mut self, operator_id: OperatorId) {
+        let &Operator { membership, bond, .. } = self.get_operator(&operator_id);
+        let mut voter_sets = self.state.next_voters().into_iter().chain(std::iter::once(self.state.voters()));
+        let has_duties = self.state.list_operator_volumes(&operator_id).next().is_some()
+            || voter_sets.any(|voters| voters.find_voter(&operator_id).is_some());
+        match membership {
+            Membership::Draining if !has_duties => {
+                let release_ms = self.now_ms() + self.parameters.intervals_to_ms(self.parameters.unbonding_intervals);
+                self.get_operator_mut(&operator_id).membership = Membership::Unbonding { release_ms };
+            }
+            Membership::Unbonding { release_ms } if release_ms <= self.now_ms() => {
+                self.credit_owner(&operator_id, bond);
+                self.state.operators.remove(operator_id);
+                self.outcomes.push(Outcome::OperatorRemoved { operator_id, returned_bond: bond });
+            }
+            _ => {}
+        }
+    }
+}

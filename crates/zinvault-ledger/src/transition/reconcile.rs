@@ -1,0 +1,105 @@
+//! Brings a volume in line with the clock and with its operators' standing, at the end of a block.
+
+use std::collections::BTreeSet;
+
+use super::Transition;
+use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
+use crate::operator::Membership;
+use crate::outcome::{AppendedDeals, Outcome};
+use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
+
+impl Transition<'_> {
+    /// Reconciles the dirty volumes and those that are due. Returns the ones that need a replacement.
+    pub(super) fn reconcile_volumes(&mut self) -> Vec<VolumeId> {
+        for &AppendedDeals { volume_id, first_deal_index, prefix, .. } in self.appended.values() {
+            self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
+        }
+        self.retire_lost_operators();
+        self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
+
+        // Suspending an operator marks its volumes dirty again, which happens once per operator.
+        let mut short_volume_ids = BTreeSet::new();
+        while let Some(volume_id) = self.dirty_volume_ids.pop_first() {
+            let Ok(mut volume) = self.load_volume(volume_id) else { continue };
+            let is_expired = volume.expires_at_ms <= self.state.timestamp_ms();
+            if !is_expired {
+                self.reconcile_volume(&mut volume);
+            }
+            if is_expired || (!volume.is_open() && volume.prefix.deal_count == 0) {
+                self.remove_volume(volume);
+                continue;
+            }
+            if volume.needs_repairer() {
+                short_volume_ids.insert(volume_id);
+            }
+            if self.state.get_volume(volume_id) != Some(&volume) {
+                self.state.put_volume(volume);
+            }
+        }
+        short_volume_ids.into_iter().collect()
+    }
+
+    fn reconcile_volume(&mut self, volume: &mut Volume) {
+        self.void_unsealed_deals(volume);
+        self.fail_overdue_obligations(volume);
+        self.update_seal_deadlines(volume);
+        for holder in &mut volume.replicas[..REPLICA_COUNT] {
+            self.update_holder_status(volume.id, holder);
+        }
+        self.advance_repairs(volume);
+        self.save_sealed_deals(volume);
+        if volume.is_open() && self.should_close(volume) {
+            volume.closed_height = Some(self.height());
+            self.outcomes.push(Outcome::VolumeClosed { volume_id: volume.id });
+        }
+    }
+
+    pub(super) fn find_suspension_reason(&self, replica: &Replica) -> Option<SuspensionReason> {
+        let operator = self.get_operator(&replica.operator_id);
+        let has_missed_audit = replica.obligations.iter().any(|obligation| obligation.is_overdue);
+        (operator.is_expelled.then_some(SuspensionReason::BadChunk))
+            .or(operator.is_suspended.then_some(SuspensionReason::OperatorSilent))
+            .or(replica.fault)
+            .or(has_missed_audit.then_some(SuspensionReason::MissedAudit))
+    }
+
+    fn update_holder_status(&mut self, volume_id: VolumeId, holder: &mut Replica) {
+        let operator_id = holder.operator_id;
+        holder.status = match (self.find_suspension_reason(holder), holder.status) {
+            (Some(reason), ReplicaStatus::Suspended { since_ms, .. }) => ReplicaStatus::Suspended { reason, since_ms },
+            (Some(reason), _) => {
+                self.outcomes.push(Outcome::CopySuspended { volume_id, operator_id, reason });
+                ReplicaStatus::Suspended { reason, since_ms: self.now_ms() }
+            }
+            (None, _) => {
+                if !holder.is_in_good_standing() {
+                    self.outcomes.push(Outcome::CopyReinstated { volume_id, operator_id });
+                    self.require_burial();
+                }
+                let is_staying = self.get_operator(&operator_id).membership == Membership::Active;
+                if is_staying { ReplicaStatus::Active } else { ReplicaStatus::Draining }
+            }
+        };
+    }
+
+    fn should_close(&self, volume: &Volume) -> bool {
+        let parameters = self.parameters;
+        let is_unwritable = |holder: &Replica| {
+            holder.status != ReplicaStatus::Active || self.get_operator(&holder.operator_id).is_disk_full
+        };
+        volume.is_truncated
+            || volume.prefix.chunk_count * CHUNK_BYTES >= parameters.volume_bytes
+            || u64::from(volume.prefix.deal_count) >= parameters.volume_deal_limit
+            || self.now_ms() >= volume.opened_ms + parameters.intervals_to_ms(parameters.volume_age_intervals)
+            || volume.holders().iter().any(is_unwritable)
+    }
+
+    fn remove_volume(&mut self, mut volume: Volume) {
+        self.void_appends(&mut volume, 0);
+        for replica in volume.replicas {
+            self.state.globals.producer_pool += self.settle_copy(replica, volume.expires_at_ms);
+        }
+        self.state.remove_volume(volume.id);
+        self.outcomes.push(Outcome::VolumeRemoved { volume_id: volume.id });
+    }
+}

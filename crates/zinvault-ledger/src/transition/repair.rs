@@ -1,0 +1,102 @@
+//! A replacement's way from its assignment to becoming a holder.
+
+use super::Transition;
+use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT};
+use crate::operator::Membership;
+use crate::outcome::Outcome;
+use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
+
+impl Transition<'_> {
+    /// Adds `operator_id` as a replacement, instead of a stalled one if the volume has enough.
+    pub(super) fn start_repair(&mut self, volume: &mut Volume, operator_id: OperatorId) {
+        if volume.repairers().len() >= volume.count_outgoing_holders()
+            && let Some(index) = find_repairer(volume, |repairer| repairer.fault.is_some())
+        {
+            self.start_probation(&volume.replicas[index].operator_id);
+            self.cancel_repair(volume, index);
+        }
+        let allowance_ms = self.compute_backlog_allowance_ms(&operator_id, volume.prefix.chunk_count * CHUNK_BYTES);
+        volume.replicas.push(Replica {
+            seal_deadline_ms: Some((self.now_ms() + self.parameters.deadline_ms()).saturating_add(allowance_ms)),
+            ..Replica::new(operator_id, ReplicaStatus::Repairing, self.height())
+        });
+        self.outcomes.push(Outcome::RepairAssigned { volume_id: volume.id, operator_id });
+    }
+
+    /// Drops replacements that cannot finish, promotes finished ones, and drops those that are no longer needed.
+    pub(super) fn advance_repairs(&mut self, volume: &mut Volume) {
+        let chunk_count = volume.prefix.chunk_count;
+        let is_finished = |repairer: &Replica| repairer.version.sealed_chunk_count >= chunk_count.max(1);
+        while let Some(index) = find_repairer(volume, |repairer| self.is_disqualified(repairer, is_finished(repairer)))
+        {
+            if self.find_suspension_reason(&volume.replicas[index]) == Some(SuspensionReason::MissedAudit) {
+                self.start_probation(&volume.replicas[index].operator_id);
+            }
+            self.cancel_repair(volume, index);
+        }
+        while let Some(holder_index) = self.find_replaceable_holder(volume)
+            && let Some(index) =
+                find_repairer(volume, |copy| is_finished(copy) && copy.obligations.is_empty() && copy.fault.is_none())
+        {
+            self.promote_repairer(volume, index, holder_index);
+        }
+        while volume.repairers().len() > volume.count_outgoing_holders() {
+            let indices = REPLICA_COUNT..volume.replicas.len();
+            let shortest = indices.min_by_key(|&index| volume.replicas[index].version.sealed_chunk_count);
+            self.cancel_repair(volume, shortest.unwrap_or(REPLICA_COUNT));
+        }
+    }
+
+    fn is_disqualified(&self, repairer: &Replica, is_finished: bool) -> bool {
+        let operator = self.get_operator(&repairer.operator_id);
+        operator.is_suspended
+            || operator.membership != Membership::Active
+            || (operator.is_disk_full && !is_finished)
+            || repairer.obligations.iter().any(|obligation| obligation.is_overdue)
+    }
+
+    /// Suspended holders go before draining ones, whose copies still count.
+    fn find_replaceable_holder(&self, volume: &Volume) -> Option<usize> {
+        let has_grace = volume.count_good_copies() >= 2 && !volume.has_waiting_receipts();
+        if volume.holders().iter().all(Replica::is_in_good_standing) {
+            return volume.holders().iter().position(|holder| holder.status == ReplicaStatus::Draining);
+        }
+        volume.holders().iter().position(|holder| {
+            let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms);
+            !(holder.is_in_good_standing() || has_grace && is_in_grace)
+        })
+    }
+
+    fn promote_repairer(&mut self, volume: &mut Volume, repairer_index: usize, holder_index: usize) {
+        let repairer = volume.replicas.remove(repairer_index);
+        let holder = &mut volume.replicas[holder_index];
+        let replaced = std::mem::replace(holder, repairer);
+        let (operator_id, replaced_id) = (holder.operator_id, replaced.operator_id);
+        if let ReplicaStatus::Suspended { reason, .. } = replaced.status
+            && !matches!(reason, SuspensionReason::OperatorSilent | SuspensionReason::Lost)
+        {
+            self.start_probation(&replaced_id);
+        }
+        holder.status = ReplicaStatus::Active;
+        holder.paid_until_ms = self.state.timestamp_ms();
+        holder.escrow = self.settle_copy(replaced, volume.expires_at_ms);
+        self.outcomes.push(Outcome::RepairCompleted { volume_id: volume.id, operator_id, replaced_id });
+        self.require_burial();
+    }
+
+    fn cancel_repair(&mut self, volume: &mut Volume, index: usize) {
+        let mut repairer = volume.replicas.remove(index);
+        self.cancel_obligations(&mut repairer);
+        self.outcomes.push(Outcome::RepairCancelled { volume_id: volume.id, operator_id: repairer.operator_id });
+    }
+
+    fn start_probation(&mut self, operator_id: &OperatorId) {
+        let duration_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+        self.get_operator_mut(operator_id).probation_end_ms = self.now_ms() + duration_ms;
+    }
+}
+
+/// Finds the index in `volume.replicas` of the first replacement that satisfies `predicate`.
+fn find_repairer(volume: &Volume, predicate: impl Fn(&Replica) -> bool) -> Option<usize> {
+    volume.repairers().iter().position(predicate).map(|offset| REPLICA_COUNT + offset)
+}

@@ -1,0 +1,153 @@
+//! Seal records, their deadlines, and reports of lost copies.
+
+use zinvault_seal::Hash;
+
+use super::Transition;
+use crate::chunk_proof::ReplicaVersion;
+use crate::error::{BatchError, ensure};
+use crate::ids::{CHUNK_BYTES, Height, OperatorId, VolumeId};
+use crate::outcome::Outcome;
+use crate::parameters::multiply_divide;
+use crate::records::{SealBatch, SealRecord, Signed};
+use crate::volume::{Replica, SuspensionReason, Volume};
+
+/// Deadlines ask for this fraction of the declared sealing rate.
+const RATE_SLACK_FACTOR: u64 = 2;
+
+/// Computes the time that `byte_count` bytes take at `sealing_rate` bytes a second.
+pub(super) fn compute_sealing_ms(byte_count: u64, sealing_rate: u64) -> u64 {
+    multiply_divide(byte_count, 1_000, sealing_rate)
+}
+
+impl Transition<'_> {
+    pub(super) fn apply_seal_batch(&mut self, signed: &Signed<SealBatch>) -> Result<(), BatchError> {
+        let operator_id = signed.body.operator_id;
+        self.authenticate_operator(operator_id, signed.signer.key)?;
+        let signing_height = self.get_signing_height(signed.body.challenge)?;
+        let mut batch_result = Err(BatchError::Stale);
+        for record in &signed.body.records {
+            let result = self.apply_seal_record(operator_id, record, signing_height);
+            if result.is_ok() || batch_result == Err(BatchError::Stale) {
+                batch_result = result;
+            }
+        }
+        batch_result.map(|()| self.record_activity(&operator_id))
+    }
+
+    fn apply_seal_record(
+        &mut self,
+        operator_id: OperatorId,
+        record: &SealRecord,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let SealRecord { volume_id, prefix, sealed_chunk_count, previous_root, replica_root } = *record;
+        let mut volume = self.load_volume(volume_id)?;
+        let index = volume.find_replica_index(&operator_id)?;
+        let Replica { version: old, fault, seal_height, assigned_height, .. } = volume.replicas[index];
+        ensure!(fault != Some(SuspensionReason::BadChunk), BatchError::NotHolder { operator_id, volume_id });
+        ensure!(replica_root != old.replica_root && sealed_chunk_count >= old.sealed_chunk_count, BatchError::Stale);
+        // Every empty copy has the zero root, so only the height separates its first record from an earlier copy's.
+        ensure!(old.sealed_chunk_count > 0 || signing_height >= seal_height.max(assigned_height), BatchError::Stale);
+        let expected = old.replica_root;
+        ensure!(previous_root == expected, BatchError::WrongReplicaRoot { found: previous_root, expected });
+        // This block's own deals are sealed under the next challenge.
+        let is_new = self.appended.get(&volume_id).is_some_and(|deals| prefix.deal_count > deals.first_deal_index);
+        let is_known = volume.has_prefix(&prefix) || prefix == old.prefix;
+        ensure!(is_known && !is_new, BatchError::UnknownPrefix { volume_id });
+
+        if sealed_chunk_count > volume.longest_copy_length() {
+            volume.void_deadline_ms = None;
+        }
+        let version = ReplicaVersion { replica_root, sealed_chunk_count, prefix };
+        let progress_bytes = (sealed_chunk_count - old.sealed_chunk_count) * CHUNK_BYTES;
+        let progress_ms = compute_sealing_ms(progress_bytes, self.get_operator(&operator_id).profile.sealing_rate);
+        let replica = &mut volume.replicas[index];
+        (replica.version, replica.seal_height) = (version, self.height());
+        if let Some(deadline_ms) = &mut replica.seal_deadline_ms {
+            // An operator divides its rate among its open volumes, so progress on one earns a multiple of its time.
+            let earned_ms = progress_ms.saturating_mul(RATE_SLACK_FACTOR * self.parameters.max_open_volumes);
+            let extended_ms = deadline_ms.saturating_add(earned_ms).min(self.now_ms() + self.parameters.deadline_ms());
+            *deadline_ms = extended_ms.max(*deadline_ms);
+        }
+        if progress_bytes > 0 {
+            self.require_burial();
+        }
+        self.outcomes.push(Outcome::SealRecorded { volume_id, operator_id, version });
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    /// Computes the time that deadlines allow for the operator's backlog plus `extra_bytes`.
+    pub(super) fn compute_backlog_allowance_ms(&self, operator_id: &OperatorId, extra_bytes: u64) -> u64 {
+        let operator = self.get_operator(operator_id);
+        let byte_count = RATE_SLACK_FACTOR * (operator.usage.backlog_bytes + extra_bytes);
+        compute_sealing_ms(byte_count, operator.profile.sealing_rate)
+    }
+
+    /// Clears the deadlines and faults of complete copies, sets those of short ones, and records misses.
+    pub(super) fn update_seal_deadlines(&mut self, volume: &mut Volume) {
+        let has_repairer = !volume.repairers().is_empty();
+        let base_ms = self.parameters.deadline_ms();
+        for replica in &mut volume.replicas {
+            let sealed_chunk_count = replica.version.sealed_chunk_count;
+            if sealed_chunk_count >= volume.prefix.chunk_count {
+                replica.seal_deadline_ms = None;
+                replica.fault = replica.fault.filter(|&fault| {
+                    fault == SuspensionReason::BadChunk || (fault == SuspensionReason::LostRepeatedly && has_repairer)
+                });
+                continue;
+            }
+            if replica.fault.is_some() {
+                continue;
+            }
+            let oldest_unsealed = (volume.appends.iter())
+                .find(|append| (append.first_chunk..append.prefix.chunk_count).contains(&sealed_chunk_count));
+            if let Some(append) = oldest_unsealed {
+                // The cap stops an operator from deferring its deadline by acknowledging ever more.
+                let allowance_ms = self.compute_backlog_allowance_ms(&replica.operator_id, 0).min(base_ms);
+                let deadline_ms = append.ledger_time_ms + base_ms + allowance_ms;
+                replica.seal_deadline_ms = replica.seal_deadline_ms.max(Some(deadline_ms));
+            }
+            if *replica.seal_deadline_ms.get_or_insert(self.now_ms() + base_ms) <= self.now_ms() {
+                (replica.seal_deadline_ms, replica.fault) = (None, Some(SuspensionReason::MissedSeal));
+                // A replacement may be silent because no holder serves it.
+                if replica.is_holder() {
+                    self.suspend_if_silent(&replica.operator_id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn apply_loss_report(
+        &mut self,
+        operator_id: OperatorId,
+        volume_id: VolumeId,
+        replica_root: Hash,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let mut volume = self.load_volume(volume_id)?;
+        let index = volume.find_replica_index(&operator_id)?;
+        let replica = &mut volume.replicas[index];
+        let is_current = replica.version.sealed_chunk_count > 0 && signing_height >= replica.seal_height;
+        ensure!(is_current && replica.fault != Some(SuspensionReason::BadChunk), BatchError::Stale);
+        let expected = replica.version.replica_root;
+        ensure!(replica_root == expected, BatchError::WrongReplicaRoot { found: replica_root, expected });
+
+        let period_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+        let previous_loss_ms = replica.last_loss_ms.replace(self.now_ms());
+        let is_repeated = previous_loss_ms.is_some_and(|loss_ms| self.now_ms() < loss_ms + period_ms);
+        replica.fault = Some(if is_repeated { SuspensionReason::LostRepeatedly } else { SuspensionReason::Lost });
+        self.state.globals.producer_pool += self.take_accrued_escrow(replica, volume.expires_at_ms);
+        self.reset_copy(replica);
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    /// Makes the copy empty and withdraws the obligations on it.
+    pub(super) fn reset_copy(&mut self, replica: &mut Replica) {
+        self.cancel_obligations(replica);
+        replica.version = ReplicaVersion::default();
+        replica.seal_height = self.height();
+        replica.seal_deadline_ms = None;
+    }
+}
