@@ -1,1 +1,3 @@
 //! Zinvault's lottery, witnesses, fork choice, finality and sync, without I/O.
+
+pub mod finality;

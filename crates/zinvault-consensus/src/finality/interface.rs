@@ -1,0 +1,121 @@
+//! What the finality component needs from its host, and what it asks the host to do.
+
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate};
+use zinvault_ledger::crypto::{PublicKey, Signature, SignatureCheck, SigningDigest};
+use zinvault_ledger::header::Header;
+use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
+
+use super::mark::VoteMark;
+use super::message::{Conflict, FinalityMessage, RoundSnapshot, VoteBatch};
+
+/// The block tree and the signature operations, as seen by the finality component.
+pub trait FinalityHost {
+    /// Returns the header of a validated and witnessed block above the last final block.
+    fn get_header(&self, hash: &Hash) -> Option<&Header>;
+    /// Returns the tip of the best chain that contains `base`, or `base` if it has no child.
+    fn find_best_descendant(&self, base: &BlockRef) -> BlockRef;
+    /// Returns the set that finalizes the children of `block`.
+    fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>>;
+    /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
+    fn is_synced(&self) -> bool;
+    /// Signs with `key`, one of [`FinalityConfig::signing_keys`].
+    fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature;
+    /// Returns whether all of `checks` hold.
+    fn verify_signatures(&self, checks: &[SignatureCheck]) -> bool;
+    /// Returns whether [`Certificate::verify`] succeeds.
+    fn verify_certificate(&self, certificate: &Certificate, voters: &VoterSet) -> bool;
+}
+
+/// The parameters that do not change while a node runs.
+#[derive(Debug, Clone)]
+pub struct FinalityConfig {
+    pub network_id: NetworkId,
+    pub epoch_length: u64,
+    pub confirmation_depth: u64,
+    /// The assumed bound on the time in which a published message reaches every online node.
+    pub delay_bound_ms: u64,
+    /// The node votes with whichever of these a voter set lists. Empty on an observer.
+    pub signing_keys: Vec<PublicKey>,
+}
+
+/// What a node has on disk when it starts.
+#[derive(Debug, Clone)]
+pub struct FinalityStart {
+    pub finalized: BlockRef,
+    /// The certificate of `finalized`. `None` at genesis.
+    pub certificate: Option<Arc<Certificate>>,
+    /// The set that finalizes the children of `finalized`.
+    pub voters: Arc<VoterSet>,
+    /// `None` makes the node abstain until it has seen a certificate newer than its own start.
+    pub mark: Option<VoteMark>,
+    pub snapshot: Option<RoundSnapshot>,
+}
+
+/// How a message arrived.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    /// By gossip, so the verdict decides whether it is forwarded.
+    Gossip,
+    /// Addressed to this node only.
+    Direct,
+}
+
+/// The result of validating a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// Valid and new. Gossip forwards it.
+    Accept,
+    /// Known, obsolete or not verifiable yet. The peer is not at fault.
+    Ignore,
+    /// Invalid. The peer is at fault.
+    Reject,
+}
+
+/// What the host must do, in the order given.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FinalityAction {
+    /// Make `block`, its ancestors and `snapshot` durable, then `mark`, before any later action.
+    Persist { block: BlockRef, mark: VoteMark, snapshot: RoundSnapshot },
+    /// Gossip the message. Only voters need it if [`FinalityMessage::is_vote`] holds.
+    Publish(FinalityMessage),
+    /// Send the message to one peer.
+    Send { peer: PublicKey, message: FinalityMessage },
+    /// Send the message to a random connected peer, an operator if possible.
+    SendToAnyPeer(FinalityMessage),
+    /// Download `block` and its ancestors. `peer` is likely to have them.
+    FetchBlock { block: BlockRef, peer: Option<PublicKey> },
+    /// The certificate's target, which the host has, is final. Every handover block is the target of one.
+    Finalize(Arc<Certificate>),
+    /// One voter signed both votes in the same step of a round.
+    Equivocation(Box<[VoteBatch; 2]>),
+    /// Conflicting blocks are certified. Keep the evidence and stop following the chain.
+    Halt(Arc<Conflict>),
+}
+
+/// A summary for `status` output and metrics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FinalityStatus {
+    pub set_id: u64,
+    /// The highest block with a certificate. It is final once the wait after the relay has ended.
+    pub certified: BlockRef,
+    /// The current round, or 0 on a node outside the voter set.
+    pub round: u64,
+    pub prevote_weight: u64,
+    pub precommit_weight: u64,
+    pub quorum_weight: u64,
+    pub total_weight: u64,
+    pub is_abstaining: bool,
+    pub is_halted: bool,
+}
+
+/// The inputs and the output queue of one call into the component.
+pub(super) struct Context<'a> {
+    pub now_ms: u64,
+    pub config: &'a FinalityConfig,
+    pub host: &'a dyn FinalityHost,
+    pub actions: &'a mut std::collections::VecDeque<FinalityAction>,
+}

@@ -1,0 +1,158 @@
+//! The vote logs of one voter set: which rounds are kept, and how votes get into them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind, compute_vote_digest};
+use zinvault_ledger::crypto::{PublicKey, SignatureCheck, SigningDigest};
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::voters::{VoterSet, get_handover_height};
+use zinvault_seal::Hash;
+
+use super::ancestry::{Ancestry, Relation};
+use super::interface::{Context, FinalityAction, FinalityConfig, FinalityHost, Verdict};
+use super::message::{RoundSnapshot, VoteBatch};
+use super::vote_log::RoundLog;
+
+/// Votes are accepted up to this many rounds ahead of a round that is known to exist.
+const MAX_ROUNDS_AHEAD: u64 = 2;
+
+/// The verified votes of one voter set, by round.
+#[derive(Debug)]
+pub(super) struct Rounds {
+    pub voters: Arc<VoterSet>,
+    pub quorum_weight: u64,
+    pub handover_height: Height,
+    pub logs: BTreeMap<u64, RoundLog>,
+    /// The round in which this node votes.
+    pub current_round: u64,
+    /// The round of the highest certificate of this set, or 0.
+    pub certified_round: u64,
+    voter_set_hash: Hash,
+}
+
+impl Rounds {
+    pub fn new(config: &FinalityConfig, voters: Arc<VoterSet>) -> Self {
+        Self {
+            quorum_weight: voters.compute_quorum_weight(),
+            handover_height: get_handover_height(voters.set_id, config.epoch_length),
+            logs: BTreeMap::new(),
+            current_round: 0,
+            certified_round: 0,
+            voter_set_hash: voters.compute_hash(),
+            voters,
+        }
+    }
+
+    /// Returns whether the votes of `round` are kept.
+    pub fn is_in_window(&self, round: u64) -> bool {
+        let is_near = |known: u64| (known.saturating_sub(1)..=known.saturating_add(MAX_ROUNDS_AHEAD)).contains(&round);
+        is_near(self.current_round) || (round > self.current_round && is_near(self.certified_round))
+    }
+
+    pub fn prune_logs(&mut self) {
+        let mut logs = std::mem::take(&mut self.logs);
+        logs.retain(|&round, _| self.is_in_window(round));
+        self.logs = logs;
+    }
+
+    /// Returns the weight that has voted in a step of the current round.
+    pub fn get_current_weight(&self, kind: VoteKind) -> u64 {
+        self.logs.get(&self.current_round).map_or(0, |log| log.get_step(kind).weight())
+    }
+
+    pub fn compute_digest(&self, config: &FinalityConfig, batch: &VoteBatch) -> SigningDigest {
+        compute_vote_digest(&config.network_id, &self.voter_set_hash, batch.round, batch.kind, &batch.target)
+    }
+
+    /// Returns the votes of `batch` that are new, with their signatures verified, or else the verdict on the batch.
+    pub fn verify_new_votes(&self, context: &Context, batch: &VoteBatch) -> Result<VoteBatch, Verdict> {
+        let voters = &self.voters.voters;
+        if batch.target.height > self.handover_height || batch.round == 0 || batch.signatures.len() > voters.len() {
+            return Err(Verdict::Reject);
+        }
+        let step = self.logs.get(&batch.round).map(|log| log.get_step(batch.kind));
+        let mut new_votes = batch.clone();
+        new_votes.signatures.retain(|&(index, _)| step.is_none_or(|step| step.is_new_vote(index, &batch.target)));
+        if new_votes.signatures.is_empty() {
+            return Err(Verdict::Ignore);
+        }
+        let digest = self.compute_digest(context.config, batch);
+        let mut checks = Vec::with_capacity(new_votes.signatures.len());
+        for &(index, signature) in &new_votes.signatures {
+            let voter = voters.get(usize::from(index)).ok_or(Verdict::Reject)?;
+            if batch.kind == VoteKind::PrimaryProposal && u64::from(index) != batch.round % voters.len() as u64 {
+                return Err(Verdict::Reject);
+            }
+            checks.push(SignatureCheck { key: voter.signing_key, digest, signature });
+        }
+        if context.host.verify_signatures(&checks) { Ok(new_votes) } else { Err(Verdict::Reject) }
+    }
+
+    /// Stores votes whose signatures are valid.
+    pub fn insert_votes(&mut self, context: &mut Context, batch: &VoteBatch, source: Option<PublicKey>) {
+        let step = self.logs.entry(batch.round).or_default().get_step_mut(batch.kind);
+        for pair in step.insert(&self.voters, batch, source) {
+            context.actions.push_back(FinalityAction::Equivocation(Box::new(pair)));
+        }
+    }
+
+    /// Stores the precommits of a valid certificate of this set.
+    pub fn insert_certificate(&mut self, context: &mut Context, certificate: &Certificate) {
+        let Certificate { set_id, round, .. } = *certificate;
+        self.certified_round = self.certified_round.max(round);
+        for group in &certificate.groups {
+            let signatures = group.signatures.clone();
+            let batch = VoteBatch { set_id, round, kind: VoteKind::Precommit, target: group.target, signatures };
+            self.insert_votes(context, &batch, None);
+        }
+        self.prune_logs();
+    }
+
+    /// Builds a certificate for a block above the certified one, if any round's precommits make one.
+    pub fn build_certificate(&self, host: &dyn FinalityHost, ancestry: &mut Ancestry) -> Option<Certificate> {
+        self.logs.iter().rev().find_map(|(&round, log)| {
+            log.build_certificate(host, ancestry, (self.voters.set_id, round), self.quorum_weight)
+        })
+    }
+
+    /// Adds the votes of the last completed round and of the current one, with their headers, to `snapshot`.
+    pub fn fill_snapshot(&self, host: &dyn FinalityHost, ancestry: &mut Ancestry, snapshot: &mut RoundSnapshot) {
+        let certified = ancestry.certified();
+        for (&round, log) in self.logs.range(self.current_round.saturating_sub(1)..=self.current_round) {
+            let is_decided = log.is_decided_at(certified, self.quorum_weight);
+            let is_in_certificate = snapshot.certificates.last().is_some_and(|certificate| {
+                (certificate.set_id, certificate.round) == (self.voters.set_id, round)
+                    && certificate.groups.iter().all(|group| group.target == certified)
+            });
+            let is_needed = |batch: &&VoteBatch| {
+                !is_decided || (!is_in_certificate && batch.kind == VoteKind::Precommit && batch.target == certified)
+            };
+            snapshot.votes.extend(log.list_votes().filter(is_needed).cloned());
+        }
+        let mut blocks = BTreeSet::new();
+        for batch in &snapshot.votes {
+            if let Relation::Descendant(path) = ancestry.relate(host, batch.target) {
+                blocks.extend(path);
+            }
+        }
+        snapshot.headers.extend(blocks.iter().filter_map(|block| ancestry.get_header(block)).cloned());
+    }
+
+    /// Lists the voted blocks above `certified` that the host lacks, by decreasing weight, each with a peer to ask.
+    pub fn list_missing_blocks(
+        &self,
+        host: &dyn FinalityHost,
+        certified: BlockRef,
+    ) -> Vec<(BlockRef, Option<PublicKey>)> {
+        let steps =
+            self.logs.values().flat_map(|log| [VoteKind::Prevote, VoteKind::Precommit].map(|k| log.get_step(k)));
+        let mut groups: Vec<_> = steps
+            .flat_map(|step| step.groups())
+            .filter(|group| group.votes.target.height > certified.height)
+            .filter(|group| host.get_header(&group.votes.target.hash).is_none())
+            .collect();
+        groups.sort_by_key(|group| std::cmp::Reverse(group.weight));
+        groups.into_iter().map(|group| (group.votes.target, group.source)).collect()
+    }
+}

@@ -1,0 +1,252 @@
+//! This node's voting in one voter set: when the library's timers fire, what is signed, and catching up.
+
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, VoteKind};
+use zinvault_ledger::voters::VoterSet;
+
+use super::ancestry::{Ancestry, Relation};
+use super::certificates::Certification;
+use super::grandpa::{GrandpaVoter, VoteRequest, VoterWeights, build_voter_weights};
+use super::interface::{Context, FinalityConfig, FinalityHost};
+use super::mark::{MarkedVote, SigningGuard};
+use super::message::VoteBatch;
+use super::rounds::Rounds;
+
+/// The wait for more prevotes grows by one delay bound with each round without a certificate, up to this many.
+const MAX_PRECOMMIT_WAIT_FACTOR: u64 = 4;
+
+/// The state of one of the library's two timers in the current round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum StepTimer {
+    /// Its precondition does not hold yet.
+    Unset,
+    DueAt(u64),
+    Fired,
+}
+
+impl StepTimer {
+    /// Moves the deadline to `due_ms` if that is earlier.
+    fn schedule(&mut self, due_ms: u64) {
+        *self = match *self {
+            Self::Unset => Self::DueAt(due_ms),
+            Self::DueAt(earlier_ms) => Self::DueAt(earlier_ms.min(due_ms)),
+            Self::Fired => Self::Fired,
+        };
+    }
+
+    fn get_deadline(self) -> Option<u64> {
+        if let Self::DueAt(due_ms) = self { Some(due_ms) } else { None }
+    }
+}
+
+/// The voting of a member of one voter set.
+pub(super) struct Session {
+    pub rounds: Rounds,
+    pub own_index: u16,
+    weights: VoterWeights,
+    voter: GrandpaVoter,
+    prevote_timer: StepTimer,
+    precommit_timer: StepTimer,
+    /// Votes that the library chose and that wait for their block or for the node to catch up.
+    unsigned_votes: Vec<VoteRequest>,
+}
+
+impl Session {
+    /// Starts round 1. Returns `None` if this node is not in `voters`.
+    pub fn new(config: &FinalityConfig, voters: &Arc<VoterSet>, certified: BlockRef) -> Option<Self> {
+        let own_index = voters.voters.iter().position(|voter| config.signing_keys.contains(&voter.signing_key))?;
+        let own_index = u16::try_from(own_index).ok()?;
+        let weights = build_voter_weights(voters)?;
+        let mut voter = GrandpaVoter::new(own_index, certified);
+        voter.start_after(0, &weights);
+        let mut rounds = Rounds::new(config, voters.clone());
+        rounds.current_round = voter.round();
+        Some(Self {
+            rounds,
+            own_index,
+            weights,
+            voter,
+            prevote_timer: StepTimer::Unset,
+            precommit_timer: StepTimer::Unset,
+            unsigned_votes: Vec::new(),
+        })
+    }
+
+    pub fn handle_certification(&mut self, context: &mut Context, certification: &Certification) {
+        self.voter.insert_path(certification.previous, &certification.path);
+        self.rounds.insert_certificate(context, &certification.certificate);
+    }
+
+    /// Returns how long this node leaves the publishing of a certificate of `round` to other voters.
+    ///
+    /// Two voters publish at once, and four times as many after each delay bound.
+    pub fn compute_relay_delay_ms(&self, config: &FinalityConfig, round: u64) -> u64 {
+        let voter_count = self.rounds.voters.voters.len() as u64;
+        let first_index = round.wrapping_add(self.rounds.handover_height) % voter_count;
+        let rank = (u64::from(self.own_index) + voter_count - first_index) % voter_count;
+        u64::from((2 * rank).max(1).ilog(4)) * config.delay_bound_ms
+    }
+
+    /// Returns the last round's estimate if it is above the certified block.
+    pub fn get_estimate(&self, host: &dyn FinalityHost, ancestry: &mut Ancestry) -> Option<BlockRef> {
+        let estimate = clamp_to_certified(host, ancestry, self.voter.get_estimate()?);
+        (estimate != ancestry.certified()).then_some(estimate)
+    }
+
+    /// Moves to the round after the highest one whose votes complete it. This costs a count of all those votes.
+    pub fn catch_up(&mut self, host: &dyn FinalityHost, ancestry: &mut Ancestry) {
+        let quorum_weight = self.rounds.quorum_weight;
+        let mut logs = self.rounds.logs.range_mut(self.rounds.current_round..).rev();
+        let voter = logs.find_map(|(&round, log)| {
+            if [VoteKind::Prevote, VoteKind::Precommit].iter().any(|&kind| log.get_step(kind).weight() < quorum_weight)
+            {
+                return None;
+            }
+            let mut voter = GrandpaVoter::new(self.own_index, ancestry.certified());
+            log.reset_counts();
+            log.count_new_votes(host, ancestry, &mut voter);
+            log.reset_counts();
+            voter.start_after(round, &self.weights).then_some(voter)
+        });
+        if let Some(voter) = voter {
+            self.replace_voter(voter);
+        }
+        self.skip_decided_round(ancestry.certified());
+        self.rounds.prune_logs();
+    }
+
+    /// Moves past a round in which a quorum precommitted the certified block itself.
+    fn skip_decided_round(&mut self, certified: BlockRef) {
+        let mut logs = self.rounds.logs.range(self.rounds.current_round..);
+        if let Some((&round, _)) = logs.rfind(|(_, log)| log.is_decided_at(certified, self.rounds.quorum_weight)) {
+            let mut voter = GrandpaVoter::new(self.own_index, certified);
+            voter.start_after(round, &self.weights);
+            self.replace_voter(voter);
+        }
+    }
+
+    fn replace_voter(&mut self, voter: GrandpaVoter) {
+        self.voter = voter;
+        self.follow_library_round();
+    }
+
+    fn follow_library_round(&mut self) {
+        let round = self.voter.round();
+        if round != self.rounds.current_round {
+            self.rounds.current_round = round;
+            self.rounds.prune_logs();
+            (self.prevote_timer, self.precommit_timer) = (StepTimer::Unset, StepTimer::Unset);
+            self.unsigned_votes.retain(|vote| vote.round + 1 >= round);
+        }
+    }
+
+    /// Gives the library new votes and due timers until it has nothing to do.
+    pub fn run_voter(&mut self, context: &Context, ancestry: &mut Ancestry) {
+        self.skip_decided_round(ancestry.certified());
+        loop {
+            let round = self.rounds.current_round;
+            // After this node's precommit, more votes change nothing until a quorum has precommitted.
+            let is_count_deferred = self.precommit_timer == StepTimer::Fired
+                && self.voter.has_precommitted()
+                && self.rounds.get_current_weight(VoteKind::Precommit) < self.rounds.quorum_weight;
+            if !is_count_deferred {
+                for (_, log) in self.rounds.logs.range_mut(round - 1..=round) {
+                    log.count_new_votes(context.host, ancestry, &mut self.voter);
+                }
+            }
+            self.update_timers(context, ancestry);
+            self.choose_prevote(context.host, ancestry);
+            if !self.voter.poll_until_idle(&mut self.unsigned_votes) {
+                return;
+            }
+            self.follow_library_round();
+        }
+    }
+
+    fn update_timers(&mut self, context: &Context, ancestry: &mut Ancestry) {
+        let (host, delay_bound_ms, certified) = (context.host, context.config.delay_bound_ms, ancestry.certified());
+        if self.prevote_timer != StepTimer::Fired && host.is_synced() {
+            if self.voter.get_estimate().is_none() || self.get_estimate(host, ancestry).is_some() {
+                // Voters may differ on the estimate, so the primary's proposal gets time to arrive.
+                self.prevote_timer.schedule(context.now_ms + delay_bound_ms);
+            } else if host.find_best_descendant(&certified) != certified {
+                self.prevote_timer.schedule(context.now_ms);
+            }
+        }
+        if self.precommit_timer != StepTimer::Fired
+            && let Some(log) = self.rounds.logs.get(&self.rounds.current_round)
+            && let Some(block) =
+                log.get_step(VoteKind::Prevote).find_quorum_block(host, ancestry, self.rounds.quorum_weight, true)
+        {
+            let failed_round_count = self.rounds.current_round.saturating_sub(self.rounds.certified_round);
+            let factor = if block == certified { failed_round_count.min(MAX_PRECOMMIT_WAIT_FACTOR) } else { 0 };
+            self.precommit_timer.schedule(context.now_ms + factor * delay_bound_ms);
+            self.prevote_timer.schedule(context.now_ms + factor * delay_bound_ms);
+        }
+        let timers = [(&mut self.prevote_timer, VoteKind::Prevote), (&mut self.precommit_timer, VoteKind::Precommit)];
+        for (timer, kind) in timers {
+            if timer.get_deadline().is_some_and(|due_ms| due_ms <= context.now_ms) {
+                *timer = StepTimer::Fired;
+                self.voter.fire_timer(kind);
+            }
+        }
+    }
+
+    /// Answers the library's query with the best descendant of its base, up to the handover block.
+    fn choose_prevote(&mut self, host: &dyn FinalityHost, ancestry: &mut Ancestry) {
+        let Some(base) = self.voter.get_prevote_base() else { return };
+        let base = clamp_to_certified(host, ancestry, base);
+        if ancestry.is_available(host, &base)
+            && let Relation::Descendant(path) = ancestry.relate(host, host.find_best_descendant(&base))
+        {
+            self.voter.insert_path(ancestry.certified(), &path);
+            let target = path.into_iter().find(|block| block.height <= self.rounds.handover_height);
+            self.voter.set_prevote_target(target.unwrap_or(base));
+        }
+    }
+
+    /// Takes the next vote that the library chose, that `guard` allows and whose block the host has.
+    pub fn take_signable_vote(
+        &mut self,
+        host: &dyn FinalityHost,
+        ancestry: &mut Ancestry,
+        guard: &SigningGuard,
+    ) -> Option<MarkedVote> {
+        let set_id = self.rounds.voters.set_id;
+        self.unsigned_votes.retain(|vote| {
+            vote.round >= self.rounds.certified_round
+                && guard.is_step_open((set_id, vote.round), vote.kind)
+                && ancestry.relate(host, vote.target) != Relation::Excluded
+        });
+        let index = self.unsigned_votes.iter().position(|vote| ancestry.is_available(host, &vote.target))?;
+        let VoteRequest { round, kind, target } = self.unsigned_votes.remove(index);
+        Some(MarkedVote { round_id: (set_id, round), kind, target })
+    }
+
+    /// Signs `vote`, which must be in the mark, and adds it to the log.
+    pub fn sign_vote(&mut self, context: &mut Context, vote: &MarkedVote) -> VoteBatch {
+        let MarkedVote { round_id: (set_id, round), kind, target } = *vote;
+        let mut batch = VoteBatch { set_id, round, kind, target, signatures: Vec::new() };
+        let key = &self.rounds.voters.voters[usize::from(self.own_index)].signing_key;
+        let signature = context.host.sign(key, &self.rounds.compute_digest(context.config, &batch));
+        batch.signatures.push((self.own_index, signature));
+        if self.rounds.is_in_window(round) {
+            self.rounds.insert_votes(context, &batch, None);
+        }
+        batch
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        [self.prevote_timer, self.precommit_timer].into_iter().filter_map(StepTimer::get_deadline).min()
+    }
+}
+
+/// Returns `block` if it descends from the certified block, and otherwise the certified block.
+fn clamp_to_certified(host: &dyn FinalityHost, ancestry: &mut Ancestry, block: BlockRef) -> BlockRef {
+    match ancestry.relate(host, block) {
+        Relation::Descendant(_) => block,
+        // The library knows only blocks whose headers down to the certified block are kept.
+        Relation::Excluded | Relation::Unknown => ancestry.certified(),
+    }
+}
