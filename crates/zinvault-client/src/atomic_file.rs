@@ -1,6 +1,6 @@
 //! Files that appear complete and durable, or not at all.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -42,9 +42,27 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
 pub fn create_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let mut file = create_temporary_file(path, mode)?;
     file.write_all(content)?;
+    commit_new_file(file, path)
+}
+
+/// Like [`commit_file`], but fails if `path` exists.
+pub fn commit_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist_noclobber(path)?;
     sync_directory(get_parent_directory(path))
+}
+
+/// Creates `directory` and locks it against other processes until the result is dropped.
+pub fn lock_directory(directory: &Path) -> io::Result<File> {
+    std::fs::create_dir_all(directory)?;
+    let file = File::create(directory.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::ResourceBusy, "the directory is in use by another process"))
+        }
+        Err(TryLockError::Error(error)) => Err(error),
+    }
 }
 
 /// Makes the entries of `directory` durable.

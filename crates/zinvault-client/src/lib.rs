@@ -1,6 +1,43 @@
 //! Uploads, verified reads and receipt verification, for programs that trust no operator.
+//!
+//! ```no_run
+//! # async fn store_and_read() -> Result<(), Box<dyn std::error::Error>> {
+//! use zinvault_client::config::ClientConfig;
+//! use zinvault_client::{AccountKey, Client, UploadRequest};
+//!
+//! let config = ClientConfig::read_file("client.toml".as_ref())?;
+//! let (client, account) = (Client::from_config(&config)?, AccountKey::from_config(&config)?);
+//! let receipt = client.upload_file(&UploadRequest::from_bytes(account, "a filing")).await?;
+//! let bytes = client.open_file(receipt.entry().file_id).await?.read_to_vec().await?;
+//! assert_eq!(bytes, b"a filing");
+//! # Ok(())
+//! # }
+//! ```
 
+mod account;
+pub mod archive;
 pub mod atomic_file;
+mod chain;
+mod client;
 pub mod config;
+mod error;
+mod file_status;
 pub mod key_file;
+mod lookup;
+mod network;
+mod network_status;
+mod read;
+pub mod receipt;
+mod transport;
+mod upload;
 pub mod wire;
+
+pub use account::{AccountKey, AccountStatus};
+pub use chain::{read_checkpoint, write_checkpoint};
+pub use client::Client;
+pub use error::{ClientError, SetupError};
+pub use file_status::{FileDeal, FileState, FileStatus, ReplicaStatus};
+pub use network::Network;
+pub use network_status::{ChainPosition, NetworkStatus};
+pub use read::FileReader;
+pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};

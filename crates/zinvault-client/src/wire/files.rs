@@ -7,7 +7,7 @@ use zinvault_ledger::ids::{AccountId, FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 
 /// The unit of a verified read. A segment is one subtree of the file's BLAKE3 tree.
-pub const SEGMENT_LENGTH: u64 = 1 << 20;
+pub const SEGMENT_LENGTH: u64 = zinvault_seal::content::SEGMENT_LENGTH as u64;
 /// The most volumes that a node lists for one file. It lists the newest.
 pub const MAX_FILE_VOLUMES: usize = 1024;
 /// The most deals that a holder returns for one [`DealQuery`]. It prefers saved deals, then newer ones.

@@ -13,6 +13,7 @@ mod chain;
 mod error;
 mod files;
 pub mod server;
+mod state;
 mod submit;
 mod upload;
 
@@ -21,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::*;
 pub use error::*;
 pub use files::*;
+pub use state::*;
 pub use submit::*;
 pub use upload::*;
 
@@ -59,5 +61,6 @@ define_routes! {
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+    "/rpc/v1/state": StateRequest => StateResponse, 32;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

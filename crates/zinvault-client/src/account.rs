@@ -1,0 +1,137 @@
+//! Accounts: their keys, their proven state, and the records that they sign beside deals.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::Serialize;
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::ids::{AccountId, Credits, FileId};
+use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
+
+use crate::config::ClientConfig;
+use crate::key_file::read_key_file;
+use crate::transport::CallError;
+use crate::wire::{ErrorCode, SubmitRequest};
+use crate::{ChainPosition, Client, ClientError, SetupError};
+
+/// A record goes to this many operators, so that one cannot suppress it. As many must refuse it for it to fail.
+const SUBMISSION_COUNT: usize = 2;
+
+/// An account's id with its current secret key.
+#[derive(Debug)]
+pub struct AccountKey {
+    pub id: AccountId,
+    pub keyring: Keyring,
+}
+
+impl AccountKey {
+    /// `account_id` is needed only if `keyring` is not the account's first key.
+    pub fn new(keyring: Keyring, account_id: Option<AccountId>) -> Arc<Self> {
+        Arc::new(Self { id: account_id.unwrap_or_else(|| AccountId::from_first_key(&keyring.public_key())), keyring })
+    }
+
+    /// Like [`AccountKey::new`], with the key file at `path`.
+    pub fn read_file(path: &Path, account_id: Option<AccountId>) -> Result<Arc<Self>, SetupError> {
+        Ok(Self::new(read_key_file(path)?, account_id))
+    }
+
+    /// Reads the key file that `config` names.
+    pub fn from_config(config: &ClientConfig) -> Result<Arc<Self>, SetupError> {
+        Self::read_file(config.key_file.as_ref().ok_or(SetupError::MissingKey)?, config.account_id)
+    }
+}
+
+/// An account as of a recent final block. One that has had no deposit yet has a balance of zero.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct AccountStatus {
+    pub account_id: AccountId,
+    pub balance: Credits,
+    /// The nonce of the account's next record. Deals use none.
+    pub nonce: u64,
+    /// The account's newest manifest.
+    pub manifest_id: Option<FileId>,
+}
+
+impl Client {
+    /// Reads an account from proven ledger state.
+    pub async fn get_account(&self, account_id: AccountId) -> Result<AccountStatus, ClientError> {
+        let account = self.state.accounts.run_query(account_id).await?;
+        let (balance, nonce, manifest_id) = account.map(|it| (it.balance, it.nonce, it.manifest)).unwrap_or_default();
+        Ok(AccountStatus { account_id, balance, nonce, manifest_id })
+    }
+
+    /// Hands a signed record to operators. Only the ledger state shows whether a block then applies it.
+    pub async fn submit_batch(&self, batch: Batch) -> Result<(), ClientError> {
+        let request = &SubmitRequest { batch };
+        let mut hedge = self.light_client.hedge_across_nodes(|node| async move { node.send_request(request).await });
+        let (mut accepted_count, mut refused_count) = (0, 0);
+        while accepted_count < SUBMISSION_COUNT
+            && let Some((_, result)) = hedge.wait_for_result().await
+        {
+            match result {
+                Ok(()) => accepted_count += 1,
+                Err(CallError::Refused(refusal))
+                    if refusal.code.to_status() == ErrorCode::InvalidRecord.to_status() =>
+                {
+                    refused_count += 1;
+                    if refused_count == SUBMISSION_COUNT {
+                        return if accepted_count > 0 { Ok(()) } else { Err(ClientError::Refused(refusal)) };
+                    }
+                }
+                Err(_) => {}
+            }
+        }
+        if accepted_count > 0 { Ok(()) } else { Err(hedge.build_error("the record accepted")) }
+    }
+
+    /// Submits `action` under `nonce`, again after each block, until a final block has used that nonce.
+    ///
+    /// Returns the account after that block. Another process with the same key may have used the nonce first.
+    pub async fn submit_account_action(
+        &self,
+        account: &AccountKey,
+        nonce: u64,
+        action: AccountAction,
+    ) -> Result<AccountStatus, ClientError> {
+        let record =
+            AccountRecord { account_id: account.id, nonce, action }.sign(&self.network().id(), &account.keyring);
+        // A record is also refused once a block that is not yet final has applied it, so a refusal must outlast those.
+        let mut refusal_deadline_height = None;
+        loop {
+            let position = (&self.light_client.get_status().await?).into();
+            let submission = match self.get_account(account.id).await {
+                Ok(status) if status.nonce > nonce => return Ok(status),
+                Ok(_) => self.submit_batch(Batch::Account(record.clone())).await,
+                Err(error) => Err(error),
+            };
+            let ChainPosition { finalized_height, .. } = position;
+            let deadline_height = finalized_height + 2 * self.network().confirmation_depth();
+            match submission {
+                Ok(()) => refusal_deadline_height = None,
+                Err(error @ ClientError::Refused(_)) => {
+                    if finalized_height >= *refusal_deadline_height.get_or_insert(deadline_height) {
+                        return Err(error);
+                    }
+                }
+                Err(error) => self.report_delay(&error),
+            }
+            self.wait_for_chain_change(position).await;
+        }
+    }
+
+    /// Makes `manifest_id` the account's newest manifest. Returns `false` if `previous_id` no longer is the newest.
+    pub(crate) async fn replace_manifest_id(
+        &self,
+        account: &AccountKey,
+        previous_id: Option<FileId>,
+        manifest_id: FileId,
+    ) -> Result<bool, ClientError> {
+        let mut status = self.get_account(account.id).await?;
+        while status.manifest_id == previous_id {
+            let action = AccountAction::SetManifest { manifest: manifest_id };
+            status = self.submit_account_action(account, status.nonce, action).await?;
+        }
+        Ok(status.manifest_id == Some(manifest_id))
+    }
+}

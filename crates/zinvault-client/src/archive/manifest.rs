@@ -1,0 +1,168 @@
+//! The manifest format: a header, then one entry per file. It is written and read as a stream.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tempfile::NamedTempFile;
+use zinvault_ledger::Hash;
+use zinvault_ledger::ids::FileId;
+
+use crate::FileDigest;
+
+const MAGIC: [u8; 20] = *b"zinvault-manifest/1\n";
+const MAX_HEADER_LENGTH: u64 = 16 << 20;
+const MAX_PATH_LENGTH: usize = 8192;
+
+/// A relative path that stays below the directory it is joined to. Its bytes are kept exactly, UTF-8 or not.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub struct ArchivePath(Vec<u8>);
+
+impl ArchivePath {
+    /// Accepts names joined by `/`, of which none is empty, `.` or `..`, or contains a zero byte.
+    pub fn new(bytes: Vec<u8>) -> io::Result<Self> {
+        let is_name = |name: &[u8]| !matches!(name, b"" | b"." | b"..") && !name.contains(&0);
+        if bytes.len() <= MAX_PATH_LENGTH && bytes.split(|&byte| byte == b'/').all(is_name) {
+            return Ok(Self(bytes));
+        }
+        let message = format!("{:?} is not a plain relative path", OsStr::from_bytes(&bytes));
+        Err(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
+
+    /// Returns the path.
+    pub fn as_path(&self) -> &Path {
+        Path::new(OsStr::from_bytes(&self.0))
+    }
+
+    /// Hashes the path.
+    pub(super) fn compute_hash(&self) -> blake3::Hash {
+        blake3::hash(&self.0)
+    }
+}
+
+impl BorshDeserialize for ArchivePath {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Self::new(Vec::deserialize_reader(&mut reader.take((size_of::<u32>() + MAX_PATH_LENGTH) as u64))?)
+    }
+}
+
+/// One stored file.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ManifestEntry {
+    pub path: ArchivePath,
+    pub digest: FileDigest,
+}
+
+/// The start of a manifest. It has no timestamp, so an interrupted run produces the same manifest again.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ManifestHeader {
+    /// The account's manifest before this one.
+    pub previous_manifest_id: Option<FileId>,
+    /// The first names of all paths.
+    pub root_names: Vec<ArchivePath>,
+    pub entry_count: u64,
+    pub entries_hash: Hash,
+}
+
+/// Collects entries in a temporary file. Every method blocks the thread.
+pub(super) struct ManifestBuilder {
+    root_names: Vec<ArchivePath>,
+    entries: BufWriter<File>,
+    entry_count: u64,
+    hasher: blake3::Hasher,
+}
+
+impl ManifestBuilder {
+    /// Starts a manifest without entries.
+    pub fn new(root_names: Vec<ArchivePath>) -> io::Result<Self> {
+        Ok(Self {
+            root_names,
+            entries: BufWriter::new(tempfile::tempfile()?),
+            entry_count: 0,
+            hasher: blake3::Hasher::new(),
+        })
+    }
+
+    /// Appends `entry`.
+    pub fn add_entry(&mut self, entry: &ManifestEntry) -> io::Result<()> {
+        let bytes = borsh::to_vec(entry)?;
+        self.hasher.update(&bytes);
+        self.entry_count += 1;
+        self.entries.write_all(&bytes)
+    }
+
+    /// Builds the header.
+    pub fn build_header(&self, previous_manifest_id: Option<FileId>) -> ManifestHeader {
+        let (root_names, entries_hash) = (self.root_names.clone(), self.hasher.finalize().into());
+        ManifestHeader { previous_manifest_id, root_names, entry_count: self.entry_count, entries_hash }
+    }
+
+    /// Writes the whole manifest to a new temporary file.
+    pub fn write_file(&mut self, previous_manifest_id: Option<FileId>) -> io::Result<(NamedTempFile, FileDigest)> {
+        let mut file = NamedTempFile::new()?;
+        file.write_all(&borsh::to_vec(&(MAGIC, self.build_header(previous_manifest_id)))?)?;
+        self.entries.rewind()?;
+        io::copy(self.entries.get_mut(), &mut file)?;
+        let digest = FileDigest::from_file(file.path())?;
+        Ok((file, digest))
+    }
+}
+
+/// Iterates over the entries of a manifest.
+pub(super) struct ManifestReader {
+    pub header: ManifestHeader,
+    reader: BufReader<File>,
+    remaining_count: u64,
+}
+
+impl ManifestReader {
+    /// Reads the header at the start of `file`.
+    pub fn new(mut file: File) -> io::Result<Self> {
+        file.rewind()?;
+        let mut reader = BufReader::new(file);
+        if <[u8; MAGIC.len()]>::deserialize_reader(&mut reader)? != MAGIC {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the file is not a manifest of version 1"));
+        }
+        let header = ManifestHeader::deserialize_reader(&mut reader.by_ref().take(MAX_HEADER_LENGTH))?;
+        Ok(Self { remaining_count: header.entry_count, header, reader })
+    }
+}
+
+impl Iterator for ManifestReader {
+    type Item = io::Result<ManifestEntry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        Some(ManifestEntry::deserialize_reader(&mut self.reader))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn round_trip_path(path: ArchivePath) -> io::Result<ArchivePath> {
+        let mut builder = ManifestBuilder::new(Vec::new())?;
+        builder.add_entry(&ManifestEntry { path, digest: FileDigest::from_bytes(b"") })?;
+        let mut reader = ManifestReader::new(builder.write_file(None)?.0.into_file())?;
+        Ok(reader.next().unwrap()?.path)
+    }
+
+    #[test]
+    fn unusual_names_keep_their_bytes() {
+        for bytes in [&b"a b/c\nd"[..], b"\xff\xfe", "caf\u{e9}".as_bytes(), "cafe\u{301}".as_bytes(), b"...", b"a\\b"]
+        {
+            assert_eq!(round_trip_path(ArchivePath::new(bytes.to_vec()).unwrap()).unwrap().0, bytes);
+        }
+    }
+
+    #[test]
+    fn path_that_could_leave_the_output_directory_does_not_decode() {
+        for path in ["", "/absolute", "..", "../sibling", "a/../../b", "a//b", "./a", "a/", "a\0b"] {
+            assert!(round_trip_path(ArchivePath(path.into())).is_err(), "{path:?}");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Receipts on the local disk. A compact receipt's chain proof lies in the `proofs` directory beside it.
+
+use std::collections::HashSet;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use zinvault_ledger::Hash;
+use zinvault_ledger::ids::{AccountId, FileId};
+
+use super::{ArchiveError, IoContext, run_blocking};
+use crate::atomic_file::{DEFAULT_MODE, get_parent_directory, replace_file};
+use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
+
+/// Enough for the file system to merge their syncs.
+const MAX_CONCURRENT_WRITES: usize = 32;
+
+fn get_proof_path(receipt_directory: &Path, chain_hash: &Hash) -> PathBuf {
+    receipt_directory.join("proofs").join(format!("{chain_hash}.proof"))
+}
+
+fn read_bounded_text(path: &Path) -> io::Result<String> {
+    let mut reader = std::fs::File::open(path)?.take(MAX_RECEIPT_LENGTH as u64 + 1);
+    let text = io::read_to_string(&mut reader)?;
+    if reader.limit() == 0 {
+        return Err(io::Error::other(format!("the file exceeds the limit of {MAX_RECEIPT_LENGTH} bytes")));
+    }
+    Ok(text)
+}
+
+fn write_document(path: &Path, receipt: &Receipt, form: ReceiptForm) -> Result<(), ArchiveError> {
+    let json = serde_json::to_string_pretty(&receipt.to_document(form)).with_path("write", path)? + "\n";
+    replace_file(path, json.as_bytes(), DEFAULT_MODE).with_path("write", path)
+}
+
+/// Reads and verifies a receipt of either form.
+pub fn read_receipt_file(path: &Path, verifier: &ReceiptVerifier) -> Result<Receipt, ArchiveError> {
+    let json = read_bounded_text(path).with_path("read", path)?;
+    let read_chain_proof = |hash: &Hash| read_bounded_text(&get_proof_path(get_parent_directory(path), hash));
+    Ok(verifier.verify_json_with(json.as_bytes(), read_chain_proof)?)
+}
+
+/// Writes a receipt that needs no other file.
+pub fn write_standalone_receipt(path: &Path, receipt: &Receipt) -> Result<(), ArchiveError> {
+    write_document(path, receipt, ReceiptForm::Standalone)
+}
+
+/// One account's receipts in a directory, which other accounts may share.
+pub struct ReceiptStore {
+    directory: PathBuf,
+    account_id: AccountId,
+    verifier: ReceiptVerifier,
+    written_proofs: Mutex<HashSet<Hash>>,
+    write_permits: Semaphore,
+}
+
+impl ReceiptStore {
+    pub(super) fn new(directory: &Path, account_id: AccountId, verifier: ReceiptVerifier) -> Self {
+        let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.to_owned());
+        let write_permits = Semaphore::new(MAX_CONCURRENT_WRITES);
+        Self { directory, account_id, verifier, written_proofs: Mutex::default(), write_permits }
+    }
+
+    /// Returns the directory.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the path of the receipt for `file_id`.
+    pub fn get_receipt_path(&self, file_id: &FileId) -> PathBuf {
+        self.directory.join(format!("{file_id}{}", self.get_name_suffix()))
+    }
+
+    fn get_name_suffix(&self) -> String {
+        format!("-{:.8}.json", self.account_id)
+    }
+
+    /// Returns the stored receipt for `file_id` if it verifies and has not expired. Blocks the thread.
+    pub fn find_valid_receipt(&self, file_id: &FileId) -> Option<Receipt> {
+        read_receipt_file(&self.get_receipt_path(file_id), &self.verifier).ok().filter(|receipt| {
+            let entry = receipt.entry();
+            (entry.file_id, entry.account_id) == (*file_id, self.account_id)
+                && entry.expires_at_ms > get_current_time_ms()
+        })
+    }
+
+    /// Lists the files that have a receipt here, by name only. Blocks the thread.
+    pub fn list_file_ids(&self) -> Result<Vec<FileId>, ArchiveError> {
+        let entries = match std::fs::read_dir(&self.directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result.with_path("list", &self.directory)?,
+        };
+        let (suffix, mut file_ids) = (self.get_name_suffix(), Vec::new());
+        for entry in entries {
+            let name = entry.with_path("list", &self.directory)?.file_name();
+            file_ids.extend(name.to_str().and_then(|name| name.strip_suffix(&suffix)?.parse::<FileId>().ok()));
+        }
+        Ok(file_ids)
+    }
+
+    /// Writes `receipt` durably and returns its path.
+    pub async fn save_receipt(self: &Arc<Self>, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
+        let (_permit, store) = (self.write_permits.acquire().await, self.clone());
+        run_blocking(move || {
+            if form == ReceiptForm::Compact {
+                store.save_chain_proof(&receipt)?;
+            }
+            let path = store.get_receipt_path(&receipt.entry().file_id);
+            write_document(&path, &receipt, form).map(|()| path)
+        })
+        .await
+    }
+
+    fn save_chain_proof(&self, receipt: &Receipt) -> Result<(), ArchiveError> {
+        // The lock is held during the write, so that no receipt reaches the disk before its proof.
+        let (proof, mut written_proofs) = (receipt.shared_proof(), self.written_proofs.lock());
+        if !written_proofs.contains(&proof.hash()) {
+            let path = get_proof_path(&self.directory, &proof.hash());
+            replace_file(&path, proof.as_base64().as_bytes(), DEFAULT_MODE).with_path("write", &path)?;
+            written_proofs.insert(proof.hash());
+        }
+        Ok(())
+    }
+}

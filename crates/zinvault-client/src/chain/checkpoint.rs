@@ -1,0 +1,115 @@
+//! The checkpoint: the newest final block that the client has verified, with its voter set.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
+
+use super::LightClient;
+use crate::atomic_file::{DEFAULT_MODE, replace_file};
+use crate::transport::{CallError, Node, OperatorUrls};
+use crate::wire::FinalityRequest;
+use crate::{Network, SetupError};
+
+const CHECKPOINT_FILE_NAME: &str = "checkpoint.json";
+const OPERATORS_FILE_NAME: &str = "operators.json";
+/// Bounds the proofs that one node can make the client fetch on the way to one anchor.
+const MAX_BISECTION_STEPS: usize = 512;
+
+/// Reads a checkpoint file of `network`.
+pub fn read_checkpoint(path: &Path, network: &Network) -> Result<TrustedVoters, SetupError> {
+    let to_error = |cause: String| SetupError::Checkpoint { path: path.to_owned(), cause };
+    let content = std::fs::read(path).map_err(|error| to_error(error.to_string()))?;
+    let checkpoint: TrustedVoters = serde_json::from_slice(&content).map_err(|error| to_error(error.to_string()))?;
+    if checkpoint.network_id != network.id() {
+        return Err(to_error(format!("network_id is {}, expected {}", checkpoint.network_id, network.id())));
+    }
+    Ok(checkpoint)
+}
+
+/// Writes a checkpoint file atomically.
+pub fn write_checkpoint(path: &Path, checkpoint: &TrustedVoters) -> std::io::Result<()> {
+    replace_file(path, &serde_json::to_vec(checkpoint)?, DEFAULT_MODE)
+}
+
+impl LightClient {
+    /// Returns the checkpoint.
+    pub fn get_checkpoint(&self) -> Arc<TrustedVoters> {
+        self.checkpoint.lock().clone()
+    }
+
+    /// Returns the height of the checkpoint.
+    pub fn get_finalized_height(&self) -> Height {
+        self.checkpoint.lock().block.height
+    }
+
+    /// Verifies `anchor`, and adopts it if it is newer than the checkpoint.
+    ///
+    /// If the voters have changed too much since the checkpoint, `node` supplies proofs of the sets in between.
+    pub async fn verify_anchor(&self, node: &Node, anchor: &FinalityProof) -> Result<(), CallError> {
+        let mut trusted = TrustedVoters::clone(&self.get_checkpoint());
+        let mut intermediate_proofs = Vec::new();
+        for _ in 0..MAX_BISECTION_STEPS {
+            let set_id = match trusted.advance_to(intermediate_proofs.last().unwrap_or(anchor)) {
+                Ok(()) if intermediate_proofs.pop().is_some() => continue,
+                Ok(()) => {
+                    let mut checkpoint = self.checkpoint.lock();
+                    if trusted.block.height > checkpoint.block.height {
+                        *checkpoint = Arc::new(trusted);
+                    }
+                    return Ok(());
+                }
+                // For adjacent sets this selects the trusted set, whose handover block announces its successor.
+                Err(ChainProofError::UntrustedVoters { set_id, trusted_set_id }) if set_id > trusted_set_id => {
+                    trusted_set_id.midpoint(set_id)
+                }
+                Err(error) => return Err(CallError::from_invalid(error)),
+            };
+            intermediate_proofs.push(node.send_request(&FinalityRequest { set_id: Some(set_id) }).await?);
+            if intermediate_proofs.len() > u64::BITS as usize {
+                break;
+            }
+        }
+        Err(CallError::Invalid(format!("no proofs lead from the checkpoint to voter set {}", anchor.voters.set_id)))
+    }
+
+    /// Advances the checkpoint to at least `finalized_height`, which `node` claims to have.
+    pub(super) async fn fetch_finality(&self, node: &Node, finalized_height: Height) -> Result<(), CallError> {
+        // The timeout keeps a frozen node, which holds the lock, from delaying the others.
+        let _guard = tokio::time::timeout(self.network.block_interval() / 10, self.finality_fetch_lock.lock()).await;
+        if self.get_finalized_height() < finalized_height {
+            self.verify_anchor(node, &node.send_request(&FinalityRequest { set_id: None }).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// Loads the checkpoint and the directory. Both can be fetched again, so unusable files are ignored.
+    pub(super) fn load_data_directory(&self) {
+        let mut operator_urls = self.network.list_founder_urls();
+        if let Some(directory) = self.data_directory.as_ref().filter(|path| path.join(CHECKPOINT_FILE_NAME).exists()) {
+            match read_checkpoint(&directory.join(CHECKPOINT_FILE_NAME), &self.network) {
+                Ok(checkpoint) => {
+                    *self.checkpoint.lock() = Arc::new(checkpoint);
+                    let content = std::fs::read(directory.join(OPERATORS_FILE_NAME)).unwrap_or_default();
+                    operator_urls.extend(serde_json::from_slice::<OperatorUrls>(&content).unwrap_or_default());
+                }
+                Err(error) => tracing::warn!(%error, "verifying from genesis"),
+            }
+        }
+        self.directory.set_operator_urls(&operator_urls);
+    }
+
+    /// Stores the checkpoint and the directory for the next run.
+    pub async fn save_data_directory(&self) {
+        let Some(directory) = self.data_directory.clone() else { return };
+        let (checkpoint, operator_urls) = (self.get_checkpoint(), self.directory.get_operator_urls());
+        let result = tokio::task::spawn_blocking(move || {
+            replace_file(&directory.join(OPERATORS_FILE_NAME), &serde_json::to_vec(&operator_urls)?, DEFAULT_MODE)?;
+            write_checkpoint(&directory.join(CHECKPOINT_FILE_NAME), &checkpoint)
+        });
+        if let Ok(Err(error)) = result.await {
+            tracing::warn!(%error, data_dir = ?self.data_directory, "cannot store the checkpoint");
+        }
+    }
+}

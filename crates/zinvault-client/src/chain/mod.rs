@@ -1,0 +1,83 @@
+//! The client's verified view of the ledger: its checkpoint, the tip, state proofs and shared chain proofs.
+
+mod checkpoint;
+mod follower;
+mod proof_cache;
+mod state;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use zinvault_ledger::light::TrustedVoters;
+
+pub use checkpoint::{read_checkpoint, write_checkpoint};
+pub(crate) use follower::ChainStatus;
+pub(crate) use proof_cache::ProofCache;
+pub(crate) use state::StateReader;
+
+use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};
+use crate::{Network, SetupError};
+
+/// What every part of a client shares: the network's constants, its nodes, and how far its chain has come.
+pub(crate) struct LightClient {
+    pub network: Network,
+    pub directory: Directory,
+    /// The hedge delay of calls that a node answers from memory or its index.
+    pub query_delay: HedgeDelay,
+    pub status: watch::Sender<ChainStatus>,
+    data_directory: Option<PathBuf>,
+    checkpoint: Mutex<Arc<TrustedVoters>>,
+    /// Held while a finality proof is fetched, so that the tip pollers do not all fetch the same one.
+    finality_fetch_lock: tokio::sync::Mutex<()>,
+    /// When the directory was last fetched. Held during a fetch.
+    directory_fetch_time: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl LightClient {
+    /// Starts from what `data_directory` holds, or else from genesis. Does no network I/O.
+    pub fn new(network: Network, node_urls: &[String], data_directory: Option<PathBuf>) -> Result<Self, SetupError> {
+        let light_client = Self {
+            directory: Directory::new(node_urls).map_err(SetupError::Http)?,
+            query_delay: HedgeDelay::new(Duration::from_millis(150), Duration::from_secs(5)),
+            status: watch::Sender::default(),
+            data_directory,
+            checkpoint: Mutex::new(Arc::new(network.founders().clone())),
+            finality_fetch_lock: Default::default(),
+            directory_fetch_time: Default::default(),
+            network,
+        };
+        light_client.load_data_directory();
+        Ok(light_client)
+    }
+
+    /// Prepares a call that any node can answer.
+    pub fn hedge_across_nodes<'a, T, C, F>(&'a self, call_node: C) -> Hedge<'a, T, C>
+    where
+        C: Fn(Arc<Node>) -> F,
+        F: Future<Output = Result<T, CallError>> + Send + 'a,
+    {
+        Hedge::new(self.directory.list_nodes(), &self.query_delay, call_node)
+    }
+
+    /// Spawns the tasks that follow the tip and keep the directory and the stored checkpoint current.
+    pub fn spawn_tasks(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
+        follower::spawn_pollers(self, tasks);
+        let light_client = self.clone();
+        tasks.spawn(async move {
+            const REFRESH_BLOCK_COUNT: u32 = 30;
+            loop {
+                let is_refreshed = light_client.refresh_directory().await.is_ok();
+                if is_refreshed {
+                    light_client.save_data_directory().await;
+                }
+                let block_count = if is_refreshed { REFRESH_BLOCK_COUNT } else { 2 };
+                tokio::time::sleep(block_count * light_client.network.block_interval()).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,143 @@
+//! Reads accounts, volumes and the operator directory from the state of a recent final block.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use tokio::time::Instant;
+use zinvault_ledger::Hash;
+use zinvault_ledger::account::Account;
+use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
+use zinvault_ledger::operator::Membership;
+use zinvault_ledger::state::{MapKey, StateProof};
+use zinvault_ledger::volume::Volume;
+
+use super::LightClient;
+use crate::ClientError;
+use crate::transport::{Batch, Batcher, CallError, Node};
+use crate::wire::{MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse};
+
+/// How far the state may lag behind the checkpoint. A receipt's seal records lie at least two blocks below the final
+/// block that proves it, so state within this bound shows the charge and the copies of every receipt.
+const MAX_STATE_LAG_BLOCKS: u64 = 1;
+const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Batches concurrent reads of the state.
+pub(crate) struct StateReader {
+    pub accounts: Batcher<AccountId, Option<Account>>,
+    pub volumes: Batcher<VolumeId, Option<Volume>>,
+}
+
+impl StateReader {
+    /// Spawns the batching tasks.
+    pub fn spawn(light_client: &Arc<LightClient>) -> Self {
+        let (account_client, volume_client) = (light_client.clone(), light_client.clone());
+        Self {
+            accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
+            volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
+        }
+    }
+}
+
+async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, Option<Account>>) {
+    let ids = list_distinct_keys(&batch);
+    let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
+    let result = light_client.fetch_state(request, |root, response| verify_entries(root, &ids, &response.accounts));
+    send_results(batch, &ids, result.await);
+}
+
+async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {
+    let ids = list_distinct_keys(&batch);
+    let request = StateRequest { volume_ids: ids.clone(), ..StateRequest::default() };
+    let result = light_client.fetch_state(request, |root, response| verify_entries(root, &ids, &response.volumes));
+    send_results(batch, &ids, result.await);
+}
+
+fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
+    batch.iter().map(|(key, _)| *key).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+fn send_results<K: Ord, V: Clone>(batch: Batch<K, V>, sorted_keys: &[K], result: Result<Vec<V>, ClientError>) {
+    for (key, sender) in batch {
+        let index = sorted_keys.partition_point(|sorted_key| *sorted_key < key);
+        let _ = sender.send(result.as_ref().map(|values| values[index].clone()).map_err(ClientError::clone));
+    }
+}
+
+fn verify_entries<K, V>(state_root: &Hash, keys: &[K], proofs: &[StateProof<K, V>]) -> Result<Vec<Option<V>>, CallError>
+where
+    K: MapKey,
+    V: Clone + BorshSerialize,
+{
+    if proofs.len() != keys.len() {
+        return Err(CallError::Invalid(format!("the response has {} proofs, expected {}", proofs.len(), keys.len())));
+    }
+    let entries = keys.iter().zip(proofs).map(|(key, proof)| proof.verify(state_root, key).map(|entry| entry.cloned()));
+    entries.collect::<Result<_, _>>().map_err(CallError::from_invalid)
+}
+
+impl LightClient {
+    /// Sends `request` until `verify_proofs` accepts a response under the state root of a recent final block.
+    async fn fetch_state<T: Send>(
+        &self,
+        mut request: StateRequest,
+        verify_proofs: impl Fn(&Hash, &StateResponse) -> Result<T, CallError> + Sync,
+    ) -> Result<T, ClientError> {
+        let known_block = self.get_checkpoint().block;
+        request.known_anchor_hash = known_block.hash;
+        let (request, verify_proofs) = (&request, &verify_proofs);
+        let call_node = |node: Arc<Node>| async move {
+            let response = node.send_request(request).await?;
+            let header = match &response.anchor {
+                StateAnchor::Known(header) if header.compute_hash() == known_block.hash => header,
+                StateAnchor::Known(_) => return Err(CallError::from_invalid("the anchor has no finality proof")),
+                StateAnchor::New(anchor) => self.verify_anchor(&node, anchor).await.map(|()| &anchor.header)?,
+            };
+            if header.height + MAX_STATE_LAG_BLOCKS < known_block.height {
+                let (found, expected) = (header.height, known_block.height);
+                return Err(CallError::Invalid(format!("the state is that of height {found}, expected {expected}")));
+            }
+            verify_proofs(&header.state_root, &response)
+        };
+        self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
+    }
+
+    /// Updates the directory, at most once per block interval. An operator is changed or removed only by a proof.
+    pub async fn refresh_directory(&self) -> Result<(), ClientError> {
+        let mut fetch_time = self.directory_fetch_time.lock().await;
+        if fetch_time.is_some_and(|time| time.elapsed() < self.network.block_interval()) {
+            return Ok(());
+        }
+        let known_urls = self.directory.get_operator_urls();
+        let operator_ids = known_urls.keys().copied().take(MAX_BATCH_LENGTH).collect();
+        let request = StateRequest { operator_ids, include_all_operators: true, ..StateRequest::default() };
+        let urls = self.fetch_state(request, |state_root, response| {
+            let mut urls = known_urls.clone();
+            for (operator_id, proof) in &response.operators {
+                let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;
+                match operator.filter(|operator| !matches!(operator.membership, Membership::Unbonding { .. })) {
+                    Some(operator) => urls.insert(*operator_id, operator.profile.url.clone()),
+                    None => urls.remove(operator_id),
+                };
+            }
+            Ok(urls)
+        });
+        self.directory.set_operator_urls(&urls.await?);
+        *fetch_time = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Tries [`LightClient::refresh_directory`] for a short time, for a caller that can go on without it.
+    pub async fn refresh_directory_briefly(&self) {
+        let _ = tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, Box::pin(self.refresh_directory())).await;
+    }
+
+    /// Lists the nodes of `operator_ids`, after refreshing the directory if it lacks one of them.
+    pub async fn resolve_operators(&self, operator_ids: &BTreeSet<OperatorId>) -> Vec<Arc<Node>> {
+        if self.directory.find_operators(operator_ids).len() < operator_ids.len() {
+            self.refresh_directory_briefly().await;
+        }
+        self.directory.find_operators(operator_ids)
+    }
+}

@@ -1,0 +1,83 @@
+//! The client handle, which owns the background tasks. Its operations are in the modules named after them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::chain::{LightClient, ProofCache, StateReader};
+use crate::config::ClientConfig;
+use crate::lookup::Lookup;
+use crate::transport::HedgeDelay;
+use crate::upload::{Sender, Tracker};
+use crate::{ClientError, Network, SetupError};
+
+const DELAY_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A connection to one network. Share one client among all uploads and reads, so that their requests are batched.
+pub struct Client {
+    pub(crate) light_client: Arc<LightClient>,
+    pub(crate) state: StateReader,
+    pub(crate) proofs: ProofCache,
+    pub(crate) lookup: Lookup,
+    pub(crate) sender: Sender,
+    pub(crate) tracker: Arc<Tracker>,
+    pub(crate) segment_delay: HedgeDelay,
+    next_warning_time: Mutex<Instant>,
+    /// Dropping the client aborts them.
+    _tasks: JoinSet<()>,
+}
+
+impl Client {
+    /// Starts a client on the current Tokio runtime, without waiting for the network.
+    ///
+    /// See [`ClientConfig`] for `node_urls` and `data_directory`.
+    pub fn start(
+        network: Network,
+        node_urls: &[String],
+        data_directory: Option<PathBuf>,
+    ) -> Result<Arc<Self>, SetupError> {
+        let light_client = Arc::new(LightClient::new(network, node_urls, data_directory)?);
+        let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone())), JoinSet::new());
+        light_client.spawn_tasks(&mut tasks);
+        tasks.spawn(tracker.clone().follow_events());
+        Ok(Arc::new(Self {
+            state: StateReader::spawn(&light_client),
+            proofs: ProofCache::new(light_client.clone()),
+            lookup: Lookup::spawn(&light_client),
+            sender: Sender::new(light_client.clone()),
+            tracker,
+            segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
+            next_warning_time: Mutex::new(Instant::now()),
+            light_client,
+            _tasks: tasks,
+        }))
+    }
+
+    /// Like [`Client::start`], from a configuration.
+    pub fn from_config(config: &ClientConfig) -> Result<Arc<Self>, SetupError> {
+        Self::start(Network::read_genesis_file(&config.genesis)?, &config.nodes, config.data_dir.clone())
+    }
+
+    /// Returns the network's constants.
+    pub fn network(&self) -> &Network {
+        &self.light_client.network
+    }
+
+    /// Stores the latest checkpoint in the data directory, if there is one. A running client also does so regularly.
+    pub async fn save_checkpoint(&self) {
+        self.light_client.save_data_directory().await;
+    }
+
+    /// Logs why an upload is being retried, at a bounded rate.
+    pub(crate) fn report_delay(&self, error: &ClientError) {
+        let (now, mut next_warning_time) = (Instant::now(), self.next_warning_time.lock());
+        if now >= *next_warning_time {
+            *next_warning_time = now + DELAY_WARNING_INTERVAL;
+            tracing::warn!(%error, "an upload is delayed and will be retried");
+        }
+    }
+}

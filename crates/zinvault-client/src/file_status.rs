@@ -1,0 +1,117 @@
+//! What the ledger says about one file: its deal, its receipt, its current copies and its price.
+
+use serde::Serialize;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
+
+use crate::lookup::{DealState, FoundDeal};
+use crate::receipt::{Receipt, get_current_time_ms};
+use crate::{Client, ClientError, FileDigest, Progress};
+
+/// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
+const RECEIPT_ATTEMPT_COUNT: usize = 3;
+
+/// A deal in a final block.
+#[derive(Debug, Clone)]
+pub struct FileDeal {
+    pub volume_id: VolumeId,
+    /// Proven only if there is a receipt.
+    pub entry: DealEntry,
+    /// Absent while the file is pending.
+    pub receipt: Option<Receipt>,
+}
+
+impl From<Receipt> for FileDeal {
+    fn from(receipt: Receipt) -> Self {
+        Self { volume_id: receipt.saved().volume_id, entry: *receipt.entry(), receipt: Some(receipt) }
+    }
+}
+
+/// Whether a file has a receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileState {
+    Pending,
+    Saved,
+}
+
+/// A recorded sealed copy of an operator in good standing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct ReplicaStatus {
+    pub operator_id: OperatorId,
+}
+
+/// One file as of the last final block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct FileStatus {
+    pub file_id: FileId,
+    pub size: u64,
+    pub state: FileState,
+    pub replicas: Vec<ReplicaStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub volume_id: Option<VolumeId>,
+    /// Known only to the process that is uploading the file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub progress: Option<Progress>,
+}
+
+impl FileStatus {
+    /// Describes a pending file whose deal is in no final block yet.
+    pub fn new_unrecorded(file_id: FileId, size: u64) -> Self {
+        Self { file_id, size, state: FileState::Pending, replicas: Vec::new(), volume_id: None, progress: None }
+    }
+}
+
+impl Client {
+    /// Finds the saved deal with the latest expiry, or else a pending one, of `account_id` or of any account.
+    pub async fn find_deal(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<FileDeal, ClientError> {
+        let mut attempt_count = 0;
+        loop {
+            let mut search = self.lookup.find_deals(file_id, account_id).await;
+            let deals = search.deals.drain(..).filter(|deal| !matches!(deal.state, DealState::Voided));
+            let Some(FoundDeal { volume_id, entry, state }) = deals.max_by_key(FoundDeal::get_rank) else {
+                return Err(search.into_error(file_id));
+            };
+            let pending_deal = FileDeal { volume_id, entry, receipt: None };
+            let DealState::Saved(receipt) = state else { return Ok(pending_deal) };
+            if !receipt.is_buried(&self.light_client.get_status().await?, self.network().confirmation_depth()) {
+                return Ok(pending_deal);
+            }
+            attempt_count += 1;
+            match receipt.verify(&self.proofs).await {
+                Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
+                result => return result.map(FileDeal::from),
+            }
+        }
+    }
+
+    /// Fetches and verifies the receipt of [`Client::find_deal`]. A pending file is an error.
+    pub async fn get_receipt(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<Receipt, ClientError> {
+        let receipt = self.find_deal(file_id, account_id).await?.receipt;
+        receipt.ok_or_else(|| ClientError::Unavailable(format!("file {file_id} is recorded but not saved yet")))
+    }
+
+    /// Returns what an upload would cost `account_id` now: nothing if it has a live deal for the file.
+    pub async fn quote_price(&self, account_id: AccountId, digest: &FileDigest) -> Result<Credits, ClientError> {
+        let search = self.lookup.find_deals(digest.file_id, Some(account_id)).await;
+        if search.deals.iter().any(|deal| deal.is_live(get_current_time_ms())) {
+            return Ok(0);
+        }
+        match search.into_error(digest.file_id) {
+            ClientError::NotFound { .. } => Ok(self.network().compute_price(digest.size)),
+            error => Err(error),
+        }
+    }
+
+    /// Lists the current copies of the file of `deal`, from proven ledger state.
+    pub async fn get_deal_status(&self, deal: &FileDeal) -> Result<FileStatus, ClientError> {
+        let volume = self.state.volumes.run_query(deal.volume_id).await?;
+        let copies = volume.iter().flat_map(|volume| volume.list_good_copies(deal.entry.end_chunk()));
+        Ok(FileStatus {
+            state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
+            replicas: copies.map(|copy| ReplicaStatus { operator_id: copy.operator_id }).collect(),
+            volume_id: Some(deal.volume_id),
+            ..FileStatus::new_unrecorded(deal.entry.file_id, deal.entry.size)
+        })
+    }
+}

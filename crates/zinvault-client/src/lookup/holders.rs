@@ -1,0 +1,191 @@
+//! The second step of a look-up: one request per volume asks its holders for the deals of many files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::sync::oneshot;
+use zinvault_ledger::deal::{DealEntry, DealProof};
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::saved::{SavedError, SavedProof};
+
+use crate::ClientError;
+use crate::chain::{ChainStatus, LightClient, ProofCache};
+use crate::receipt::{Receipt, VolumeProof, get_current_time_ms};
+use crate::transport::{Batch, CallError, Hedge, Node};
+use crate::wire::{ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
+
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+/// The number of holders that must agree that a volume has no live deal for a query. One alone could make an account
+/// pay twice, or hide a saved file.
+const ABSENCE_QUORUM: usize = 2;
+
+/// A query with the holders to send it to.
+pub(super) struct HolderQuery {
+    pub query: DealQuery,
+    pub operator_ids: Vec<OperatorId>,
+    pub min_height: Height,
+}
+
+/// A deal as a holder reported it. It matches the query, but is not proven.
+#[derive(Debug, Clone)]
+pub(crate) struct FoundDeal {
+    pub volume_id: VolumeId,
+    pub entry: DealEntry,
+    pub state: DealState,
+}
+
+impl FoundDeal {
+    /// Orders deals from worst to best: a saved one beats any other, and a later expiry beats an earlier one.
+    pub fn get_rank(&self) -> (bool, u64) {
+        (matches!(self.state, DealState::Saved(_)), self.entry.expires_at_ms)
+    }
+
+    /// Returns whether the deal is neither voided nor expired at `now_ms`.
+    pub fn is_live(&self, now_ms: u64) -> bool {
+        !matches!(self.state, DealState::Voided) && self.entry.expires_at_ms > now_ms
+    }
+}
+
+/// See [`StoredDeal`].
+#[derive(Debug, Clone)]
+pub(crate) enum DealState {
+    Pending,
+    Voided,
+    Saved(Box<UnverifiedReceipt>),
+}
+
+/// The parts of a receipt that come from a holder.
+#[derive(Debug, Clone)]
+pub(crate) struct UnverifiedReceipt {
+    deal: DealProof,
+    volume: Arc<UnverifiedVolumeProof>,
+}
+
+#[derive(Debug)]
+struct UnverifiedVolumeProof {
+    proof: SavedProof,
+    source: Arc<Node>,
+    verification: OnceLock<Result<Arc<VolumeProof>, SavedError>>,
+}
+
+impl UnverifiedReceipt {
+    /// Returns the height of the block that records the last copy.
+    pub fn seal_height(&self) -> Height {
+        self.volume.proof.saved.seal_height()
+    }
+
+    /// Returns whether a chain at `status` is long enough to prove the receipt.
+    pub fn is_buried(&self, status: &ChainStatus, confirmation_depth: u64) -> bool {
+        status.tip_height >= self.seal_height().saturating_add(confirmation_depth)
+            && status.finalized_height >= self.volume.proof.outcome_height
+    }
+
+    /// Fetches the chain proof and verifies the receipt.
+    pub async fn verify(self: Box<Self>, proofs: &ProofCache) -> Result<Receipt, ClientError> {
+        let (seal_height, outcome_height) = (self.seal_height(), self.volume.proof.outcome_height);
+        let chain = proofs.get_proof(ChainProofRequest { seal_height, outcome_height }).await?;
+        let Self { deal, volume } = *self;
+        let verification = volume.verification.get_or_init(|| VolumeProof::verify(volume.proof.clone(), chain));
+        verification.clone().and_then(|verified| Receipt::new(deal, verified)).map_err(|error| {
+            volume.source.record_error(&CallError::from_invalid(&error));
+            ClientError::Unavailable(format!("{} sent an invalid receipt: {error}", volume.source.url))
+        })
+    }
+}
+
+pub(super) async fn query_holders(light_client: Arc<LightClient>, batch: Batch<HolderQuery, Vec<FoundDeal>>) {
+    let mut batches_by_volume = BTreeMap::<_, Vec<_>>::new();
+    for item in batch {
+        batches_by_volume.entry(item.0.query.volume_id).or_default().push(item);
+    }
+    futures::stream::iter(batches_by_volume)
+        .for_each_concurrent(MAX_CONCURRENT_REQUESTS, |(volume_id, batch)| {
+            query_volume(&light_client, volume_id, batch)
+        })
+        .await;
+}
+
+async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Batch<HolderQuery, Vec<FoundDeal>>) {
+    let operator_ids: BTreeSet<_> = batch.iter().flat_map(|(item, _)| &item.operator_ids).copied().collect();
+    let request = &DealsRequest {
+        min_height: batch.iter().map(|(item, _)| item.min_height).max().unwrap_or(0),
+        queries: batch.iter().map(|(item, _)| item.query).collect(),
+    };
+    let call_node = |node: Arc<Node>| async move {
+        let response = node.send_long_poll(request, light_client.network.block_interval()).await?;
+        parse_response(&node, &request.queries, response)
+    };
+    let holders = light_client.resolve_operators(&operator_ids).await;
+    let mut hedge = Hedge::new(holders, &light_client.query_delay, call_node);
+
+    let mut open_queries: Vec<_> =
+        batch.into_iter().map(|(_, sender)| Some(OpenQuery { sender, answer_count: 0, deals: Vec::new() })).collect();
+    while let Some(answer_count) = open_queries.iter().flatten().map(|query| query.answer_count).min() {
+        // Once a quorum reports no deal, the remaining holders get a short time to contradict it.
+        let timeout = if answer_count < ABSENCE_QUORUM { Duration::MAX } else { light_client.query_delay.get_delay() };
+        let Ok(Some((_, results))) = tokio::time::timeout(timeout, hedge.wait_for_response()).await else { break };
+        for (open_query, result) in open_queries.iter_mut().zip(results) {
+            let Some(deals) = result else { continue };
+            let Some(query) = open_query.take() else { continue };
+            if deals.iter().any(|deal| deal.is_live(get_current_time_ms())) {
+                let _ = query.sender.send(Ok(deals));
+            } else {
+                *open_query = Some(OpenQuery { answer_count: query.answer_count + 1, deals, ..query });
+            }
+        }
+    }
+    for OpenQuery { sender, answer_count, deals } in open_queries.into_iter().flatten() {
+        let build_error = || hedge.build_error(&format!("the deals of volume {volume_id}"));
+        let _ = sender.send((answer_count >= ABSENCE_QUORUM).then_some(deals).ok_or_else(build_error));
+    }
+}
+
+/// A query for which no holder has reported a live deal so far.
+struct OpenQuery {
+    sender: oneshot::Sender<Result<Vec<FoundDeal>, ClientError>>,
+    answer_count: usize,
+    /// The voided and expired deals in the last answer.
+    deals: Vec<FoundDeal>,
+}
+
+fn parse_response(
+    source: &Arc<Node>,
+    queries: &[DealQuery],
+    response: DealsResponse,
+) -> Result<Vec<Option<Vec<FoundDeal>>>, CallError> {
+    if response.results.len() != queries.len() {
+        let (found, expected) = (response.results.len(), queries.len());
+        return Err(CallError::Invalid(format!("the response has {found} results, expected {expected}")));
+    }
+    let volume_proofs: Vec<_> = (response.saved_proofs.into_iter())
+        .map(|proof| Arc::new(UnverifiedVolumeProof { proof, source: source.clone(), verification: OnceLock::new() }))
+        .collect();
+    let parse_deals = |query, deals: Vec<StoredDeal>| {
+        deals.into_iter().take(MAX_QUERY_DEALS).map(|deal| parse_deal(query, deal, &volume_proofs)).collect()
+    };
+    (queries.iter().zip(response.results))
+        .map(|(query, deals)| deals.map(|deals| parse_deals(query, deals)).transpose())
+        .collect()
+}
+
+fn parse_deal(
+    query: &DealQuery,
+    deal: StoredDeal,
+    volume_proofs: &[Arc<UnverifiedVolumeProof>],
+) -> Result<FoundDeal, CallError> {
+    let (entry, state) = match deal {
+        StoredDeal::Pending(entry) => (entry, DealState::Pending),
+        StoredDeal::Voided(entry) => (entry, DealState::Voided),
+        StoredDeal::Saved { proof, saved_proof_index } => {
+            let volume = (volume_proofs.get(saved_proof_index as usize).cloned())
+                .ok_or_else(|| CallError::Invalid(format!("saved_proof_index {saved_proof_index} is out of range")))?;
+            (proof.entry, DealState::Saved(Box::new(UnverifiedReceipt { deal: proof, volume })))
+        }
+    };
+    if entry.file_id != query.file_id || query.account_id.is_some_and(|account_id| account_id != entry.account_id) {
+        return Err(CallError::Invalid(format!("deal {} does not match {query:?}", entry.compute_deal_id())));
+    }
+    Ok(FoundDeal { volume_id: query.volume_id, entry, state })
+}

@@ -1,0 +1,65 @@
+//! The first step of a look-up: the union of the volumes that a quorum of operators list for each file.
+
+use std::sync::Arc;
+
+use zinvault_ledger::ids::FileId;
+
+use super::MAX_LAG_BLOCKS;
+use crate::ClientError;
+use crate::chain::LightClient;
+use crate::transport::{Batch, CallError, Hedge, Node};
+use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, VolumeLocation};
+
+/// The volumes that may contain a file, newest first.
+pub(super) struct FileVolumes {
+    pub volumes: Vec<VolumeLocation>,
+    /// Set if fewer than a quorum of operators answered.
+    pub error: Option<ClientError>,
+}
+
+pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<FileId, FileVolumes>) {
+    let request = &LookupRequest { file_ids: batch.iter().map(|(file_id, _)| *file_id).collect() };
+    let min_height = light_client.get_finalized_height().saturating_sub(MAX_LAG_BLOCKS);
+    let call_node = |node: Arc<Node>| async move {
+        let response = node.send_request(request).await?;
+        if response.indexed_height < min_height {
+            let found = response.indexed_height;
+            return Err(CallError::Invalid(format!("indexed_height is {found}, expected at least {min_height}")));
+        }
+        if response.files.len() != request.file_ids.len() {
+            let (found, expected) = (response.files.len(), request.file_ids.len());
+            return Err(CallError::Invalid(format!("the look-up has {found} results, expected {expected}")));
+        }
+        Ok(response.files)
+    };
+    let quorum = light_client.directory.get_quorum();
+    let mut hedge = Hedge::new(light_client.directory.list_operators(), &light_client.query_delay, call_node);
+    hedge.start_calls(quorum);
+
+    let mut volumes_by_file = vec![Vec::new(); batch.len()];
+    let mut error = None;
+    for _ in 0..quorum {
+        let Some((_, files)) = hedge.wait_for_response().await else {
+            error = Some(hedge.build_error(&format!("the file index of {quorum} operators")));
+            break;
+        };
+        for (volumes, listed_volumes) in volumes_by_file.iter_mut().zip(files) {
+            volumes.extend(listed_volumes.into_iter().take(MAX_FILE_VOLUMES));
+        }
+    }
+    for ((_, sender), volumes) in batch.into_iter().zip(volumes_by_file) {
+        let _ = sender.send(Ok(FileVolumes { volumes: merge_locations(volumes), error: error.clone() }));
+    }
+}
+
+fn merge_locations(mut locations: Vec<VolumeLocation>) -> Vec<VolumeLocation> {
+    locations.sort_by_key(|location| std::cmp::Reverse(location.volume_id));
+    locations.dedup_by(|duplicate, kept| {
+        let is_same_volume = duplicate.volume_id == kept.volume_id;
+        if is_same_volume && duplicate.operator_ids != kept.operator_ids {
+            kept.operator_ids.append(&mut duplicate.operator_ids);
+        }
+        is_same_volume
+    });
+    locations
+}

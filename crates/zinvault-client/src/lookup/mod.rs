@@ -1,0 +1,93 @@
+//! Finds a file's deals, in two batched steps: any operators' indexes name volumes, and their holders name deals.
+
+mod holders;
+mod index;
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use zinvault_ledger::ids::{AccountId, FileId, Height};
+
+use holders::HolderQuery;
+pub(crate) use holders::{DealState, FoundDeal, UnverifiedReceipt};
+use index::FileVolumes;
+
+use crate::ClientError;
+use crate::chain::LightClient;
+use crate::transport::Batcher;
+use crate::wire::{DealQuery, VolumeLocation};
+
+/// How far an answer may lag behind the client's checkpoint. A saved file's deal lies at least three blocks below
+/// the final block that saved it, so an answer within this bound omits no saved file.
+pub(crate) const MAX_LAG_BLOCKS: u64 = 3;
+const MAX_CONCURRENT_VOLUMES: usize = 32;
+
+/// The deals that a search found.
+#[derive(Debug, Default)]
+pub(crate) struct DealSearch {
+    pub deals: Vec<FoundDeal>,
+    /// Set if fewer than a quorum of indexes answered, so that there may be deals in other volumes.
+    pub index_error: Option<ClientError>,
+    /// Set if too few holders of some volume answered, so that there may be other deals in it.
+    pub holder_error: Option<ClientError>,
+}
+
+impl DealSearch {
+    /// Returns the error for a search that found no usable deal: `NotFound` only if the search was complete.
+    pub fn into_error(self, file_id: FileId) -> ClientError {
+        self.index_error.or(self.holder_error).unwrap_or(ClientError::NotFound { file_id })
+    }
+}
+
+/// The batch queues of both steps.
+pub(crate) struct Lookup {
+    light_client: Arc<LightClient>,
+    index_batcher: Batcher<FileId, FileVolumes>,
+    holder_batcher: Batcher<HolderQuery, Vec<FoundDeal>>,
+}
+
+impl Lookup {
+    /// Spawns the batching tasks.
+    pub fn spawn(light_client: &Arc<LightClient>) -> Self {
+        let (index_client, holder_client) = (light_client.clone(), light_client.clone());
+        Self {
+            light_client: light_client.clone(),
+            index_batcher: Batcher::spawn(move |batch| index::query_indexes(index_client.clone(), batch)),
+            holder_batcher: Batcher::spawn(move |batch| holders::query_holders(holder_client.clone(), batch)),
+        }
+    }
+
+    /// Finds the final deals for `file_id`: all of those of `account_id`, or else some of any account.
+    pub async fn find_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealSearch {
+        let min_height = self.light_client.get_finalized_height().saturating_sub(MAX_LAG_BLOCKS);
+        let FileVolumes { volumes, error } = (self.index_batcher.run_query(file_id).await)
+            .unwrap_or_else(|error| FileVolumes { volumes: Vec::new(), error: Some(error) });
+        let mut search = DealSearch { index_error: error, ..DealSearch::default() };
+        let mut results = futures::stream::iter(volumes)
+            .map(|location| self.find_deals_in_volume(file_id, account_id, location, min_height))
+            .buffer_unordered(MAX_CONCURRENT_VOLUMES);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(deals) => search.deals.extend(deals),
+                Err(error) => search.holder_error = Some(error),
+            }
+            let saved_deals = search.deals.iter().filter(|deal| matches!(deal.state, DealState::Saved(_)));
+            if account_id.is_none() && saved_deals.count() >= MAX_CONCURRENT_VOLUMES {
+                break;
+            }
+        }
+        search
+    }
+
+    /// Asks the holders at `location`, once they have processed the final block at `min_height`.
+    pub async fn find_deals_in_volume(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        location: VolumeLocation,
+        min_height: Height,
+    ) -> Result<Vec<FoundDeal>, ClientError> {
+        let query = DealQuery { volume_id: location.volume_id, file_id, account_id };
+        self.holder_batcher.run_query(HolderQuery { query, operator_ids: location.operator_ids, min_height }).await
+    }
+}

@@ -1,0 +1,92 @@
+//! The constants of one network, from its genesis document.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::ids::{Credits, NetworkId};
+use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::parameters::Parameters;
+
+use crate::SetupError;
+use crate::receipt::ReceiptVerifier;
+use crate::transport::OperatorUrls;
+use crate::wire::{ErrorCode, WireError};
+
+/// What a client trusts without proof. Clones share it.
+#[derive(Debug, Clone)]
+pub struct Network {
+    parameters: Arc<Parameters>,
+    founders: Arc<TrustedVoters>,
+    founder_urls: Arc<OperatorUrls>,
+}
+
+impl From<&Genesis> for Network {
+    fn from(genesis: &Genesis) -> Self {
+        let founder_urls = genesis.founders.iter().map(|founder| (founder.compute_id(), founder.profile.url.clone()));
+        Self {
+            parameters: Arc::new(genesis.parameters.clone()),
+            founders: Arc::new(genesis.build_trusted_voters()),
+            founder_urls: Arc::new(founder_urls.collect()),
+        }
+    }
+}
+
+impl Network {
+    /// Reads the genesis document at `path`.
+    pub fn read_genesis_file(path: &Path) -> Result<Self, SetupError> {
+        let to_error = |cause: String| SetupError::Genesis { path: path.to_owned(), cause };
+        let json = std::fs::read_to_string(path).map_err(|error| to_error(error.to_string()))?;
+        Ok(Self::from(&Genesis::from_json(&json).map_err(|error| to_error(error.to_string()))?))
+    }
+
+    /// Returns the network id.
+    pub fn id(&self) -> NetworkId {
+        self.founders.network_id
+    }
+
+    /// Returns the parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// Returns the first voter set.
+    pub fn founders(&self) -> &TrustedVoters {
+        &self.founders
+    }
+
+    /// Returns k.
+    pub fn confirmation_depth(&self) -> u64 {
+        self.parameters.confirmation_depth
+    }
+
+    /// Returns the mean time between blocks while there is work.
+    pub fn block_interval(&self) -> Duration {
+        Duration::from_millis(self.parameters.block_interval_ms())
+    }
+
+    /// Computes the price of a deal for a file of `size` bytes. It is never zero.
+    pub fn compute_price(&self, size: u64) -> Credits {
+        self.parameters.compute_price(size)
+    }
+
+    /// Fails if a file of `size` bytes is too large to store.
+    pub fn check_file_size(&self, size: u64) -> Result<(), WireError> {
+        let max_size = self.parameters.max_file_bytes;
+        if size > max_size {
+            let message = format!("the file is too large: its size of {size} bytes exceeds the limit of {max_size}");
+            return Err(WireError::new(ErrorCode::FileTooLarge, message));
+        }
+        Ok(())
+    }
+
+    /// Creates a receipt verifier that trusts the founders.
+    pub fn create_verifier(&self) -> ReceiptVerifier {
+        ReceiptVerifier::new(self.founders().clone(), self.confirmation_depth())
+    }
+
+    pub(crate) fn list_founder_urls(&self) -> OperatorUrls {
+        OperatorUrls::clone(&self.founder_urls)
+    }
+}

@@ -1,0 +1,126 @@
+//! The state of the network as a whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::Serialize;
+use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::voters::sum_weights;
+
+use crate::chain::ChainStatus;
+use crate::transport::Node;
+use crate::wire::{FinalityRequest, TipRequest};
+use crate::{Client, ClientError};
+
+/// An operator that takes longer to report its tip counts as unreachable.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How far the chain has come, as far as the client knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ChainPosition {
+    /// Reported by an operator, but at most k above `finalized_height`.
+    pub tip_height: Height,
+    /// Verified.
+    pub finalized_height: Height,
+}
+
+impl From<&ChainStatus> for ChainPosition {
+    fn from(status: &ChainStatus) -> Self {
+        Self { tip_height: status.tip_height, finalized_height: status.finalized_height }
+    }
+}
+
+/// The result of [`Client::get_network_status`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct NetworkStatus {
+    pub network_id: NetworkId,
+    pub tip_height: Height,
+    pub finalized_height: Height,
+    pub confirmation_depth: u64,
+    pub voter_count: usize,
+    /// The voters that answered this client and are not catching up.
+    pub synced_voter_count: usize,
+    /// Why no new receipts are issued, if that is so.
+    pub pause_reason: Option<String>,
+}
+
+impl Client {
+    /// Returns the latest known position, without any I/O.
+    pub fn get_chain_position(&self) -> ChainPosition {
+        ChainPosition::from(&*self.light_client.status.borrow())
+    }
+
+    /// Waits until the position differs from `position`.
+    pub async fn wait_for_chain_change(&self, position: ChainPosition) {
+        self.light_client.wait_for_status(|status| ChainPosition::from(status) != position).await;
+    }
+
+    /// Fails if no node answers at all.
+    pub async fn check_reachable(&self) -> Result<(), ClientError> {
+        let call_node = |node: Arc<Node>| async move { node.send_request(&TipRequest::default()).await.map(drop) };
+        self.light_client.hedge_across_nodes(call_node).get_first_response("the network's status").await
+    }
+
+    /// Returns the newest verified checkpoint, after asking several nodes for theirs.
+    pub async fn fetch_checkpoint(&self) -> Result<TrustedVoters, ClientError> {
+        let light_client = &*self.light_client;
+        let mut hedge = light_client.hedge_across_nodes(|node| async move {
+            light_client.verify_anchor(&node, &node.send_request(&FinalityRequest { set_id: None }).await?).await
+        });
+        let quorum = light_client.directory.get_quorum();
+        hedge.start_calls(quorum);
+        for response_count in 0..quorum {
+            if hedge.wait_for_response().await.is_none() && response_count == 0 {
+                return Err(hedge.build_error("a finality proof"));
+            }
+        }
+        Ok(TrustedVoters::clone(&light_client.get_checkpoint()))
+    }
+
+    /// Asks every operator for its position, and explains a pause of receipts.
+    pub async fn get_network_status(&self) -> Result<NetworkStatus, ClientError> {
+        self.check_reachable().await?;
+        // Both fail while no block is final or no node is synced, which the survey then reports.
+        let _ = tokio::join!(self.fetch_checkpoint(), self.light_client.refresh_directory_briefly());
+        let ask_operator = async |node: Arc<Node>| {
+            let tip =
+                tokio::time::timeout(SURVEY_TIMEOUT, node.send_request(&TipRequest::default())).await.ok()?.ok()?;
+            Some((node.operator_id?, tip))
+        };
+        let calls: FuturesUnordered<_> =
+            self.light_client.directory.list_operators().into_iter().map(ask_operator).collect();
+        let tips: Vec<_> = calls.filter_map(std::future::ready).collect().await;
+
+        let (checkpoint, confirmation_depth) =
+            (self.light_client.get_checkpoint(), self.network().confirmation_depth());
+        let (voters, finalized_height) = (&checkpoint.voters, checkpoint.block.height);
+        let max_height = finalized_height + confirmation_depth;
+        let tip_height =
+            tips.iter().fold(finalized_height, |height, (_, tip)| height.max(tip.tip.height)).min(max_height);
+        let synced_voters: Vec<_> =
+            tips.iter().filter(|(_, tip)| tip.is_synced).filter_map(|(id, _)| Some(voters.find_voter(id)?.1)).collect();
+        let synced_weight = sum_weights(synced_voters.iter().copied());
+        let pause_reason = if synced_weight < voters.compute_quorum_weight() {
+            let percent = 100.0 * synced_weight as f64 / voters.compute_total_weight() as f64;
+            Some(format!(
+                "only {percent:.0}% of the voting weight is reachable and up to date, and finality needs over two thirds"
+            ))
+        } else {
+            (tip_height == max_height).then(|| {
+                format!("finality has stalled {confirmation_depth} blocks below the tip; the operators may be partitioned from each other")
+            })
+        };
+        Ok(NetworkStatus {
+            network_id: self.network().id(),
+            tip_height,
+            finalized_height,
+            confirmation_depth,
+            voter_count: voters.voters.len(),
+            synced_voter_count: synced_voters.len(),
+            pause_reason,
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! Verified reads. No byte is returned before its segment is checked against the file id.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+use zinvault_ledger::ids::FileId;
+use zinvault_seal::content::{ContentError, Subtree, count_segments};
+
+use crate::lookup::DealState;
+use crate::transport::{CallError, Hedge, Node, sort_by_health};
+use crate::wire::{SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation};
+use crate::{Client, ClientError};
+
+/// Selects the last segment of a file whose size is not known yet.
+const LAST_SEGMENT_INDEX: u64 = u64::MAX;
+
+#[derive(Clone)]
+struct VerifiedSegment {
+    /// Proven only by the last segment.
+    file_size: u64,
+    bytes: Bytes,
+}
+
+fn verify_segment(file_id: &FileId, segment_index: u64, segment: Segment) -> Result<VerifiedSegment, ContentError> {
+    let Segment { file_size, path, bytes } = segment;
+    let segment_index = if segment_index == LAST_SEGMENT_INDEX { count_segments(file_size) - 1 } else { segment_index };
+    Subtree::for_segment(file_size, segment_index)?.verify(file_id, &bytes, &path)?;
+    Ok(VerifiedSegment { file_size, bytes: bytes.into() })
+}
+
+/// A file whose size is verified and of which one holder has answered.
+#[derive(Clone)]
+pub struct FileReader {
+    source: Arc<SegmentSource>,
+    last_segment: VerifiedSegment,
+}
+
+impl Client {
+    /// Opens a file by fetching its last segment, which proves the size. For most files that is the only one.
+    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<FileReader, ClientError> {
+        let source = Arc::new(SegmentSource { client: self.clone(), file_id, holders: Mutex::default() });
+        Ok(FileReader { last_segment: source.fetch_segment(LAST_SEGMENT_INDEX).await?, source })
+    }
+}
+
+impl FileReader {
+    /// The number of segments that one read fetches ahead, which bounds its memory.
+    const READ_AHEAD_SEGMENTS: usize = 8;
+
+    /// Returns the most segments that a reader holds in memory while it streams `length` bytes.
+    pub fn count_buffered_segments(length: u64) -> u32 {
+        1 + (length / SEGMENT_LENGTH).min(Self::READ_AHEAD_SEGMENTS as u64) as u32
+    }
+
+    /// Returns the file's size in bytes.
+    pub fn size(&self) -> u64 {
+        self.last_segment.file_size
+    }
+
+    /// Streams the part of `range` that lies in the file.
+    pub fn read_range(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, ClientError>> + Send + Unpin {
+        let (start, end) = (range.start, range.end.min(self.size()));
+        let segment_indices = if start < end { start / SEGMENT_LENGTH..end.div_ceil(SEGMENT_LENGTH) } else { 0..0 };
+        let spawn_fetch = move |segment_index| {
+            let reader = self.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let bytes = reader.get_segment(segment_index).await?;
+                let offset = segment_index * SEGMENT_LENGTH;
+                Ok(bytes.slice(start.saturating_sub(offset) as usize..bytes.len().min((end - offset) as usize)))
+            }))
+        };
+        (futures::stream::iter(segment_indices).map(spawn_fetch).buffered(Self::READ_AHEAD_SEGMENTS))
+            .map(|result| result.map_err(|error| ClientError::Unavailable(error.to_string()))?)
+    }
+
+    /// Reads the whole file into memory.
+    pub async fn read_to_vec(self) -> Result<Vec<u8>, ClientError> {
+        self.read_range(0..u64::MAX).map_ok(Vec::from).try_concat().await
+    }
+
+    async fn get_segment(&self, segment_index: u64) -> Result<Bytes, ClientError> {
+        if segment_index + 1 == count_segments(self.size()) {
+            return Ok(self.last_segment.bytes.clone());
+        }
+        Ok(self.source.fetch_segment(segment_index).await?.bytes)
+    }
+}
+
+/// Fetches the segments of one file, and remembers where they came from.
+struct SegmentSource {
+    client: Arc<Client>,
+    file_id: FileId,
+    holders: Mutex<Vec<Arc<Node>>>,
+}
+
+enum SegmentAnswer {
+    Segment(VerifiedSegment),
+    NotHeld(Vec<VolumeLocation>),
+}
+
+impl SegmentSource {
+    async fn fetch_segment(&self, segment_index: u64) -> Result<VerifiedSegment, ClientError> {
+        match self.search_nodes(segment_index).await {
+            // The holders may be new, may have moved or may have been busy.
+            Err(ClientError::Unavailable(_)) => {
+                self.client.light_client.refresh_directory_briefly().await;
+                self.search_nodes(segment_index).await
+            }
+            result => result,
+        }
+    }
+
+    /// Asks the known holders, then those that other nodes name, then every node: a lone holder may be the only one up.
+    async fn search_nodes(&self, segment_index: u64) -> Result<VerifiedSegment, ClientError> {
+        let (file_id, directory) = (self.file_id, &self.client.light_client.directory);
+        let call_node = |node: Arc<Node>| async move {
+            match node.send_request(&SegmentRequest { file_id, segment_index }).await? {
+                SegmentResponse::NotHeld { volumes, .. } => Ok(SegmentAnswer::NotHeld(volumes)),
+                SegmentResponse::Segment(segment) => verify_segment(&file_id, segment_index, segment)
+                    .map(SegmentAnswer::Segment)
+                    .map_err(CallError::from_invalid),
+            }
+        };
+        let mut hedge = Hedge::new(directory.list_nodes(), &self.client.segment_delay, call_node);
+        hedge.prioritize_nodes(sort_by_health(self.holders.lock().clone()));
+        let (mut has_looked_up, mut has_index_answer) = (false, false);
+        while let Some((node, answer)) = hedge.wait_for_response().await {
+            let volumes = match answer {
+                SegmentAnswer::Segment(segment) => {
+                    self.add_holders(&[node]);
+                    return Ok(segment);
+                }
+                SegmentAnswer::NotHeld(volumes) => volumes,
+            };
+            has_index_answer = true;
+            if volumes.is_empty() && !std::mem::replace(&mut has_looked_up, true) {
+                self.check_not_absent().await?;
+            }
+            let operator_ids: BTreeSet<_> = volumes.iter().flat_map(|volume| &volume.operator_ids).collect();
+            let holders = directory.find_operators(operator_ids);
+            self.add_holders(&holders);
+            self.holders.lock().retain(|holder| !Arc::ptr_eq(holder, &node));
+            hedge.prioritize_nodes(holders);
+        }
+        if has_index_answer && !has_looked_up {
+            self.check_not_absent().await?;
+        }
+        Err(hedge.build_error(&format!("the bytes of file {file_id}")))
+    }
+
+    fn add_holders(&self, nodes: &[Arc<Node>]) {
+        let mut holders = self.holders.lock();
+        for node in nodes {
+            if !holders.iter().any(|holder| Arc::ptr_eq(holder, node)) {
+                holders.push(node.clone());
+            }
+        }
+    }
+
+    /// Fails with `NotFound` if a complete look-up, which takes the word of several operators, finds no deal.
+    async fn check_not_absent(&self) -> Result<(), ClientError> {
+        let search = self.client.lookup.find_deals(self.file_id, None).await;
+        let has_deal = search.deals.iter().any(|deal| !matches!(deal.state, DealState::Voided));
+        match search.into_error(self.file_id) {
+            error @ ClientError::NotFound { .. } if !has_deal => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

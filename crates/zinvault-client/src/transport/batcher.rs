@@ -1,0 +1,59 @@
+//! Merges concurrent queries into batches. A query that arrives alone is sent at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::ClientError;
+use crate::wire::MAX_BATCH_LENGTH;
+
+/// The least time between two batches that are not full.
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// When this many batches are running, queries wait in a bounded queue, and then callers wait.
+const MAX_RUNNING_BATCHES: usize = 16;
+
+/// Queries, each with the channel for its result.
+pub(crate) type Batch<Q, R> = Vec<(Q, oneshot::Sender<Result<R, ClientError>>)>;
+
+/// A queue of queries of type `Q` with results of type `R`. Its task ends when it is dropped.
+pub(crate) struct Batcher<Q, R> {
+    sender: mpsc::Sender<(Q, oneshot::Sender<Result<R, ClientError>>)>,
+}
+
+impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
+    /// Spawns the task that passes batches to `handle_batch`.
+    pub fn spawn<F>(handle_batch: impl Fn(Batch<Q, R>) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (sender, mut receiver) = mpsc::channel(4 * MAX_BATCH_LENGTH);
+        let batch_permits = Arc::new(Semaphore::new(MAX_RUNNING_BATCHES));
+        tokio::spawn(async move {
+            while let Ok(permit) = batch_permits.clone().acquire_owned().await {
+                let mut batch = Vec::new();
+                let query_count = receiver.recv_many(&mut batch, MAX_BATCH_LENGTH).await;
+                if query_count == 0 {
+                    break;
+                }
+                let handler = handle_batch(batch);
+                tokio::spawn(async move {
+                    handler.await;
+                    drop(permit);
+                });
+                if query_count < MAX_BATCH_LENGTH {
+                    tokio::time::sleep(BATCH_INTERVAL).await;
+                }
+            }
+        });
+        Self { sender }
+    }
+
+    /// Adds `query` to the next batch and waits for its result.
+    pub async fn run_query(&self, query: Q) -> Result<R, ClientError> {
+        let build_error = || ClientError::Unavailable("the client is shutting down".into());
+        let (sender, receiver) = oneshot::channel();
+        self.sender.send((query, sender)).await.map_err(|_| build_error())?;
+        receiver.await.map_err(|_| build_error())?
+    }
+}

@@ -1,0 +1,91 @@
+//! The nodes that a client knows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+use zinvault_ledger::ids::OperatorId;
+
+use super::Node;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_QUORUM: usize = 5;
+
+/// Each operator's base URL.
+pub(crate) type OperatorUrls = BTreeMap<OperatorId, String>;
+
+/// The operators on the ledger, and the nodes from the configuration.
+#[derive(Debug)]
+pub(crate) struct Directory {
+    http: reqwest::Client,
+    configured_nodes: Vec<Arc<Node>>,
+    operators: RwLock<BTreeMap<OperatorId, Arc<Node>>>,
+}
+
+impl Directory {
+    /// Creates a directory that has no operators yet.
+    pub fn new(configured_urls: &[String]) -> Result<Self, reqwest::Error> {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tcp_nodelay(true)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .build()?;
+        let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &http)).collect();
+        Ok(Self { http, configured_nodes, operators: RwLock::default() })
+    }
+
+    /// Returns the operators' URLs.
+    pub fn get_operator_urls(&self) -> OperatorUrls {
+        self.operators.read().iter().map(|(id, node)| (*id, node.url.clone())).collect()
+    }
+
+    /// Replaces the operators. One whose URL is unchanged keeps its failure record.
+    pub fn set_operator_urls(&self, urls: &OperatorUrls) {
+        let mut operators = self.operators.write();
+        let get_node = |id: &OperatorId, url: &String| match operators.get(id) {
+            Some(node) if node.url == *url => node.clone(),
+            _ => Node::new(Some(*id), url, &self.http),
+        };
+        *operators = urls.iter().map(|(id, url)| (*id, get_node(id, url))).collect();
+    }
+
+    /// Returns how many operators must agree on a statement that has no proof, such as that a file is unknown.
+    ///
+    /// In a small network this exceeds a third of the operators, which is the most that can be cut off while the
+    /// others finalize blocks.
+    pub fn get_quorum(&self) -> usize {
+        let operator_count = self.operators.read().len();
+        (operator_count / 3 + 1).clamp(2, MAX_QUORUM).min(operator_count.max(1))
+    }
+
+    /// Lists the operators in the order in which to try them.
+    pub fn list_operators(&self) -> Vec<Arc<Node>> {
+        sort_by_health(self.operators.read().values().cloned().collect())
+    }
+
+    /// Lists all nodes in the order in which to try them.
+    pub fn list_nodes(&self) -> Vec<Arc<Node>> {
+        sort_by_health(self.operators.read().values().chain(&self.configured_nodes).cloned().collect())
+    }
+
+    /// Lists those of `operator_ids` that are known, each once, in the order in which to try them.
+    pub fn find_operators<'a>(&self, operator_ids: impl IntoIterator<Item = &'a OperatorId>) -> Vec<Arc<Node>> {
+        let operators = self.operators.read();
+        let found: BTreeMap<_, _> = operator_ids.into_iter().filter_map(|id| operators.get_key_value(id)).collect();
+        sort_by_health(found.into_values().cloned().collect())
+    }
+}
+
+/// Shuffles `nodes`, and moves those that failed recently to the end.
+pub(crate) fn sort_by_health(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
+    let now = Instant::now();
+    nodes.shuffle(&mut rand::rng());
+    nodes.sort_by_cached_key(|node| node.is_backing_off(now));
+    nodes
+}

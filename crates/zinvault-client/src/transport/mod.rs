@@ -1,0 +1,11 @@
+//! Reaches nodes: single calls, the list of nodes, hedging across nodes, and batching across callers.
+
+mod batcher;
+mod directory;
+mod hedge;
+mod node;
+
+pub(crate) use batcher::{Batch, Batcher};
+pub(crate) use directory::{Directory, OperatorUrls, sort_by_health};
+pub(crate) use hedge::{Hedge, HedgeDelay};
+pub(crate) use node::{CallError, Node};

@@ -1,0 +1,176 @@
+//! Calls to one node, and the record of its recent failures.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use zinvault_ledger::codec;
+use zinvault_ledger::deal::SignedDeal;
+use zinvault_ledger::ids::OperatorId;
+
+use crate::wire::{self, ErrorBody, ErrorCode, Request, UploadResponse, WireError};
+
+/// The longest wait for a response's headers, and for each further part of its body.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// The longest time for a whole response body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(15);
+const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
+
+/// Why one call to one node failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub(crate) enum CallError {
+    /// The request was not sent.
+    #[error("cannot connect: {0}")]
+    Connect(String),
+    /// The node may have received the request.
+    #[error("the connection failed: {0}")]
+    Interrupted(String),
+    /// The node may have received the request.
+    #[error("the request timed out")]
+    Timeout,
+    /// The node answered with an error.
+    #[error(transparent)]
+    Refused(WireError),
+    /// The response is malformed, out of date or fails verification.
+    #[error("invalid response: {0}")]
+    Invalid(String),
+}
+
+impl CallError {
+    /// Creates an [`CallError::Invalid`].
+    pub fn from_invalid(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+
+    /// Returns whether other requests should avoid the node too.
+    fn is_node_failure(&self) -> bool {
+        match self {
+            Self::Connect(_) | Self::Interrupted(_) | Self::Timeout | Self::Invalid(_) => true,
+            Self::Refused(error) => error.code == ErrorCode::Syncing,
+        }
+    }
+}
+
+impl From<reqwest::Error> for CallError {
+    fn from(error: reqwest::Error) -> Self {
+        let mut root_cause: &dyn std::error::Error = &error;
+        while let Some(source) = root_cause.source() {
+            root_cause = source;
+        }
+        let was_sent = !error.is_connect() && !error.is_builder();
+        if was_sent { Self::Interrupted(root_cause.to_string()) } else { Self::Connect(root_cause.to_string()) }
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for CallError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::Timeout
+    }
+}
+
+/// While this lasts, a node is tried only after all others.
+#[derive(Debug, Clone, Copy)]
+struct Backoff {
+    start_time: Instant,
+    duration: Duration,
+}
+
+/// One node's HTTP endpoint.
+#[derive(Debug)]
+pub(crate) struct Node {
+    /// `None` for a node from the configuration, which never counts toward a quorum.
+    pub operator_id: Option<OperatorId>,
+    pub url: String,
+    http: reqwest::Client,
+    backoff: Mutex<Option<Backoff>>,
+}
+
+impl Node {
+    /// Creates the endpoint at the base URL `url`.
+    pub fn new(operator_id: Option<OperatorId>, url: &str, http: &reqwest::Client) -> Arc<Self> {
+        Arc::new(Self { operator_id, url: url.to_owned(), http: http.clone(), backoff: Mutex::new(None) })
+    }
+
+    /// Sends `request` and decodes the response, without verifying it.
+    pub async fn send_request<R: Request>(&self, request: &R) -> Result<R::Response, CallError> {
+        self.send_long_poll(request, Duration::ZERO).await
+    }
+
+    /// Like [`Node::send_request`], for a request that the node may hold for `wait`.
+    pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
+        let response = timeout(wait + READ_TIMEOUT, self.build_post(R::PATH).body(codec::encode(request)).send());
+        decode_response(response.await??, R::MAX_RESPONSE_LENGTH).await
+    }
+
+    /// Uploads `body` under `deal`. The caller applies the timeout, which depends on the file's size.
+    pub async fn send_upload(&self, deal: &SignedDeal, body: reqwest::Body) -> Result<UploadResponse, CallError> {
+        let request = self
+            .build_post(wire::UPLOAD_PATH)
+            .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
+            .header(reqwest::header::CONTENT_LENGTH, deal.deal.size);
+        decode_response(request.body(body).send().await?, MAX_SHORT_RESPONSE_LENGTH).await
+    }
+
+    fn build_post(&self, path: &str) -> reqwest::RequestBuilder {
+        self.http.post(format!("{}{path}", self.url.trim_end_matches('/')))
+    }
+
+    /// Returns whether the node failed recently.
+    pub fn is_backing_off(&self, now: Instant) -> bool {
+        self.backoff.lock().is_some_and(|backoff| now < backoff.start_time + backoff.duration)
+    }
+
+    /// Restarts the back-off of a node that has failed, so that one request probes it and the others keep avoiding it.
+    pub fn record_attempt(&self) {
+        if let Some(backoff) = self.backoff.lock().as_mut() {
+            backoff.start_time = Instant::now();
+        }
+    }
+
+    /// Ends the back-off.
+    pub fn record_success(&self) {
+        *self.backoff.lock() = None;
+    }
+
+    /// Starts or doubles the back-off, if `error` is the node's fault.
+    pub fn record_error(&self, error: &CallError) {
+        tracing::debug!(url = self.url, %error, "node call failed");
+        if error.is_node_failure() {
+            let mut backoff = self.backoff.lock();
+            let duration = backoff.map_or(MIN_BACKOFF, |backoff| (2 * backoff.duration).min(MAX_BACKOFF));
+            *backoff = Some(Backoff { start_time: Instant::now(), duration });
+        }
+    }
+}
+
+async fn decode_response<T: BorshDeserialize>(response: reqwest::Response, max_length: usize) -> Result<T, CallError> {
+    let status = response.status();
+    let max_length = if status.is_success() { max_length } else { MAX_SHORT_RESPONSE_LENGTH };
+    let body = timeout(BODY_TIMEOUT, read_body(response, max_length)).await??;
+    if status.is_success() {
+        return codec::decode(&body, max_length).map_err(CallError::from_invalid);
+    }
+    Err(match serde_json::from_slice::<ErrorBody>(&body) {
+        Ok(ErrorBody { mut error }) => {
+            // The message reaches terminals and logs.
+            error.message.retain(|character| !character.is_control());
+            CallError::Refused(error)
+        }
+        Err(_) => CallError::Invalid(format!("HTTP status {status} without an error body")),
+    })
+}
+
+async fn read_body(mut response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {
+    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(max_length as u64) as usize);
+    while let Some(chunk) = timeout(READ_TIMEOUT, response.chunk()).await?? {
+        if body.len() + chunk.len() > max_length {
+            return Err(CallError::Invalid(format!("the body exceeds the limit of {max_length} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}

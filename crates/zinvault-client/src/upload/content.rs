@@ -1,0 +1,109 @@
+//! The bytes of an upload and their digests.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+use zinvault_ledger::Hash;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::FileId;
+
+/// What a deal states about a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FileDigest {
+    pub file_id: FileId,
+    pub sha256: Hash,
+    pub size: u64,
+}
+
+impl FileDigest {
+    /// Hashes `bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let mut hasher = FileHasher::default();
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+
+    /// Hashes the file at `path` in constant memory. Blocks the thread.
+    pub fn from_file(path: &Path) -> io::Result<Self> {
+        let (mut file, mut hasher) = (File::open(path)?, FileHasher::default());
+        let mut buffer = [0; 64 << 10];
+        loop {
+            match file.read(&mut buffer) {
+                Ok(0) => return Ok(hasher.finalize()),
+                Ok(length) => hasher.update(&buffer[..length]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for FileDigest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "size {}, BLAKE3 {} and SHA-256 {}", self.size, self.file_id, self.sha256)
+    }
+}
+
+impl From<&DealEntry> for FileDigest {
+    fn from(entry: &DealEntry) -> Self {
+        Self { file_id: entry.file_id, sha256: entry.sha256, size: entry.size }
+    }
+}
+
+/// Computes a [`FileDigest`] incrementally.
+#[derive(Debug, Clone, Default)]
+pub struct FileHasher {
+    blake3: Box<blake3::Hasher>,
+    sha256: Sha256,
+}
+
+impl FileHasher {
+    /// Appends `bytes`.
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.blake3.update(bytes);
+        self.sha256.update(bytes);
+    }
+
+    /// Returns the digest of all appended bytes.
+    pub fn finalize(self) -> FileDigest {
+        let (file_id, size) = (self.blake3.finalize().into(), self.blake3.count());
+        FileDigest { file_id, sha256: Hash(self.sha256.finalize().into()), size }
+    }
+}
+
+/// Where the bytes of an upload are. They must stay there until the upload ends, since it may send them again.
+#[derive(Debug, Clone)]
+pub enum Content {
+    Memory(Bytes),
+    /// The bytes start at `offset`. The file is open only while they are being sent.
+    File {
+        path: Arc<Path>,
+        offset: u64,
+    },
+}
+
+impl Content {
+    /// Reads `length` bytes at `position` in the content.
+    pub async fn read_range(&self, position: u64, length: usize) -> io::Result<Bytes> {
+        match self.clone() {
+            Self::Memory(bytes) if position + length as u64 <= bytes.len() as u64 => {
+                Ok(bytes.slice(position as usize..position as usize + length))
+            }
+            Self::Memory(_) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Self::File { path, offset } => {
+                let read_bytes = move || {
+                    let mut buffer = vec![0; length];
+                    File::open(&path)?.read_exact_at(&mut buffer, offset + position)?;
+                    Ok(buffer.into())
+                };
+                tokio::task::spawn_blocking(read_bytes).await?
+            }
+        }
+    }
+}

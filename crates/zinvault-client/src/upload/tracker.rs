@@ -1,0 +1,131 @@
+//! Feeds the table of pending deals with one request per block, whatever the number of uploads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use zinvault_ledger::Hash;
+use zinvault_ledger::ids::Height;
+
+use super::table::{DealTable, TrackedDeal, Wakeup};
+use crate::ClientError;
+use crate::chain::{ChainStatus, LightClient};
+use crate::transport::{CallError, Node};
+use crate::wire::{BlockEvents, EventsRequest};
+
+/// Tracks every pending deal of a client.
+pub(crate) struct Tracker {
+    light_client: Arc<LightClient>,
+    table: Mutex<DealTable>,
+    next_registration_number: AtomicU64,
+}
+
+/// The next block whose events the table needs.
+struct Cursor {
+    height: Height,
+    /// `None` if the block before it was not applied.
+    parent_hash: Option<Hash>,
+}
+
+impl Tracker {
+    /// Creates a tracker, which does nothing until [`Tracker::follow_events`] runs.
+    pub fn new(light_client: Arc<LightClient>) -> Self {
+        let table = Mutex::new(DealTable::new(light_client.network.confirmation_depth()));
+        Self { light_client, table, next_registration_number: AtomicU64::new(0) }
+    }
+
+    /// Tracks `deal` until the result is dropped.
+    pub(super) fn register_deal(&self, deal: TrackedDeal) -> Registration<'_> {
+        let number = self.next_registration_number.fetch_add(1, Ordering::Relaxed);
+        self.table.lock().deals.insert(number, Box::new(deal));
+        Registration { tracker: self, number }
+    }
+
+    /// Updates the table after each change of the tip or the finalized height, and at least once per block interval.
+    pub async fn follow_events(self: Arc<Self>) {
+        let first_status = self.light_client.wait_for_status(|_| true).await;
+        let mut cursor = Cursor { height: first_status.finalized_height.max(1), parent_hash: None };
+        let mut receiver = self.light_client.status.subscribe();
+        loop {
+            let status = receiver.borrow_and_update().clone();
+            if self.table.lock().deals.is_empty() {
+                // An idle client fetches nothing. It resumes early enough to find a deal that is not yet final.
+                self.table.lock().revert_blocks(0);
+                cursor = Cursor { height: status.finalized_height.max(1), parent_hash: None };
+            } else {
+                if let Err(error) = self.apply_new_blocks(&mut cursor, &status).await {
+                    tracing::debug!(%error, height = cursor.height, "cannot fetch block events");
+                }
+                self.table.lock().update_deals(status.tip_height, status.finalized_height);
+            }
+            let _ = tokio::time::timeout(self.light_client.network.block_interval(), receiver.changed()).await;
+        }
+    }
+
+    async fn apply_new_blocks(&self, cursor: &mut Cursor, status: &ChainStatus) -> Result<(), ClientError> {
+        let mut has_reverted = false;
+        while cursor.height <= status.tip_height {
+            let blocks = self.fetch_events(cursor.height, status).await?;
+            let mut table = self.table.lock();
+            for events in blocks {
+                let is_other_fork = cursor.parent_hash.is_some_and(|hash| hash != events.parent_hash);
+                if events.block.height == cursor.height && is_other_fork && !has_reverted {
+                    // No reorg is deeper than k.
+                    let height = cursor.height.saturating_sub(self.light_client.network.confirmation_depth()).max(1);
+                    table.revert_blocks(height);
+                    (*cursor, has_reverted) = (Cursor { height, parent_hash: None }, true);
+                    break;
+                }
+                *cursor = Cursor { height: events.block.height + 1, parent_hash: Some(events.block.hash) };
+                table.apply_block(events);
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_events(&self, first_height: Height, status: &ChainStatus) -> Result<Vec<BlockEvents>, ClientError> {
+        let account_ids = self.table.lock().list_accounts();
+        let request = &EventsRequest { first_height, account_ids };
+        let heights = &(first_height..=status.tip_height + self.light_client.network.confirmation_depth());
+        let call_node = |node: Arc<Node>| async move {
+            let blocks = node.send_request(request).await?;
+            if blocks.is_empty() || !blocks.iter().all(|events| heights.contains(&events.block.height)) {
+                return Err(CallError::Invalid(format!("expected the events of blocks in {heights:?}")));
+            }
+            Ok(blocks)
+        };
+        let mut hedge = self.light_client.hedge_across_nodes(call_node).with_max_concurrency(4);
+        hedge.prioritize_nodes(status.source.iter().cloned().collect());
+        hedge.get_first_response("block events").await
+    }
+}
+
+/// One upload's entry in the tracker.
+pub(super) struct Registration<'a> {
+    tracker: &'a Tracker,
+    number: u64,
+}
+
+impl Registration<'_> {
+    /// Changes the entry.
+    pub fn update_deal(&self, update: impl FnOnce(&mut TrackedDeal)) {
+        if let Some(deal) = self.tracker.table.lock().deals.get_mut(&self.number) {
+            update(deal);
+        }
+    }
+
+    /// Waits until the deal is saved, or is overdue after `block_count` more blocks. Recording extends the deadline.
+    pub async fn wait_for_wakeup(&self, block_count: u64) -> Wakeup {
+        let deadline_height = self.tracker.light_client.status.borrow().tip_height + block_count;
+        let (sender, receiver) = oneshot::channel();
+        self.update_deal(|deal| (deal.deadline_height, deal.waker) = (deadline_height, Some(sender)));
+        receiver.await.unwrap_or(Wakeup::Overdue)
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.tracker.table.lock().deals.remove(&self.number);
+    }
+}

@@ -1,0 +1,214 @@
+//! A scripted chain with real signatures and proofs: one volume, a deal at height h, its seals at h + 1 and its
+//! `Saved` outcome at h + 3. The block below the tip is final.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::wire::{
+    BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StoredDeal,
+};
+use zinvault_ledger::Hash;
+use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
+use zinvault_ledger::header::{Header, SignedHeader};
+use zinvault_ledger::ids::{FileId, Height};
+use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
+use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
+use zinvault_ledger::voters::{Voter, VoterSet, get_handover_height, get_set_id};
+use zinvault_seal::merkle::MerkleTree;
+
+const CONFIRMATION_DEPTH: u64 = 6;
+const EPOCH_LENGTH: u64 = 24;
+/// Far shorter than a real ledger's, so that a client which skips the look-up pays twice.
+const REPLAY_WINDOW_BLOCKS: u64 = 6;
+
+pub struct Chain {
+    pub files: HashMap<FileId, Bytes>,
+    pub pool: Vec<Deal>,
+    pub entries: Vec<DealEntry>,
+    pub events: Vec<BlockEvents>,
+    /// Gives every voter a new key in each epoch.
+    rotates_keys: bool,
+    founders: TrustedVoters,
+    headers: Vec<SignedHeader>,
+    history: MerkleTree,
+    deal_tree: MerkleTree,
+    saved_by_deal_height: HashMap<Height, Saved>,
+}
+
+pub fn make_keyring(key_generation: u64, operator_index: usize) -> Keyring {
+    Keyring::from_seed(&zinvault_ledger::codec::hash_value("mock-key", &(key_generation, operator_index)).0)
+}
+
+impl Chain {
+    pub fn new(founders: TrustedVoters, rotates_keys: bool) -> Self {
+        let mut chain = Self {
+            files: HashMap::new(),
+            pool: Vec::new(),
+            entries: Vec::new(),
+            events: Vec::new(),
+            rotates_keys,
+            headers: Vec::new(),
+            history: MerkleTree::from_iter([founders.network_id]),
+            deal_tree: MerkleTree::default(),
+            saved_by_deal_height: HashMap::new(),
+            founders,
+        };
+        (0..if rotates_keys { 3 * EPOCH_LENGTH + 2 } else { 2 }).for_each(|_| chain.add_block());
+        chain
+    }
+
+    pub fn get_tip(&self) -> BlockRef {
+        self.events.last().map_or(self.founders.block, |events| events.block)
+    }
+
+    pub fn get_finalized_height(&self) -> Height {
+        self.get_tip().height - 1
+    }
+
+    fn get_keyring(&self, set_id: u64, operator_index: usize) -> Keyring {
+        make_keyring(if self.rotates_keys { set_id } else { 0 }, operator_index)
+    }
+
+    fn build_voters(&self, set_id: u64) -> VoterSet {
+        let voters = self.founders.voters.voters.iter().enumerate();
+        let voters =
+            voters.map(|(index, voter)| Voter { signing_key: self.get_keyring(set_id, index).public_key(), ..*voter });
+        VoterSet { set_id, voters: voters.collect() }
+    }
+
+    pub fn add_block(&mut self) {
+        let (height, parent_hash) = (self.get_tip().height + 1, self.get_tip().hash);
+        let deals = self.record_deals(height);
+        let find_saved = |age: u64| self.saved_by_deal_height.get(&height.checked_sub(age)?).copied();
+        let seals = find_saved(1).into_iter().flat_map(|saved| saved.seals).map(|seal| SealEvent {
+            volume_id: 0,
+            operator_id: seal.operator_id,
+            sealed_chunk_count: seal.sealed_chunk_count,
+        });
+        let (seals, saved, set_id) = (seals.collect(), find_saved(3), get_set_id(height, EPOCH_LENGTH));
+        let voters = self.build_voters(set_id);
+        let header = Header {
+            height,
+            parent_hash,
+            timestamp_ms: get_current_time_ms(),
+            producer_id: voters.voters[0].operator_id,
+            producer_key: voters.voters[0].signing_key,
+            outcomes_root: saved.map_or(Hash::ZERO, |saved| saved.compute_leaf()),
+            outcome_count: saved.is_some().into(),
+            voter_set_hash: voters.compute_hash(),
+            next_voter_set_hash: self.build_voters(set_id + 1).compute_hash(),
+            history_root: self.history.compute_root(),
+            ..Header::default()
+        };
+        self.history.push(header.compute_hash());
+        self.events.push(BlockEvents {
+            block: (&header).into(),
+            parent_hash,
+            deals,
+            seals,
+            saved: Vec::from_iter(saved),
+        });
+        self.headers.push(header.sign(&self.founders.network_id, &self.get_keyring(set_id, 0)));
+    }
+
+    fn record_deals(&mut self, height: Height) -> Vec<DealEvent> {
+        let mut events = Vec::new();
+        for deal @ Deal { account_id, file_id, sha256, size, sequence, .. } in std::mem::take(&mut self.pool) {
+            let mut recent_entries = self.entries.iter().filter(|entry| entry.height + REPLAY_WINDOW_BLOCKS >= height);
+            if recent_entries.any(|entry| entry.file_id == file_id && entry.compute_deal_id() == deal.compute_id()) {
+                continue;
+            }
+            let (first_chunk, recorded_at_ms) =
+                (self.entries.last().map_or(0, DealEntry::end_chunk), get_current_time_ms());
+            let (price, expires_at_ms) = (10_000 + size, recorded_at_ms + 3_600_000);
+            let entry = DealEntry {
+                account_id,
+                file_id,
+                sha256,
+                size,
+                sequence,
+                price,
+                first_chunk,
+                height,
+                recorded_at_ms,
+                expires_at_ms,
+            };
+            self.deal_tree.push(entry.compute_leaf());
+            self.entries.push(entry);
+            events.push(DealEvent { deal_id: deal.compute_id(), volume_id: 0, end_chunk: entry.end_chunk() });
+        }
+        if let Some(&DealEvent { end_chunk: chunk_count, .. }) = events.last() {
+            let prefix = VolumePrefix {
+                deal_root: self.deal_tree.compute_root(),
+                deal_count: self.entries.len() as u32,
+                chunk_count,
+            };
+            let seals = std::array::from_fn(|index| RecordedSeal {
+                operator_id: self.founders.voters.voters[index].operator_id,
+                replica_root: Hash([index as u8; 32]),
+                sealed_chunk_count: chunk_count,
+                height: height + 1,
+            });
+            self.saved_by_deal_height
+                .insert(height, Saved { volume_id: 0, prefix, saved_chunk_count: chunk_count, seals });
+        }
+        events
+    }
+
+    pub fn list_final_deals(&self, file_id: FileId) -> impl Iterator<Item = (u32, DealEntry)> {
+        let is_match = move |entry: &DealEntry| entry.file_id == file_id && entry.height <= self.get_finalized_height();
+        (0..).zip(self.entries.iter().copied()).filter(move |(_, entry)| is_match(entry))
+    }
+
+    pub fn find_deals(&self, queries: &[DealQuery]) -> DealsResponse {
+        let mut response = DealsResponse::default();
+        for query in queries {
+            let deals = self.list_final_deals(query.file_id);
+            let deals = deals.filter(|(_, entry)| query.account_id.is_none_or(|id| id == entry.account_id));
+            let deals = deals.map(|(deal_index, entry)| {
+                let (saved, outcome_height) = (self.saved_by_deal_height[&entry.height], entry.height + 3);
+                if outcome_height > self.get_finalized_height() {
+                    return StoredDeal::Pending(entry);
+                }
+                let path = self.deal_tree.build_path_at(deal_index.into(), saved.prefix.deal_count.into()).unwrap();
+                let saved_proof_index = response.saved_proofs.len() as u32;
+                response.saved_proofs.push(SavedProof { saved, outcome_height, outcome_index: 0, path: Vec::new() });
+                StoredDeal::Saved { proof: DealProof { entry, deal_index, path }, saved_proof_index }
+            });
+            response.results.push(Some(deals.collect()));
+        }
+        response
+    }
+
+    pub fn prove_finality(&self, set_id: Option<u64>) -> FinalityProof {
+        let height = get_handover_height(set_id.unwrap_or(u64::MAX), EPOCH_LENGTH).min(self.get_finalized_height());
+        let (header, set_id) = (self.headers[height as usize - 1].header.clone(), get_set_id(height, EPOCH_LENGTH));
+        let (target, voters) = (BlockRef::from(&header), self.build_voters(set_id));
+        let digest =
+            compute_vote_digest(&self.founders.network_id, &voters.compute_hash(), 0, VoteKind::Precommit, &target);
+        let signatures =
+            (0..voters.voters.len()).map(|index| (index as u16, self.get_keyring(set_id, index).sign(&digest)));
+        let groups = vec![PrecommitGroup { target, signatures: signatures.collect() }];
+        FinalityProof {
+            header,
+            voters,
+            certificate: Certificate { set_id, round: 0, target, groups, ancestry: Vec::new() },
+        }
+    }
+
+    pub fn prove_burial(&self, request: ChainProofRequest) -> Option<ChainProof> {
+        let (anchor, last_height) = (self.prove_finality(None), request.seal_height + CONFIRMATION_DEPTH);
+        let step_count = if self.rotates_keys { anchor.voters.set_id } else { 0 };
+        Some(ChainProof {
+            trust_steps: (0..step_count).map(|set_id| self.prove_finality(Some(set_id))).collect(),
+            next_voters: Some(self.build_voters(anchor.voters.set_id + 1)),
+            headers: self.headers.get(request.seal_height as usize - 1..last_height as usize)?.to_vec(),
+            history_path: self.history.build_path_at(last_height, anchor.header.height).unwrap_or_default(),
+            outcome_block: None,
+            anchor,
+        })
+    }
+}

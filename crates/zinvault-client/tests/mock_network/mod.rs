@@ -1,0 +1,104 @@
+//! Mock operators on loopback ports, which share one scripted chain and can each be told to misbehave.
+
+#![allow(dead_code, reason = "the client's and the gateway's tests each use a part")]
+
+mod chain;
+mod operator;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use zinvault_client::{Client, Network};
+use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, Treasury};
+use zinvault_ledger::operator::OperatorProfile;
+use zinvault_ledger::parameters::Parameters;
+
+use chain::{Chain, make_keyring};
+pub use operator::Behavior;
+
+pub const OPERATOR_COUNT: usize = 7;
+/// The operators with these indices hold every file.
+pub const HOLDERS: std::ops::Range<usize> = 0..3;
+
+pub struct MockNetwork {
+    pub genesis: Genesis,
+    pub chain: Mutex<Chain>,
+    /// Counts requests other than uploads and tip polls.
+    pub query_count: AtomicUsize,
+    behaviors: Mutex<[Behavior; OPERATOR_COUNT]>,
+    block_signal: tokio::sync::Notify,
+}
+
+impl MockNetwork {
+    /// Starts honest operators, which stop with the test's runtime.
+    pub async fn start() -> Arc<Self> {
+        Self::start_with_key_rotation(false).await
+    }
+
+    /// With `rotates_keys`, the chain starts in its fourth epoch and no two voter sets share a key.
+    pub async fn start_with_key_rotation(rotates_keys: bool) -> Arc<Self> {
+        let mut listeners = Vec::new();
+        for _ in 0..OPERATOR_COUNT {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let genesis = make_genesis(&listeners);
+        let network = Arc::new(Self {
+            chain: Mutex::new(Chain::new(genesis.build_trusted_voters(), rotates_keys)),
+            genesis,
+            query_count: AtomicUsize::new(0),
+            behaviors: Mutex::new([Behavior::Honest; OPERATOR_COUNT]),
+            block_signal: tokio::sync::Notify::new(),
+        });
+        for (index, listener) in listeners.into_iter().enumerate() {
+            tokio::spawn(axum::serve(listener, operator::build_router(network.clone(), index)).into_future());
+        }
+        tokio::spawn(network.clone().produce_blocks());
+        network
+    }
+
+    async fn produce_blocks(self: Arc<Self>) {
+        let block_interval = Network::from(&self.genesis).block_interval();
+        loop {
+            tokio::time::sleep(block_interval).await;
+            self.chain.lock().add_block();
+            self.block_signal.notify_waiters();
+        }
+    }
+
+    pub fn set_behavior(&self, operator_indices: impl IntoIterator<Item = usize>, behavior: Behavior) {
+        operator_indices.into_iter().for_each(|index| self.behaviors.lock()[index] = behavior);
+    }
+
+    pub fn start_client(&self) -> Arc<Client> {
+        Client::start(Network::from(&self.genesis), &[], None).unwrap()
+    }
+
+    /// Counts the deals that were charged.
+    pub fn count_deals(&self) -> usize {
+        self.chain.lock().entries.len()
+    }
+}
+
+fn make_genesis(listeners: &[TcpListener]) -> Genesis {
+    let make_founder = |(index, listener): (usize, &TcpListener)| {
+        let (keyring, address) = (make_keyring(0, index), listener.local_addr().unwrap());
+        let profile = OperatorProfile {
+            p2p_address: address.to_string(),
+            url: format!("http://{address}"),
+            capacity_bytes: 1 << 30,
+            sealing_rate: 1 << 20,
+        };
+        Founder { owner_key: keyring.public_key(), keys: (&keyring).into(), profile }
+    };
+    Genesis {
+        version: 1,
+        timestamp_ms: 0,
+        parameters: Parameters { min_delay_ms: 40, lottery_mean_ms: 10, max_file_bytes: 8 << 20, ..Parameters::dev() },
+        founding_file: FoundingFile::new("mock network"),
+        treasury: Treasury { keys: vec![make_keyring(0, 0).public_key()], threshold: 1 },
+        founders: listeners.iter().enumerate().map(make_founder).collect(),
+        accounts: Vec::new(),
+    }
+}

@@ -1,0 +1,190 @@
+//! One mock operator's HTTP routes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::HeaderMap;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use axum::routing::post;
+use bytes::Bytes;
+use zinvault_client::FileDigest;
+use zinvault_client::wire::server::{Encoded, RouterExt};
+use zinvault_client::wire::*;
+use zinvault_ledger::ids::FileId;
+use zinvault_ledger::light::{ChainProof, FinalityProof};
+use zinvault_seal::content::{Subtree, count_segments};
+
+use super::{HOLDERS, MockNetwork};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Accepts connections and never answers.
+    Frozen,
+    /// Fails every request.
+    Unavailable,
+    /// Serves only the bytes that it holds.
+    Syncing,
+    /// Flips a bit in every segment.
+    WrongBytes,
+    /// Flips a bit in the segment with this index.
+    WrongSegment(u64),
+    /// Overstates file sizes by one byte.
+    WrongSize,
+    /// Lowers the price in deal proofs.
+    WrongDealProofs,
+    /// Omits a block from chain proofs.
+    WrongChainProofs,
+    /// Reports a tip far above the real one.
+    WrongTip,
+    /// Claims to know no file.
+    DeniesFiles,
+    /// Acknowledges uploads and never submits them.
+    DropsUploads,
+    /// Claims that no account can pay.
+    RefusesUploads,
+}
+
+#[derive(Clone)]
+struct Operator {
+    network: Arc<MockNetwork>,
+    index: usize,
+}
+
+impl Operator {
+    fn get_behavior(&self) -> Behavior {
+        self.network.behaviors.lock()[self.index]
+    }
+
+    fn locate_file(&self, file_id: FileId) -> Vec<VolumeLocation> {
+        let is_known = self.network.chain.lock().list_final_deals(file_id).next().is_some();
+        let operator_ids = self.network.genesis.founders[HOLDERS].iter().map(|founder| founder.compute_id()).collect();
+        let location = VolumeLocation { volume_id: 0, operator_ids };
+        Vec::from_iter((is_known && self.get_behavior() != Behavior::DeniesFiles).then_some(location))
+    }
+}
+
+pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
+    let operator = Operator { network, index };
+    Router::new()
+        .route(UPLOAD_PATH, post(accept_upload).layer(DefaultBodyLimit::disable()))
+        .route_request(get_tip)
+        .route_request(get_events)
+        .route_request(get_finality)
+        .route_request(get_chain_proof)
+        .route_request(look_up_files)
+        .route_request(get_deals)
+        .route_request(get_segment)
+        .fallback(async || WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
+        .layer(from_fn_with_state(operator.clone(), filter_request))
+        .with_state(operator)
+}
+
+async fn filter_request(
+    State(operator): State<Operator>,
+    request: axum::extract::Request,
+    next: Next,
+) -> Result<Response, WireError> {
+    let path = request.uri().path();
+    if [EventsRequest::PATH, LookupRequest::PATH, DealsRequest::PATH, ChainProofRequest::PATH].contains(&path) {
+        operator.network.query_count.fetch_add(1, Ordering::Relaxed);
+    }
+    match operator.get_behavior() {
+        Behavior::Frozen => std::future::pending().await,
+        Behavior::Unavailable => Err(WireError::new(ErrorCode::Unavailable, "mock failure")),
+        Behavior::Syncing if path != SegmentRequest::PATH => Err(WireError::new(ErrorCode::Syncing, "mock sync")),
+        _ => Ok(next.run(request).await),
+    }
+}
+
+async fn accept_upload(
+    State(operator): State<Operator>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Encoded<UploadResponse>, WireError> {
+    let (deal, mut chain) = (decode_deal_header(&headers)?.deal, operator.network.chain.lock());
+    if FileDigest::from_bytes(&body) != (FileDigest { file_id: deal.file_id, sha256: deal.sha256, size: deal.size }) {
+        return Err(WireError::new(ErrorCode::DigestMismatch, "mock digest mismatch"));
+    }
+    match operator.get_behavior() {
+        Behavior::RefusesUploads => return Err(WireError::new(ErrorCode::InsufficientBalance, "mock balance is 0")),
+        Behavior::DropsUploads => {}
+        _ => {
+            chain.files.insert(deal.file_id, body);
+            chain.pool.push(deal);
+        }
+    }
+    Ok(Encoded(UploadResponse { volume_id: 0 }))
+}
+
+async fn get_tip(operator: Operator, request: TipRequest) -> Result<TipResponse, WireError> {
+    let next_block = operator.network.block_signal.notified();
+    if operator.network.chain.lock().get_tip().hash == request.known_tip_hash {
+        next_block.await;
+    }
+    let chain = operator.network.chain.lock();
+    let mut tip = chain.get_tip();
+    if operator.get_behavior() == Behavior::WrongTip {
+        tip.height = u64::MAX;
+    }
+    Ok(TipResponse { is_synced: true, tip, finalized_height: chain.get_finalized_height() })
+}
+
+async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<BlockEvents>, WireError> {
+    let chain = operator.network.chain.lock();
+    let events = chain.events.iter().filter(|events| events.block.height >= request.first_height);
+    Ok(events.take(MAX_EVENT_BLOCKS).cloned().collect())
+}
+
+async fn get_finality(operator: Operator, request: FinalityRequest) -> Result<FinalityProof, WireError> {
+    Ok(operator.network.chain.lock().prove_finality(request.set_id))
+}
+
+async fn get_chain_proof(operator: Operator, request: ChainProofRequest) -> Result<ChainProof, WireError> {
+    let proof = operator.network.chain.lock().prove_burial(request);
+    let mut proof = proof.ok_or(WireError::new(ErrorCode::NotFound, "mock block is not buried"))?;
+    if operator.get_behavior() == Behavior::WrongChainProofs {
+        proof.headers.pop();
+    }
+    Ok(proof)
+}
+
+async fn look_up_files(operator: Operator, request: LookupRequest) -> Result<LookupResponse, WireError> {
+    let indexed_height = operator.network.chain.lock().get_finalized_height();
+    Ok(LookupResponse { indexed_height, files: request.file_ids.iter().map(|id| operator.locate_file(*id)).collect() })
+}
+
+async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsResponse, WireError> {
+    let mut response = operator.network.chain.lock().find_deals(&request.queries);
+    for deals in response.results.iter_mut().flatten() {
+        match (operator.get_behavior(), deals.first_mut()) {
+            (Behavior::DeniesFiles, _) => deals.clear(),
+            (Behavior::WrongDealProofs, Some(StoredDeal::Saved { proof, .. })) => proof.entry.price -= 1,
+            _ => {}
+        }
+    }
+    Ok(response)
+}
+
+async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<SegmentResponse, WireError> {
+    let (volumes, chain) = (operator.locate_file(request.file_id), operator.network.chain.lock());
+    if volumes.is_empty() || !HOLDERS.contains(&operator.index) {
+        return Ok(SegmentResponse::NotHeld { indexed_height: chain.get_finalized_height(), volumes });
+    }
+    let file = &chain.files[&request.file_id];
+    let file_size = file.len() as u64;
+    let segment_index = request.segment_index.min(count_segments(file_size) - 1);
+    let subtree = Subtree::for_segment(file_size, segment_index).unwrap();
+    let bytes = file[subtree.byte_range().start as usize..][..subtree.byte_count()].to_vec();
+    let mut segment = Segment { file_size, path: subtree.build_path_from_file(file), bytes };
+    match operator.get_behavior() {
+        Behavior::WrongBytes => segment.bytes[0] ^= 1,
+        Behavior::WrongSegment(wrong_index) if wrong_index == segment_index => segment.bytes[0] ^= 1,
+        Behavior::WrongSize => segment.file_size += 1,
+        _ => {}
+    }
+    Ok(SegmentResponse::Segment(segment))
+}
