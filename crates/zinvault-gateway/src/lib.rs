@@ -1,1 +1,13 @@
-//! HTTP API and web page for Zinvault clients.
+//! The HTTP API that an organization runs on its own side.
+//!
+//! A gateway holds the organization's keys, signs deals and verifies everything that operators send, so that plain
+//! HTTP clients trust no operator. An accepted upload is on the gateway's disk until it has a receipt or has failed.
+
+mod accounts;
+mod admission;
+mod http;
+mod server;
+mod spool;
+mod uploads;
+
+pub use server::{Gateway, GatewayError};

@@ -1,0 +1,90 @@
+//! Parses the parts of a request. Every rejection has the API's JSON error body.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri, header};
+use base64::Engine;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_ledger::Hash;
+use zinvault_ledger::ids::FileId;
+
+use crate::accounts::{Account, Accounts};
+
+/// A longer `wait_ms` is reduced to this.
+const MAX_WAIT: Duration = Duration::from_secs(3600);
+
+/// The `{file_id}` of the path.
+pub(super) struct FileIdParameter(pub FileId);
+
+impl<S: Send + Sync> FromRequestParts<S> for FileIdParameter {
+    type Rejection = WireError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, WireError> {
+        let to_error = |cause: String| WireError::new(ErrorCode::BadRequest, format!("invalid file_id: {cause}"));
+        let path = Path::<String>::from_request_parts(parts, state).await;
+        let text = path.map_err(|rejection| to_error(rejection.body_text()))?;
+        text.parse::<FileId>().map(Self).map_err(|error| to_error(error.to_string()))
+    }
+}
+
+/// Parses the query string.
+pub(super) fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, WireError> {
+    let query = Query::try_from_uri(uri);
+    query.map(|query| query.0).map_err(|rejection| WireError::new(ErrorCode::BadRequest, rejection.body_text()))
+}
+
+/// Returns the time at which a wait of `wait_ms` from now ends.
+pub(super) fn compute_deadline(wait_ms: u64) -> Instant {
+    Instant::now() + Duration::from_millis(wait_ms).min(MAX_WAIT)
+}
+
+/// Finds the account that the bearer token selects.
+pub(super) fn authenticate_account(accounts: &Accounts, headers: &HeaderMap) -> Result<Arc<Account>, WireError> {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer")) else {
+        return Err(WireError::new(ErrorCode::Unauthorized, "the header `Authorization: Bearer TOKEN` is missing"));
+    };
+    let account = accounts.find_by_token(token.trim()).cloned();
+    account.ok_or_else(|| WireError::new(ErrorCode::Unauthorized, "the bearer token selects no account"))
+}
+
+/// Parses the SHA-256 in `Content-Digest` (RFC 9530). A header without one is an error, because its sender expects a
+/// check that the gateway would not make.
+pub(super) fn parse_content_digest(headers: &HeaderMap) -> Result<Option<Hash>, WireError> {
+    const HEADER_NAME: &str = "content-digest";
+    if !headers.contains_key(HEADER_NAME) {
+        return Ok(None);
+    }
+    let members = headers.get_all(HEADER_NAME).iter().flat_map(|value| value.to_str().unwrap_or_default().split(','));
+    let sha256 = members.filter_map(|member| member.trim().strip_prefix("sha-256=:")).next_back().and_then(|value| {
+        let bytes = base64::engine::general_purpose::STANDARD.decode(value.split_once(':')?.0).ok()?;
+        Some(Hash(bytes.try_into().ok()?))
+    });
+    let message = "the Content-Digest header must contain `sha-256=:BASE64:` with a digest of 32 bytes";
+    sha256.map(Some).ok_or_else(|| WireError::new(ErrorCode::BadRequest, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_client::FileDigest;
+
+    use super::*;
+
+    #[test]
+    fn content_digest_needs_a_well_formed_sha256() {
+        let parse_value = |value: &str| {
+            parse_content_digest(&HeaderMap::from_iter([("content-digest".parse().unwrap(), value.parse().unwrap())]))
+        };
+        let value = "sha-512=:AAAA:, sha-256=:47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=:";
+        assert_eq!(parse_value(value), Ok(Some(FileDigest::from_bytes(b"").sha256)));
+        assert_eq!(parse_content_digest(&HeaderMap::new()), Ok(None));
+        for value in ["sha-512=:AAAA:", "sha-256=:AAAA:", "sha-256=e3b0", ""] {
+            assert!(parse_value(value).is_err(), "{value}");
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! `GET /v1/files/{file_id}/receipt`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::{Instant, timeout_at};
+use zinvault_client::receipt::{Receipt, ReceiptForm};
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::{Client, ClientError, Progress};
+use zinvault_ledger::ids::{AccountId, FileId};
+
+use super::Services;
+use super::extract::{FileIdParameter, authenticate_account, compute_deadline, parse_query};
+use crate::uploads::Upload;
+
+#[derive(Deserialize)]
+struct Parameters {
+    #[serde(default)]
+    wait_ms: u64,
+    account_id: Option<AccountId>,
+}
+
+pub(super) fn build_receipt_response(receipt: &Receipt) -> Response {
+    Json(receipt.to_document(ReceiptForm::Standalone)).into_response()
+}
+
+pub(super) fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
+    (StatusCode::ACCEPTED, Json(json!({"file_id": file_id, "state": "pending", "progress": progress}))).into_response()
+}
+
+/// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
+pub(super) async fn get_receipt(
+    State(services): State<Arc<Services>>,
+    FileIdParameter(file_id): FileIdParameter,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, WireError> {
+    let parameters: Parameters = parse_query(&uri)?;
+    let deadline = compute_deadline(parameters.wait_ms);
+    let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
+    if let Some(account_id) = parameters.account_id.or(token_account_id) {
+        if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
+            return wait_for_upload(&upload, deadline).await;
+        }
+        match Box::pin(wait_for_network(&services.client, file_id, Some(account_id), deadline)).await {
+            Err(ClientError::NotFound { .. }) if parameters.account_id.is_none() => {}
+            result => return Ok(result?),
+        }
+    }
+    let uploads = services.uploads.list_uploads(&file_id);
+    if let Some(upload) = uploads.iter().rfind(|upload| !upload.has_failed()) {
+        return wait_for_upload(upload, deadline).await;
+    }
+    match (Box::pin(wait_for_network(&services.client, file_id, None, deadline)).await, uploads.last()) {
+        (Err(_), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
+        (result, _) => Ok(result?),
+    }
+}
+
+async fn wait_for_upload(upload: &Upload, deadline: Instant) -> Result<Response, WireError> {
+    match timeout_at(deadline, upload.result.wait()).await {
+        Ok(Ok(receipt)) => Ok(build_receipt_response(receipt)),
+        Ok(Err(error)) => {
+            Err(WireError::new(ErrorCode::UploadFailed, format!("the upload failed at no charge: {error}")))
+        }
+        Err(_) => Ok(build_pending_response(upload.file_id, upload.get_progress())),
+    }
+}
+
+/// Finds the receipt of a file that another client uploaded, or that this gateway no longer has in memory.
+async fn wait_for_network(
+    client: &Client,
+    file_id: FileId,
+    account_id: Option<AccountId>,
+    deadline: Instant,
+) -> Result<Response, ClientError> {
+    loop {
+        let position = client.get_chain_position();
+        if let Some(receipt) = client.find_deal(file_id, account_id).await?.receipt {
+            return Ok(build_receipt_response(&receipt));
+        }
+        if Instant::now() >= deadline || timeout_at(deadline, client.wait_for_chain_change(position)).await.is_err() {
+            return Ok(build_pending_response(file_id, Progress::Recorded));
+        }
+    }
+}

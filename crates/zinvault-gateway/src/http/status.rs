@@ -1,0 +1,57 @@
+//! The routes that report the state of a file, of an account and of the gateway.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use serde_json::{Value, json};
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::{AccountStatus, FileDeal, FileState, FileStatus};
+
+use super::Services;
+use super::extract::{FileIdParameter, authenticate_account};
+
+pub(super) async fn get_file_status(
+    State(services): State<Arc<Services>>,
+    FileIdParameter(file_id): FileIdParameter,
+) -> Result<Json<FileStatus>, WireError> {
+    let uploads = services.uploads.list_uploads(&file_id);
+    let deal = match uploads.iter().rev().find_map(|upload| upload.result.get()?.clone().ok()) {
+        Some(receipt) => Ok(FileDeal::from(receipt)),
+        None => services.client.find_deal(file_id, None).await,
+    };
+    let pending_upload = uploads.iter().rfind(|upload| upload.result.get().is_none());
+    let mut status = match (deal, pending_upload) {
+        (Err(_), Some(upload)) => FileStatus::new_unrecorded(file_id, upload.size),
+        (deal, _) => services.client.get_deal_status(&deal?).await?,
+    };
+    if status.state == FileState::Pending {
+        status.progress = pending_upload.map(|upload| upload.get_progress());
+    }
+    Ok(Json(status))
+}
+
+pub(super) async fn get_account(
+    State(services): State<Arc<Services>>,
+    headers: HeaderMap,
+) -> Result<Json<AccountStatus>, WireError> {
+    let account = authenticate_account(&services.accounts, &headers)?;
+    Ok(Json(services.client.get_account(account.key.id).await?))
+}
+
+/// A readiness check that answers from memory: it fails until the gateway has verified a final block.
+pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) -> Result<Json<Value>, WireError> {
+    let (position, uploads) = (services.client.get_chain_position(), &services.uploads);
+    if position.finalized_height == 0 {
+        return Err(WireError::new(ErrorCode::Syncing, "no operator has reported a final block yet"));
+    }
+    Ok(Json(json!({
+        "network_id": services.client.network().id(),
+        "tip_height": position.tip_height,
+        "finalized_height": position.finalized_height,
+        "pending_uploads": uploads.pending_quota.get_usage(),
+        "unsent_uploads": uploads.unsent_quota.get_usage(),
+        "spool_bytes": uploads.spool_quota.get_usage(),
+    })))
+}

@@ -1,0 +1,52 @@
+//! Durable markers of failed uploads. A marker keeps a restart from resuming, and paying for, an upload whose
+//! failure was reported.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file, sync_directory};
+use zinvault_client::wire::WireError;
+use zinvault_ledger::ids::{AccountId, FileId};
+
+/// The content of one marker.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "version", rename = "1")]
+pub(crate) struct Failure {
+    pub file_id: FileId,
+    pub account_id: AccountId,
+    pub failed_at_ms: u64,
+    pub error: WireError,
+}
+
+/// A directory with one marker for each failed upload. Every method blocks the thread.
+#[derive(Debug, Clone)]
+pub(crate) struct FailureStore {
+    directory: PathBuf,
+}
+
+impl FailureStore {
+    /// Opens or creates the store, and lists its markers.
+    pub fn open(directory: &Path) -> io::Result<(Self, Vec<Failure>)> {
+        let paths = super::list_files(directory, "json")?;
+        let failures = paths.iter().map(|path| Ok(serde_json::from_slice(&std::fs::read(path)?)?));
+        Ok((Self { directory: directory.to_owned() }, failures.collect::<io::Result<_>>()?))
+    }
+
+    /// Writes a marker durably.
+    pub fn insert_failure(&self, failure: &Failure) -> io::Result<()> {
+        replace_file(&self.get_path(&failure.file_id, &failure.account_id), &serde_json::to_vec(failure)?, DEFAULT_MODE)
+    }
+
+    /// Removes a marker durably, if it exists.
+    pub fn remove_failure(&self, file_id: &FileId, account_id: &AccountId) -> io::Result<()> {
+        match std::fs::remove_file(self.get_path(file_id, account_id)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| sync_directory(&self.directory)),
+        }
+    }
+
+    fn get_path(&self, file_id: &FileId, account_id: &AccountId) -> PathBuf {
+        self.directory.join(format!("{file_id}-{account_id}.json"))
+    }
+}

@@ -1,0 +1,254 @@
+//! Takes each upload from admission through the spool to its receipt or failure, whether or not its client waits.
+
+mod registry;
+
+use std::collections::HashSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::task::spawn_blocking;
+use zinvault_client::config::GatewayLimits;
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::{AccountKey, Client, FileDigest, UploadRequest};
+use zinvault_ledger::ids::{AccountId, FileId};
+
+use registry::Registry;
+pub(crate) use registry::Upload;
+
+use crate::accounts::Accounts;
+use crate::admission::{Quota, Reservation};
+use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter};
+
+/// A start deletes older failure markers, unless their uploads are still in the spool.
+const FAILURE_RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
+
+/// What one upload may occupy.
+pub(crate) struct Admission {
+    pub spool_bytes: Reservation,
+    pending_slot: Reservation,
+    unsent_slot: Reservation,
+}
+
+/// A complete request body that is not durable yet.
+pub(crate) enum ReceivedBody {
+    Memory(Vec<u8>),
+    File(Box<SpoolWriter>),
+}
+
+/// The upload pipeline of a gateway.
+pub(crate) struct Uploads {
+    pub spool: Spool,
+    pub pending_quota: Arc<Quota>,
+    pub unsent_quota: Arc<Quota>,
+    pub spool_quota: Arc<Quota>,
+    client: Arc<Client>,
+    failures: FailureStore,
+    /// The uploads that have a marker in `failures`.
+    failure_keys: Mutex<HashSet<(FileId, AccountId)>>,
+    registry: Mutex<Registry>,
+    stop_signal: SetOnce<()>,
+}
+
+/// Converts an error of the gateway's own disk.
+pub(crate) fn to_disk_error(error: io::Error) -> WireError {
+    tracing::error!(%error, "cannot write to the data directory");
+    WireError::new(ErrorCode::Unavailable, format!("the gateway cannot store the upload: {error}"))
+}
+
+/// Runs disk I/O off the async threads.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, WireError> {
+    spawn_blocking(operation).await.map_err(io::Error::from).flatten().map_err(to_disk_error)
+}
+
+impl Uploads {
+    /// Opens the spool under `data_directory` and restarts its uploads.
+    pub fn resume(
+        client: Arc<Client>,
+        accounts: &Accounts,
+        data_directory: &Path,
+        limits: GatewayLimits,
+    ) -> io::Result<Arc<Self>> {
+        let (spool, records) = Spool::open(&data_directory.join("spool"))?;
+        let (failure_store, failures) = FailureStore::open(&data_directory.join("failures"))?;
+        let uploads = Arc::new(Self {
+            spool,
+            pending_quota: Quota::new("pending upload slots", limits.max_pending_uploads as u64),
+            unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
+            spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
+            client,
+            failures: failure_store,
+            failure_keys: Mutex::default(),
+            registry: Mutex::default(),
+            stop_signal: SetOnce::new(),
+        });
+        uploads.restore_failures(failures, &records)?;
+        tracing::info!(upload_count = records.len(), "resuming spooled uploads");
+        for record in records {
+            let (file_id, account_id) = (record.digest.file_id, record.account_id);
+            if uploads.failure_keys.lock().contains(&(file_id, account_id)) {
+                tokio::spawn(record.release());
+            } else if let Some(account) = accounts.find_by_id(&account_id) {
+                let admission = Admission {
+                    spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
+                    pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
+                    unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
+                };
+                uploads.start_upload(account.key.clone(), record, admission, true);
+            } else {
+                tracing::warn!(%file_id, %account_id, "an upload stays in the spool until its account is configured");
+            }
+        }
+        Ok(uploads)
+    }
+
+    fn restore_failures(&self, mut failures: Vec<Failure>, records: &[SpoolRecord]) -> io::Result<()> {
+        let spooled_keys: HashSet<_> =
+            records.iter().map(|record| (record.digest.file_id, record.account_id)).collect();
+        failures.sort_by_key(|failure| failure.failed_at_ms);
+        for Failure { file_id, account_id, failed_at_ms, error } in failures {
+            let is_expired = get_current_time_ms().saturating_sub(failed_at_ms) > FAILURE_RETENTION_MS;
+            if is_expired && !spooled_keys.contains(&(file_id, account_id)) {
+                self.failures.remove_failure(&file_id, &account_id)?;
+                continue;
+            }
+            self.failure_keys.lock().insert((file_id, account_id));
+            let (upload, mut registry) = (Upload::new(file_id, account_id, 0, None), self.registry.lock());
+            registry.insert_upload(upload.clone());
+            registry.finish_upload(upload, Err(error));
+        }
+        Ok(())
+    }
+
+    /// Stops all uploads and leaves them in the spool.
+    pub fn stop_tasks(&self) {
+        let _ = self.stop_signal.set(());
+    }
+
+    /// Lists the uploads of `file_id`, oldest first.
+    pub fn list_uploads(&self, file_id: &FileId) -> Vec<Arc<Upload>> {
+        self.registry.lock().list_uploads(file_id).to_vec()
+    }
+
+    /// Finds the upload of `file_id` by `account_id`.
+    pub fn find_upload(&self, file_id: &FileId, account_id: &AccountId) -> Option<Arc<Upload>> {
+        self.registry.lock().find_upload(file_id, account_id)
+    }
+
+    /// Reserves room for an upload of `size` bytes, before any of them is read.
+    pub fn admit_upload(&self, account_id: AccountId, size: u64) -> Result<Admission, WireError> {
+        Ok(Admission {
+            unsent_slot: self.unsent_quota.try_reserve(account_id, 1)?,
+            pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
+            spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
+        })
+    }
+
+    /// Makes `body` durable and starts its upload.
+    pub async fn commit_upload(
+        self: &Arc<Self>,
+        account: Arc<AccountKey>,
+        digest: FileDigest,
+        body: ReceivedBody,
+        admission: Admission,
+    ) -> Result<Arc<Upload>, WireError> {
+        let uploads = self.clone();
+        // A separate task, so that a disconnect cannot leave a spool record without an upload.
+        let task = tokio::spawn(async move {
+            let account_id = account.id;
+            uploads.clear_failure(digest.file_id, account_id).await?;
+            let record = match body {
+                ReceivedBody::Memory(bytes) => {
+                    uploads.spool.append(account_id, digest, bytes).await.map_err(to_disk_error)
+                }
+                ReceivedBody::File(writer) => run_blocking(move || writer.commit(account_id)).await,
+            };
+            Ok(uploads.start_upload(account, record?, admission, false))
+        });
+        task.await.map_err(|error| to_disk_error(error.into()))?
+    }
+
+    /// Starts the upload of `record`, or joins the account's running upload of the same file.
+    fn start_upload(
+        self: &Arc<Self>,
+        account: Arc<AccountKey>,
+        record: SpoolRecord,
+        admission: Admission,
+        is_resumed: bool,
+    ) -> Arc<Upload> {
+        let (file_id, mut registry) = (record.digest.file_id, self.registry.lock());
+        // If the running upload failed while this one was being spooled, its marker applies to both.
+        let has_marker = self.failure_keys.lock().contains(&(file_id, account.id));
+        if let Some(upload) = registry.find_upload(&file_id, &account.id)
+            && (has_marker || upload.is_live(get_current_time_ms()))
+        {
+            tokio::spawn(record.release());
+            return upload;
+        }
+        let upload = Upload::new(file_id, account.id, record.digest.size, Some(admission.unsent_slot));
+        registry.insert_upload(upload.clone());
+        let request = UploadRequest {
+            is_resumed,
+            observer: Some(upload.clone()),
+            ..UploadRequest::new(account, record.digest, record.to_content())
+        };
+        let reservations = [admission.pending_slot, admission.spool_bytes];
+        tokio::spawn(self.clone().run_upload(Box::new(UploadTask {
+            upload: upload.clone(),
+            request,
+            record,
+            reservations,
+        })));
+        upload
+    }
+
+    async fn run_upload(self: Arc<Self>, task: Box<UploadTask>) {
+        let result = tokio::select! {
+            result = self.client.upload_file(&task.request) => result.map_err(WireError::from),
+            _ = self.stop_signal.wait() => return,
+        };
+        if let Err(error) = &result {
+            Box::pin(self.record_failure(&task.upload, error)).await;
+        }
+        drop(task.reservations);
+        self.registry.lock().finish_upload(task.upload, result);
+        task.record.release().await;
+    }
+
+    /// Returns once the failure is durable. Until then the upload counts as pending.
+    async fn record_failure(&self, upload: &Upload, error: &WireError) {
+        let (file_id, account_id) = (upload.file_id, upload.account_id);
+        tracing::warn!(%file_id, %account_id, %error, "upload failed");
+        loop {
+            let failure = Failure { file_id, account_id, failed_at_ms: get_current_time_ms(), error: error.clone() };
+            let store = self.failures.clone();
+            if run_blocking(move || store.insert_failure(&failure)).await.is_ok() {
+                self.failure_keys.lock().insert((file_id, account_id));
+                return;
+            }
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    }
+
+    async fn clear_failure(&self, file_id: FileId, account_id: AccountId) -> Result<(), WireError> {
+        if self.failure_keys.lock().contains(&(file_id, account_id)) {
+            let store = self.failures.clone();
+            run_blocking(move || store.remove_failure(&file_id, &account_id)).await?;
+            self.failure_keys.lock().remove(&(file_id, account_id));
+        }
+        Ok(())
+    }
+}
+
+struct UploadTask {
+    upload: Arc<Upload>,
+    request: UploadRequest,
+    record: SpoolRecord,
+    reservations: [Reservation; 2],
+}

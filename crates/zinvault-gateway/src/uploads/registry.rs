@@ -1,0 +1,124 @@
+//! The uploads that a gateway knows: all pending ones, and the most recent results.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use zinvault_client::receipt::Receipt;
+use zinvault_client::wire::WireError;
+use zinvault_client::{Progress, ProgressObserver};
+use zinvault_ledger::ids::{AccountId, FileId};
+
+use crate::admission::Reservation;
+
+/// Older receipts are fetched from the network again.
+const MAX_RECEIPTS: usize = 65_536;
+/// Older failures are reported as unknown files.
+const MAX_FAILURES: usize = 262_144;
+
+/// One account's upload of one file.
+pub(crate) struct Upload {
+    pub file_id: FileId,
+    pub account_id: AccountId,
+    /// Zero for a failure that was restored from its marker.
+    pub size: u64,
+    pub result: SetOnce<Result<Receipt, WireError>>,
+    progress: Mutex<Progress>,
+    /// Held until three holders have acknowledged the bytes.
+    unsent_reservation: Mutex<Option<Reservation>>,
+}
+
+impl Upload {
+    /// Creates a pending upload.
+    pub(super) fn new(
+        file_id: FileId,
+        account_id: AccountId,
+        size: u64,
+        unsent_reservation: Option<Reservation>,
+    ) -> Arc<Self> {
+        let unsent_reservation = Mutex::new(unsent_reservation);
+        Arc::new(Self {
+            file_id,
+            account_id,
+            size,
+            result: SetOnce::new(),
+            progress: Mutex::default(),
+            unsent_reservation,
+        })
+    }
+
+    /// Returns the last reported progress.
+    pub fn get_progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    /// Returns whether the upload ended without a receipt.
+    pub fn has_failed(&self) -> bool {
+        matches!(self.result.get(), Some(Err(_)))
+    }
+
+    /// Returns whether the upload is pending or has a receipt that is still valid at `now_ms`.
+    pub fn is_live(&self, now_ms: u64) -> bool {
+        let is_unexpired = |receipt: &Receipt| receipt.entry().expires_at_ms > now_ms;
+        self.result.get().is_none_or(|result| result.as_ref().is_ok_and(is_unexpired))
+    }
+}
+
+impl ProgressObserver for Upload {
+    fn report_progress(&self, progress: Progress) {
+        *self.progress.lock() = progress;
+        if progress != Progress::Sending {
+            self.unsent_reservation.lock().take();
+        }
+    }
+}
+
+/// Finds uploads by file and account.
+#[derive(Default)]
+pub(super) struct Registry {
+    /// At most one upload per account, oldest first.
+    uploads_by_file: HashMap<FileId, Vec<Arc<Upload>>>,
+    saved_uploads: VecDeque<Arc<Upload>>,
+    failed_uploads: VecDeque<Arc<Upload>>,
+}
+
+impl Registry {
+    /// Lists the uploads of `file_id`, oldest first.
+    pub fn list_uploads(&self, file_id: &FileId) -> &[Arc<Upload>] {
+        self.uploads_by_file.get(file_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Finds the upload of `file_id` by `account_id`.
+    pub fn find_upload(&self, file_id: &FileId, account_id: &AccountId) -> Option<Arc<Upload>> {
+        self.list_uploads(file_id).iter().find(|upload| upload.account_id == *account_id).cloned()
+    }
+
+    /// Adds `upload`, replacing the account's earlier upload of that file.
+    pub fn insert_upload(&mut self, upload: Arc<Upload>) {
+        let uploads = self.uploads_by_file.entry(upload.file_id).or_insert_with(|| Vec::with_capacity(1));
+        uploads.retain(|earlier| earlier.account_id != upload.account_id);
+        uploads.push(upload);
+    }
+
+    /// Publishes the result of `upload`, and evicts the oldest result of that kind if there are too many.
+    pub fn finish_upload(&mut self, upload: Arc<Upload>, result: Result<Receipt, WireError>) {
+        let (queue, capacity) = match result {
+            Ok(_) => (&mut self.saved_uploads, MAX_RECEIPTS),
+            Err(_) => (&mut self.failed_uploads, MAX_FAILURES),
+        };
+        upload.unsent_reservation.lock().take();
+        let _ = upload.result.set(result);
+        if queue.len() == capacity
+            && let Some(oldest) = queue.pop_front()
+            && let Entry::Occupied(mut entry) = self.uploads_by_file.entry(oldest.file_id)
+        {
+            entry.get_mut().retain(|upload| !Arc::ptr_eq(upload, &oldest));
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
+        queue.push_back(upload);
+    }
+}

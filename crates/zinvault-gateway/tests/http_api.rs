@@ -1,0 +1,222 @@
+//! The HTTP API as a plain HTTP client sees it, in front of mock operators.
+
+#[path = "../../zinvault-client/tests/mock_network/mod.rs"]
+mod mock_network;
+
+use std::sync::Arc;
+
+use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
+use reqwest::{Method, RequestBuilder, Response};
+use serde_json::Value;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use zinvault_client::config::{GatewayAccount, GatewayConfig, GatewayLimits};
+use zinvault_client::key_file::generate_key_file;
+use zinvault_client::{FileDigest, Network};
+use zinvault_gateway::{Gateway, GatewayError};
+use zinvault_seal::test_data::generate_bytes;
+
+const MIB: usize = 1 << 20;
+
+/// A gateway whose two accounts have the tokens `first` and `second`.
+struct Fixture {
+    network: Arc<MockNetwork>,
+    config: GatewayConfig,
+    server: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    url: String,
+    _directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    async fn start(limits: GatewayLimits) -> Self {
+        let (network, directory) = (MockNetwork::start().await, tempfile::tempdir().unwrap());
+        let make_account = |token: &str| {
+            let key_file = directory.path().join(token);
+            generate_key_file(&key_file).unwrap();
+            GatewayAccount { token: token.into(), key_file, account_id: None }
+        };
+        let config = GatewayConfig {
+            listen: "127.0.0.1:0".parse().unwrap(),
+            genesis: directory.path().join("genesis.json"),
+            data_dir: directory.path().join("data"),
+            nodes: Vec::new(),
+            limits,
+            accounts: vec![make_account("first"), make_account("second")],
+        };
+        std::fs::write(&config.genesis, network.genesis.to_json()).unwrap();
+        let mut fixture = Self { network, config, server: None, url: String::new(), _directory: directory };
+        fixture.restart_gateway().await;
+        fixture
+    }
+
+    async fn restart_gateway(&mut self) {
+        if let Some((shutdown_sender, task)) = self.server.take() {
+            drop(shutdown_sender);
+            task.await.unwrap();
+        }
+        let (gateway, (sender, receiver)) = (Gateway::start(&self.config).await.unwrap(), oneshot::channel());
+        self.url = format!("http://{}", gateway.local_addr().unwrap());
+        self.server = Some((sender, tokio::spawn(gateway.serve(async { receiver.await.unwrap_or(()) }))));
+    }
+
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        reqwest::Client::builder().no_proxy().build().unwrap().request(method, format!("{}{path}", self.url))
+    }
+
+    fn build_upload(&self, token: &str, query: &str, bytes: &[u8]) -> RequestBuilder {
+        self.build_request(Method::POST, &format!("/v1/files{query}")).bearer_auth(token).body(bytes.to_vec())
+    }
+
+    fn build_read(&self, bytes: &[u8], suffix: &str) -> RequestBuilder {
+        self.build_request(Method::GET, &format!("/v1/files/{}{suffix}", FileDigest::from_bytes(bytes).file_id))
+    }
+
+    /// Checks that `request` yields `status` and a valid receipt for `bytes`, and returns the receipt's account id.
+    async fn expect_receipt(&self, request: RequestBuilder, status: u16, bytes: &[u8]) -> String {
+        let body = expect_status(request, status).await.bytes().await.unwrap();
+        let receipt = Network::from(&self.network.genesis).create_verifier().verify_json(&body).unwrap();
+        assert_eq!(FileDigest::from(receipt.entry()), FileDigest::from_bytes(bytes));
+        receipt.entry().account_id.to_string()
+    }
+}
+
+async fn expect_status(request: RequestBuilder, expected_status: u16) -> Response {
+    let response = request.send().await.unwrap();
+    assert_eq!(response.status().as_u16(), expected_status, "{:?}", response.text().await);
+    response
+}
+
+async fn expect_error(request: RequestBuilder, status: u16, code: &str) {
+    let response = expect_status(request, status).await;
+    assert_eq!(response.headers().contains_key("retry-after"), matches!(status, 429 | 503));
+    let body: Value = response.json().await.unwrap();
+    assert!(body["error"]["code"] == code && body["error"]["message"].is_string(), "{body}");
+}
+
+fn make_chunked_body(bytes: &[u8]) -> reqwest::Body {
+    let chunks: Vec<_> = bytes.chunks(100_000).map(|chunk| std::io::Result::Ok(chunk.to_vec())).collect();
+    reqwest::Body::wrap_stream(futures::stream::iter(chunks))
+}
+
+#[tokio::test]
+async fn upload_returns_a_receipt_and_reads_honor_http_semantics() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, generate_bytes(1, 3 * MIB + 1));
+    fixture.expect_receipt(fixture.build_upload("first", "", b"").body(make_chunked_body(&bytes)), 201, &bytes).await;
+    fixture.expect_receipt(fixture.build_upload("first", "", b""), 201, b"").await;
+    assert_eq!(expect_status(fixture.build_read(b"", ""), 200).await.bytes().await.unwrap(), "");
+
+    let response = expect_status(fixture.build_read(&bytes, ""), 200).await;
+    let (path, etag) = (response.url().path().to_owned(), response.headers()["etag"].clone());
+    assert!(response.bytes().await.unwrap() == bytes);
+    let response = expect_status(fixture.build_request(Method::HEAD, &path), 200).await;
+    assert_eq!(response.headers()["content-length"], bytes.len().to_string());
+    expect_status(fixture.build_read(&bytes, "").header("if-none-match", etag), 304).await;
+
+    let build_range_read = |range: &str| fixture.build_read(&bytes, "").header("range", range);
+    let response = expect_status(build_range_read("bytes=1048570-1048580"), 206).await;
+    assert_eq!(response.headers()["content-range"], format!("bytes 1048570-1048580/{}", bytes.len()));
+    assert_eq!(response.bytes().await.unwrap(), bytes[1_048_570..=1_048_580]);
+    expect_status(build_range_read("bytes=0-1").header("if-range", "\"other\""), 200).await;
+    expect_error(build_range_read("bytes=9999999-"), 416, "bad_request").await;
+}
+
+#[tokio::test]
+async fn same_bytes_are_charged_once_for_each_account() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"shared");
+    let first_id = fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    let second_id = fixture.expect_receipt(fixture.build_upload("second", "", bytes), 201, bytes).await;
+    assert_ne!(first_id, second_id);
+    // Another data directory stands for another gateway with the same keys.
+    fixture.config.data_dir.set_file_name("other-data");
+    fixture.restart_gateway().await;
+    assert_eq!(
+        fixture.expect_receipt(fixture.build_read(bytes, "/receipt").bearer_auth("first"), 200, bytes).await,
+        first_id
+    );
+    assert_eq!(fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await, first_id);
+    let request = fixture.build_read(bytes, &format!("/receipt?account_id={second_id}"));
+    assert_eq!(fixture.expect_receipt(request, 200, bytes).await, second_id);
+    assert_eq!(fixture.network.count_deals(), 2);
+}
+
+#[tokio::test]
+async fn bad_requests_get_their_own_errors_and_cost_nothing() {
+    let (fixture, oversized) = (Fixture::start(GatewayLimits::default()).await, vec![0; 8 * MIB + 1]);
+    expect_error(fixture.build_upload("unknown", "", b"x"), 401, "unauthorized").await;
+    expect_error(fixture.build_request(Method::GET, "/v1/account"), 401, "unauthorized").await;
+    expect_error(fixture.build_upload("first", "?wait=maybe", b"x"), 400, "bad_request").await;
+    expect_error(fixture.build_upload("first", "", &oversized), 413, "file_too_large").await;
+    expect_error(fixture.build_upload("first", "", b"").body(make_chunked_body(&oversized)), 413, "file_too_large")
+        .await;
+    let empty_digest = "sha-256=:47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=:";
+    expect_error(
+        fixture.build_upload("first", "", b"x").header("content-digest", empty_digest),
+        400,
+        "digest_mismatch",
+    )
+    .await;
+    expect_error(fixture.build_request(Method::GET, "/v1/files/abc"), 400, "bad_request").await;
+    expect_error(fixture.build_request(Method::GET, "/v2"), 404, "not_found").await;
+    for suffix in ["", "/receipt", "/status"] {
+        expect_error(fixture.build_read(b"x", suffix), 404, "not_found").await;
+    }
+    assert_eq!(fixture.network.count_deals(), 0);
+    assert_eq!(std::fs::read_dir(fixture.config.data_dir.join("spool")).unwrap().count(), 0);
+    assert!(matches!(Gateway::start(&fixture.config).await, Err(GatewayError::DataDirectory { .. })));
+}
+
+#[tokio::test]
+async fn pending_uploads_survive_a_restart_and_overload_is_refused() {
+    let mut fixture = Fixture::start(GatewayLimits { max_unsent_uploads: 4, ..GatewayLimits::default() }).await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
+    let uploads = [("first", generate_bytes(1, 10)), ("first", generate_bytes(2, 2 * MIB)), ("second", vec![3])];
+    let mut locations = Vec::new();
+    for (token, bytes) in &uploads {
+        let response = expect_status(fixture.build_upload(token, "?wait=false", bytes), 202).await;
+        locations.push(response.headers()["location"].to_str().unwrap().to_owned());
+    }
+    expect_error(fixture.build_upload("first", "?wait=false", b"refused"), 429, "busy").await;
+
+    fixture.restart_gateway().await;
+    expect_status(fixture.build_request(Method::GET, &locations[0]), 202).await;
+    let status: Value = expect_status(fixture.build_read(&uploads[0].1, "/status"), 200).await.json().await.unwrap();
+    assert!(status["state"] == "pending" && status["size"] == 10, "{status}");
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
+    for (location, (_, bytes)) in locations.iter().zip(&uploads) {
+        fixture
+            .expect_receipt(fixture.build_request(Method::GET, &format!("{location}?wait_ms=60000")), 200, bytes)
+            .await;
+    }
+    assert_eq!(fixture.network.count_deals(), 3);
+}
+
+#[tokio::test]
+async fn failed_upload_stays_failed_after_a_restart_and_may_be_sent_again() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"unpaid");
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::RefusesUploads);
+    expect_error(fixture.build_upload("first", "", bytes), 402, "insufficient_balance").await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
+    fixture.restart_gateway().await;
+    expect_error(fixture.build_read(bytes, "/receipt?wait_ms=5000"), 410, "upload_failed").await;
+
+    fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    fixture.restart_gateway().await;
+    fixture.expect_receipt(fixture.build_read(bytes, "/receipt?wait_ms=60000").bearer_auth("first"), 200, bytes).await;
+}
+
+#[tokio::test]
+async fn wrong_bytes_end_the_body_early_and_unreachable_holders_are_not_a_404() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, generate_bytes(1, 3 * MIB));
+    fixture.expect_receipt(fixture.build_upload("first", "", &bytes), 201, &bytes).await;
+    fixture.network.set_behavior(HOLDERS, Behavior::WrongSegment(1));
+    let (mut response, mut received) = (expect_status(fixture.build_read(&bytes, ""), 200).await, Vec::new());
+    while let Ok(chunk) = response.chunk().await {
+        received.extend(chunk.expect("the body must end with an error"));
+    }
+    assert!(received.len() <= MIB && bytes.starts_with(&received));
+
+    for behavior in [Behavior::WrongSegment(0), Behavior::Unavailable] {
+        fixture.network.set_behavior(HOLDERS, behavior);
+        expect_error(fixture.build_read(&bytes, ""), 503, "unavailable").await;
+    }
+}
