@@ -1,5 +1,8 @@
 //! The list of subcommands. Each module has an `Arguments` type and a `run` function.
 
+mod client;
+mod gateway;
+
 use anyhow::Result;
 use clap::Subcommand;
 
@@ -7,11 +10,19 @@ use crate::output::Output;
 
 /// A subcommand with its arguments.
 #[derive(Subcommand)]
-pub enum Command {}
+pub enum Command {
+    #[command(flatten)]
+    Client(client::Command),
+    /// Run an organization's HTTP gateway.
+    Gateway(gateway::Arguments),
+}
 
 impl Command {
     /// Runs the subcommand to completion.
-    pub fn run(self, _output: Output) -> Result<()> {
-        match self {}
+    pub fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Client(command) => command.run(output),
+            Self::Gateway(arguments) => gateway::run(arguments, output),
+        }
     }
 }

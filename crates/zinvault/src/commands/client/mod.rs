@@ -1,0 +1,71 @@
+//! The commands of an account holder or a reader.
+
+mod account;
+mod listing;
+mod put;
+mod read;
+mod renewal;
+mod report;
+mod session;
+mod status;
+mod verify;
+
+use anyhow::{Result, bail};
+
+use crate::output::Output;
+use crate::process::{listen_for_shutdown, run_async};
+
+/// A client subcommand with its arguments.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Upload files and directories, wait for their receipts, and verify and save them.
+    Put(put::Arguments),
+    /// Download a file and verify every byte of it.
+    Get(read::GetArguments),
+    /// Check a receipt offline and explain what it proves.
+    Verify(verify::Arguments),
+    /// Show the state of the network or of one file.
+    Status(status::StatusArguments),
+    /// Save the latest verified checkpoint, for `verify --checkpoint`.
+    Checkpoint(status::CheckpointArguments),
+    /// List the files in the account's manifests.
+    Ls(listing::ListArguments),
+    /// Download the files in the account's manifests, with their receipts.
+    Restore(listing::RestoreArguments),
+    /// Write one file's receipt so that it needs no other file.
+    ExportReceipt(read::ExportArguments),
+    /// Show the account's balance.
+    Balance(account::Arguments),
+    /// List the account's files whose paid term ends soon.
+    Expiries(renewal::ExpiriesArguments),
+    /// Pay for a new term for some of the account's files.
+    Renew(renewal::RenewArguments),
+}
+
+impl Command {
+    /// Runs the subcommand. A signal cancels it, which deletes its temporary files.
+    pub fn run(self, output: Output) -> Result<()> {
+        run_async(async {
+            tokio::select! {
+                result = self.dispatch(output) => result,
+                () = listen_for_shutdown()? => bail!("interrupted by a signal"),
+            }
+        })
+    }
+
+    async fn dispatch(self, output: Output) -> Result<()> {
+        match self {
+            Self::Put(arguments) => put::put_files(arguments, output).await,
+            Self::Get(arguments) => read::get_file(arguments, output).await,
+            Self::Verify(arguments) => verify::verify_receipt(arguments, output),
+            Self::Status(arguments) => status::show_status(arguments, output).await,
+            Self::Checkpoint(arguments) => status::save_checkpoint(arguments, output).await,
+            Self::Ls(arguments) => listing::list_files(arguments, output).await,
+            Self::Restore(arguments) => listing::restore_files(arguments, output).await,
+            Self::ExportReceipt(arguments) => read::export_receipt(arguments, output).await,
+            Self::Balance(arguments) => account::show_balance(arguments, output).await,
+            Self::Expiries(arguments) => renewal::list_expiries(arguments, output).await,
+            Self::Renew(arguments) => renewal::renew_files(arguments, output).await,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! `zinvault put`.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use zinvault_client::archive::{Archive, PutCounts, PutOptions, PutProgress, Quote};
+
+use super::report::{Reporter, merge_fields};
+use super::session::{ArchiveArguments, PaymentArguments};
+use crate::output::Output;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Files and directories. Everything stored is public and cannot be deleted.
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+    #[command(flatten)]
+    payment: PaymentArguments,
+    /// Do not store the public list of a directory's file names, which `ls` and `restore` need.
+    #[arg(long)]
+    no_manifest: bool,
+}
+
+pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
+    let Arguments { paths, archive, payment, no_manifest } = arguments;
+    archive
+        .run_with_archive(async |archive, config| {
+            let options = PutOptions {
+                store_manifest: !no_manifest,
+                timeout: payment.get_timeout(&archive.client),
+                excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
+            };
+            if payment.dry_run {
+                print_quote(archive, &paths, &options, output).await
+            } else {
+                store_paths(archive, &paths, &options, output).await
+            }
+        })
+        .await
+}
+
+async fn print_quote(archive: &Archive, paths: &[PathBuf], options: &PutOptions, output: Output) -> Result<()> {
+    let reporter = Reporter::new(output);
+    let quote = archive.quote_paths(paths, options, |report| reporter.report_file(report)).await?;
+    let balance = archive.client.get_account(archive.account.id).await?.balance;
+    let Quote { file_count, new_file_count, new_byte_count, manifest_price, price, .. } = quote;
+    let text = format!(
+        "{new_file_count} of {file_count} files are new ({new_byte_count} bytes).\n\
+         Price: {price} credits, of which {manifest_price} for the manifest. Balance: {balance} credits."
+    );
+    output.print_result(&merge_fields(json!(quote), json!({"balance": balance})), text)?;
+    reporter.check_no_failures()
+}
+
+async fn store_paths(archive: &Archive, paths: &[PathBuf], options: &PutOptions, output: Output) -> Result<()> {
+    let bar = if output.is_json() { ProgressBar::hidden() } else { ProgressBar::new(0) };
+    bar.set_style(ProgressStyle::with_template("{elapsed_precise} {bar:24} {wide_msg}")?);
+    let (reporter, progress) = (Arc::new(Reporter::new(output)), PutProgress::default());
+    let (task_reporter, task_bar) = (reporter.clone(), bar.clone());
+    let report_file = move |report| task_bar.suspend(|| task_reporter.report_file(report));
+    let result = tokio::select! {
+        result = archive.put_paths(paths, options, &progress, report_file) => result,
+        never = show_progress(&progress, &bar) => match never {},
+    };
+    bar.finish_and_clear();
+    let summary = result?;
+    let receipt_dir = archive.receipts.directory().display();
+    tracing::info!(saved_count = summary.saved_count, %receipt_dir, "receipts saved");
+    if let Some(manifest_id) = summary.manifest_id {
+        tracing::info!(%manifest_id, "manifest saved");
+    }
+    let failed_count = summary.failed_count;
+    ensure!(failed_count == 0, "{failed_count} of the files have no receipt; the same command retries only those");
+    Ok(())
+}
+
+/// Draws `bar` on a terminal, and otherwise logs each change.
+async fn show_progress(progress: &PutProgress, bar: &ProgressBar) -> std::convert::Infallible {
+    let mut shown_counts = PutCounts::default();
+    loop {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        let counts = progress.get_counts();
+        bar.set_length(counts.file_count);
+        bar.set_position(counts.saved_count + counts.failed_count);
+        bar.set_message(format_counts(&counts));
+        if bar.is_hidden() && counts != shown_counts {
+            tracing::info!("{}", format_counts(&counts));
+        }
+        shown_counts = counts;
+    }
+}
+
+fn format_counts(counts: &PutCounts) -> String {
+    let mut text = format!("{}/{} saved", counts.saved_count, counts.file_count);
+    if counts.failed_count > 0 {
+        let _ = write!(text, ", {} failed", counts.failed_count);
+    }
+    for (stage, count) in counts.counts_by_stage.iter().rev() {
+        let _ = write!(text, ", {count} {stage}");
+    }
+    text + if counts.is_storing_manifest { ", storing the manifest" } else { "" }
+}

@@ -1,0 +1,76 @@
+//! The arguments that select a network and an account, and the client that they start.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use zinvault_client::archive::Archive;
+use zinvault_client::config::ClientConfig;
+use zinvault_client::{AccountKey, Client};
+
+/// The default time that a small file may wait for its receipt: one hour at production timing.
+const DEFAULT_TIMEOUT_BLOCK_COUNT: u32 = 360;
+
+#[derive(clap::Args)]
+pub struct ConfigArguments {
+    /// The client's TOML configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ConfigArguments {
+    /// Runs `operation` with a client, then stores the client's checkpoint for the next command.
+    pub async fn run_with_client<T>(
+        &self,
+        operation: impl AsyncFnOnce(&Arc<Client>, &ClientConfig) -> Result<T>,
+    ) -> Result<T> {
+        let config = ClientConfig::read_file(&self.config)?;
+        let client = Client::from_config(&config)?;
+        let result = operation(&client, &config).await;
+        client.save_checkpoint().await;
+        result
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ArchiveArguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+    /// The directory of saved receipts.
+    #[arg(long, value_name = "DIR", default_value = "zinvault-receipts")]
+    receipt_dir: PathBuf,
+}
+
+impl ArchiveArguments {
+    /// Like [`ConfigArguments::run_with_client`], for an operation on the account's files.
+    pub async fn run_with_archive<T>(
+        &self,
+        operation: impl AsyncFnOnce(&Archive, &ClientConfig) -> Result<T>,
+    ) -> Result<T> {
+        let run_operation = async |client: &Arc<Client>, config: &ClientConfig| {
+            let archive = Archive::new(client.clone(), AccountKey::from_config(config)?, &self.receipt_dir);
+            // Uploads retry until their timeout, so a network that is wholly unreachable is reported here.
+            client.check_reachable().await?;
+            operation(&archive, config).await
+        };
+        self.config.run_with_client(run_operation).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PaymentArguments {
+    /// Quote the exact price, and send and pay nothing.
+    #[arg(long)]
+    pub dry_run: bool,
+    /// How long a file may wait for its receipt, such as `30m`, plus 2 s per MB [default: 360 block intervals].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+impl PaymentArguments {
+    /// Returns the timeout of a small file.
+    pub fn get_timeout(&self, client: &Client) -> Duration {
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT_BLOCK_COUNT * client.network().block_interval())
+    }
+}

@@ -1,0 +1,71 @@
+//! `zinvault status` and `zinvault checkpoint`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use zinvault_client::{FileState, FileStatus, NetworkStatus, write_checkpoint};
+use zinvault_ledger::ids::{FileId, REPLICA_COUNT};
+
+use super::report::{describe_path, format_path, merge_fields};
+use super::session::ConfigArguments;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    /// Show this file instead of the network.
+    file_id: Option<FileId>,
+    #[command(flatten)]
+    config: ConfigArguments,
+}
+
+pub async fn show_status(arguments: StatusArguments, output: Output) -> Result<()> {
+    let operation = arguments.config.run_with_client(async |client, _| match arguments.file_id {
+        Some(file_id) => {
+            let status = client.get_deal_status(&client.find_deal(file_id, None).await?).await?;
+            output.print_result(&status, format_file_status(&status))
+        }
+        None => {
+            let status = client.get_network_status().await?;
+            output.print_result(&status, format_network_status(&status))
+        }
+    });
+    operation.await
+}
+
+fn format_file_status(status: &FileStatus) -> String {
+    let state = if status.state == FileState::Saved { "saved" } else { "pending" };
+    let (file_id, size, replica_count) = (status.file_id, status.size, status.replicas.len());
+    let summary = format!("{file_id}: {state}, {size} bytes, {replica_count} of {REPLICA_COUNT} sealed copies");
+    status.replicas.iter().fold(summary, |text, replica| format!("{text}\n  operator {}", replica.operator_id))
+}
+
+fn format_network_status(status: &NetworkStatus) -> String {
+    let NetworkStatus { network_id, tip_height, finalized_height, voter_count, synced_voter_count, .. } = status;
+    let receipts = status.pause_reason.as_ref().map_or("being issued".into(), |reason| format!("paused: {reason}"));
+    format!(
+        "network    {network_id}\n\
+         blocks     tip {tip_height}, final {finalized_height}\n\
+         operators  {synced_voter_count} of {voter_count} voters are reachable and up to date\n\
+         receipts   {receipts}"
+    )
+}
+
+#[derive(clap::Args)]
+pub struct CheckpointArguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+    /// The checkpoint file to write.
+    #[arg(long, short, value_name = "PATH")]
+    output: PathBuf,
+}
+
+pub async fn save_checkpoint(arguments: CheckpointArguments, output: Output) -> Result<()> {
+    let CheckpointArguments { config, output: path } = arguments;
+    let checkpoint = config.run_with_client(async |client, _| Ok(client.fetch_checkpoint().await?)).await?;
+    write_checkpoint(&path, &checkpoint).with_context(|| format!("cannot write {}", format_path(&path)))?;
+    let block = checkpoint.block;
+    let fields = merge_fields(describe_path(&path), json!({"block_height": block.height, "block_hash": block.hash}));
+    output
+        .print_result(&fields, format_args!("wrote the checkpoint of block {} to {}", block.height, format_path(&path)))
+}
