@@ -16,6 +16,9 @@ pub enum StoreError {
     /// Stored bytes fail their checksum or do not decode.
     #[error("{} is corrupt: {reason}", path.display())]
     Corrupt { path: PathBuf, reason: String },
+    /// Part of a volume copy is missing or does not match its hashes. The volume is queued for healing.
+    #[error("the copy of volume {volume_id} is damaged: {reason}")]
+    Damaged { volume_id: u32, reason: String },
     /// The embedded database failed.
     #[error("database {} failed: {reason}", path.display())]
     Database { path: PathBuf, reason: String },
@@ -47,6 +50,17 @@ impl StoreError {
     /// Returns whether the cause is a missing file or directory.
     pub fn is_not_found(&self) -> bool {
         self.io_kind() == Some(io::ErrorKind::NotFound)
+    }
+
+    /// Returns whether stored bytes are missing or unreadable, as opposed to a transient lack of resources.
+    pub fn is_data_loss(&self) -> bool {
+        match self {
+            Self::Io { source, .. } => {
+                matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+                    || rustix::io::Errno::from_io_error(source) == Some(rustix::io::Errno::IO)
+            }
+            other => matches!(other, Self::Damaged { .. } | Self::Corrupt { .. }),
+        }
     }
 
     /// Returns the kind of the failed system call, if one failed.

@@ -6,6 +6,7 @@
 pub mod durable;
 mod error;
 pub mod index;
+pub mod replica;
 pub mod staging;
 
 pub use error::{IoContext, StoreError, StoreResult};

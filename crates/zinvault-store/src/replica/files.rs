@@ -1,0 +1,133 @@
+//! The files of a volume copy.
+//!
+//! Every operation opens its file by name. A cached descriptor would keep a deleted file readable until the next
+//! restart, and so hide the loss from audits.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zinvault_ledger::ids::VolumeId;
+
+use super::ReplicaStoreConfig;
+use super::extent::PackNumber;
+use crate::{IoContext, StoreError, StoreResult, durable};
+
+/// What all volumes of a store share.
+#[derive(Debug)]
+pub(super) struct StoreEnvironment {
+    pub config: ReplicaStoreConfig,
+    pub damaged_volumes: Mutex<BTreeSet<VolumeId>>,
+}
+
+/// Locates the files of one volume.
+#[derive(Debug, Clone)]
+pub(super) struct VolumeFiles {
+    pub environment: Arc<StoreEnvironment>,
+    pub volume_id: VolumeId,
+}
+
+impl VolumeFiles {
+    pub fn config(&self) -> &ReplicaStoreConfig {
+        &self.environment.config
+    }
+
+    pub fn get_pack(&self, number: PackNumber) -> DataFile {
+        DataFile { path: self.config().replica_directory.join(format!("{}.{number}.pack", self.volume_id)) }
+    }
+
+    pub fn get_outboards(&self) -> DataFile {
+        DataFile { path: self.config().metadata_directory.join(format!("{}.outboards", self.volume_id)) }
+    }
+
+    pub fn get_log(&self) -> DataFile {
+        DataFile { path: self.config().metadata_directory.join(format!("{}.log", self.volume_id)) }
+    }
+
+    /// Queues the volume for healing and returns the error for the failed read.
+    pub fn report_damage(&self, cause: impl std::fmt::Display) -> StoreError {
+        self.environment.damaged_volumes.lock().insert(self.volume_id);
+        StoreError::Damaged { volume_id: self.volume_id, reason: cause.to_string() }
+    }
+}
+
+/// A file found in one of the store's directories.
+pub(super) struct ListedFile {
+    pub volume_id: VolumeId,
+    /// `None` for a metadata file.
+    pub pack_number: Option<PackNumber>,
+    pub allocated_bytes: u64,
+}
+
+/// Lists the files in `directory` whose names start with a volume id.
+pub(super) fn list_files(directory: &Path) -> StoreResult<Vec<ListedFile>> {
+    let describe_entry = |entry: fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
+        let (volume_id, suffix) = name.split_once('.')?;
+        Some(ListedFile {
+            volume_id: volume_id.parse().ok()?,
+            pack_number: suffix.strip_suffix(".pack").and_then(|number| number.parse().ok()),
+            allocated_bytes: entry.metadata().ok()?.blocks() * 512,
+        })
+    };
+    let entries = durable::ignore_not_found(fs::read_dir(directory)).with_path("list", directory)?;
+    let files = entries.into_iter().flatten().filter_map(|entry| entry.map(describe_entry).transpose());
+    files.collect::<Result<_, _>>().with_path("list", directory)
+}
+
+/// A file that is read and written by offset.
+pub(super) struct DataFile {
+    pub path: PathBuf,
+}
+
+impl DataFile {
+    pub fn open(&self) -> StoreResult<File> {
+        File::open(&self.path).with_path("open", &self.path)
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> StoreResult<()> {
+        self.open()?.read_exact_at(buffer, offset).with_path("read", &self.path)
+    }
+
+    /// Writes `bytes`, creating the file if necessary. They are durable only after [`Self::sync`].
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> StoreResult<()> {
+        self.open_for_writing()?.write_all_at(bytes, offset).with_path("write", &self.path)
+    }
+
+    pub fn truncate(&self, length: u64) -> StoreResult<()> {
+        self.open_for_writing()?.set_len(length).with_path("truncate", &self.path)
+    }
+
+    pub fn sync(&self) -> StoreResult<()> {
+        self.open()?.sync_data().with_path("sync", &self.path)
+    }
+
+    /// Returns the length in bytes, or zero if the file is missing.
+    pub fn get_length(&self) -> StoreResult<u64> {
+        let metadata = durable::ignore_not_found(fs::metadata(&self.path)).with_path("inspect", &self.path)?;
+        Ok(metadata.map_or(0, |metadata| metadata.len()))
+    }
+
+    pub fn remove(&self) -> StoreResult<()> {
+        durable::remove_optional_file(&self.path)
+    }
+
+    pub fn create_parent_directory(&self) -> StoreResult<()> {
+        self.path.parent().map_or(Ok(()), durable::create_directory)
+    }
+
+    fn open_for_writing(&self) -> StoreResult<File> {
+        let existing = durable::ignore_not_found(OpenOptions::new().write(true).open(&self.path));
+        if let Some(file) = existing.with_path("open", &self.path)? {
+            return Ok(file);
+        }
+        self.create_parent_directory()?;
+        let created = OpenOptions::new().write(true).create(true).truncate(false).open(&self.path);
+        let file = created.with_path("create", &self.path)?;
+        durable::sync_parent_directory(&self.path)?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,227 @@
+//! An operator's sealed copies of volumes. `docs/storage.md` describes the files.
+//!
+//! A copy has several immutable [`StoredVersion`]s at a time, because every signed seal record must stay provable
+//! until finality excludes it. Versions share their sealed bytes on disk and their metadata in memory. A
+//! [`VersionWriter`] derives one version from another, and [`ReplicaStore::retain_versions`] retires old ones.
+
+mod allocator;
+mod cache;
+mod deals;
+mod extent;
+mod files;
+mod log;
+mod read;
+mod refresh;
+mod scrub;
+mod shared_tree;
+#[cfg(test)]
+mod tests;
+mod version;
+mod volume;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
+use zinvault_ledger::saved::SavedProof;
+
+use self::cache::VolumeCache;
+pub use self::deals::DealList;
+use self::extent::PackNumber;
+use self::files::{StoreEnvironment, VolumeFiles, list_files};
+use self::log::{Durability, VolumeSlot};
+pub use self::read::{SealedChunks, VerifiedContent};
+pub use self::scrub::{Damage, split_positions};
+pub use self::version::{STRIPE_CHUNK_COUNT, StoredVersion};
+use self::volume::LogRecord;
+pub use self::volume::StoredVolume;
+pub use self::writer::VersionWriter;
+use crate::{StoreResult, durable};
+
+/// A value for [`ReplicaStoreConfig::cache_bytes`] that holds about 30 production volumes.
+pub const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
+
+/// The parameters of [`ReplicaStore::open`].
+#[derive(Debug, Clone)]
+pub struct ReplicaStoreConfig {
+    /// Holds the sealed bytes.
+    pub replica_directory: PathBuf,
+    /// Holds deal entries, salts, hashes and receipt proofs. It must differ from `replica_directory`.
+    pub metadata_directory: PathBuf,
+    pub network_id: NetworkId,
+    pub operator_id: OperatorId,
+    pub seal_rounds: u32,
+    /// The memory for loaded volumes. Above it, the least recently used one is unloaded.
+    pub cache_bytes: u64,
+}
+
+/// Disk space, in bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// What the store's files occupy.
+    pub used_bytes: u64,
+    /// What the file system has left.
+    pub available_bytes: u64,
+}
+
+/// All volume copies of one operator.
+pub struct ReplicaStore {
+    environment: Arc<StoreEnvironment>,
+    cache: VolumeCache,
+    volume_ids: Mutex<BTreeSet<VolumeId>>,
+    /// The volumes of an earlier process that have not been loaded yet, with the packs found for them.
+    unrecovered_volumes: Mutex<BTreeMap<VolumeId, BTreeSet<PackNumber>>>,
+    unsynced_volumes: Mutex<BTreeSet<VolumeId>>,
+    next_pack_number: AtomicU64,
+}
+
+impl ReplicaStore {
+    /// Opens or creates the store. It only lists the directories: a volume's log is replayed on first use.
+    pub fn open(config: ReplicaStoreConfig) -> StoreResult<Self> {
+        let mut volumes = BTreeMap::<VolumeId, BTreeSet<PackNumber>>::new();
+        for directory in [&config.replica_directory, &config.metadata_directory] {
+            durable::create_directory(directory)?;
+            for file in list_files(directory)? {
+                volumes.entry(file.volume_id).or_default().extend(file.pack_number);
+            }
+        }
+        Ok(Self {
+            cache: VolumeCache::new(config.cache_bytes),
+            environment: Arc::new(StoreEnvironment { config, damaged_volumes: Mutex::default() }),
+            volume_ids: Mutex::new(volumes.keys().copied().collect()),
+            next_pack_number: AtomicU64::new(volumes.values().flatten().max().map_or(0, |number| number + 1)),
+            unrecovered_volumes: Mutex::new(volumes),
+            unsynced_volumes: Mutex::default(),
+        })
+    }
+
+    /// Lists the volumes that may have files, in ascending order. It does no I/O.
+    pub fn list_volumes(&self) -> Vec<VolumeId> {
+        self.volume_ids.lock().iter().copied().collect()
+    }
+
+    /// Returns the current snapshot of a volume, or `None` if nothing of it is stored.
+    pub fn get_volume(&self, volume_id: VolumeId) -> StoreResult<Option<Arc<StoredVolume>>> {
+        Ok(self.find_slot(volume_id)?.map(|slot| slot.get_snapshot()))
+    }
+
+    /// Starts a version as a copy of `base`, or without deals if `base` is `None`.
+    pub fn begin_version(&self, volume_id: VolumeId, base: Option<&StoredVersion>) -> StoreResult<VersionWriter> {
+        let slot = self.get_slot(volume_id)?;
+        let volume = slot.get_snapshot();
+        let base = base.cloned().unwrap_or_else(|| StoredVersion::new_empty(volume.files.clone()));
+        volume.check_version(&base)?;
+        let last_pack_number = base.extents.last().map(|extent| extent.pack_number);
+        Ok(VersionWriter::new(slot, base, last_pack_number.unwrap_or_else(|| self.allocate_pack_number(&volume))))
+    }
+
+    /// Retires the versions for which `should_keep` is false, and deletes the packs that only they used.
+    ///
+    /// A retired version may reappear after a power loss.
+    pub fn retain_versions(
+        &self,
+        volume_id: VolumeId,
+        mut should_keep: impl FnMut(&StoredVersion) -> bool,
+    ) -> StoreResult<()> {
+        let Some(slot) = self.find_slot(volume_id)? else { return Ok(()) };
+        let mut log = slot.log.lock();
+        let volume = slot.get_snapshot();
+        let retired = volume.versions().iter().filter(|version| !should_keep(version));
+        let numbers: Vec<_> = retired.map(|version| version.number).collect();
+        if numbers.is_empty() { Ok(()) } else { slot.append_removal(&mut log, LogRecord::RetireVersions(numbers)) }
+    }
+
+    /// Stores the proofs of final `Saved` outcomes, in any order, and skips known ones. See [`Self::sync`].
+    pub fn add_saved_proofs(&self, volume_id: VolumeId, proofs: &[SavedProof]) -> StoreResult<()> {
+        let slot = self.get_slot(volume_id)?;
+        let volume = slot.get_snapshot();
+        let proofs: Vec<_> = proofs.iter().filter(|proof| !volume.contains_saved_proof(proof)).cloned().collect();
+        if !proofs.is_empty() {
+            slot.append_records(&mut slot.log.lock(), &[LogRecord::AddSavedProofs(proofs)], Durability::Deferred)?;
+            self.unsynced_volumes.lock().insert(volume_id);
+        }
+        Ok(())
+    }
+
+    /// Makes all earlier calls of [`Self::add_saved_proofs`] durable.
+    pub fn sync(&self) -> StoreResult<()> {
+        let mut volume_ids = self.unsynced_volumes.lock();
+        while let Some(&volume_id) = volume_ids.first() {
+            sync_optional_log(&self.get_files(volume_id))?;
+            volume_ids.remove(&volume_id);
+        }
+        Ok(())
+    }
+
+    /// Deletes all that is stored of a volume. It fails while a [`VersionWriter`] of the volume is open.
+    pub fn remove_volume(&self, volume_id: VolumeId) -> StoreResult<()> {
+        let Some(slot) = self.find_slot(volume_id)? else { return Ok(()) };
+        let mut log = slot.log.lock();
+        version::ensure_argument(log.pinned_packs.is_empty(), || format!("volume {volume_id} has an open writer"))?;
+        slot.remove_files(&mut log)?;
+        self.volume_ids.lock().remove(&volume_id);
+        Ok(())
+    }
+
+    /// Rewrites a volume's log if it was damaged after it was loaded, and returns whether it was.
+    pub fn heal_log(&self, volume_id: VolumeId) -> StoreResult<bool> {
+        self.find_slot(volume_id)?.map_or(Ok(false), |slot| slot.heal_log())
+    }
+
+    /// Returns and forgets the volumes in which a read has met damage. It does no I/O.
+    pub fn take_damaged_volumes(&self) -> BTreeSet<VolumeId> {
+        std::mem::take(&mut self.environment.damaged_volumes.lock())
+    }
+
+    /// Measures the disk usage, with one system call for each file.
+    pub fn get_usage(&self) -> StoreResult<DiskUsage> {
+        let config = &self.environment.config;
+        durable::create_directory(&config.replica_directory)?;
+        let files = list_files(&config.replica_directory)?.into_iter().chain(list_files(&config.metadata_directory)?);
+        let used_bytes = files.map(|file| file.allocated_bytes).sum();
+        Ok(DiskUsage { used_bytes, available_bytes: durable::get_available_bytes(&config.replica_directory)? })
+    }
+
+    fn get_files(&self, volume_id: VolumeId) -> VolumeFiles {
+        VolumeFiles { environment: self.environment.clone(), volume_id }
+    }
+
+    fn find_slot(&self, volume_id: VolumeId) -> StoreResult<Option<Arc<VolumeSlot>>> {
+        let is_stored = self.volume_ids.lock().contains(&volume_id);
+        is_stored.then(|| self.cache.get_or_load(volume_id, || self.load_slot(volume_id))).transpose()
+    }
+
+    /// Returns the slot of a volume that is about to be written.
+    fn get_slot(&self, volume_id: VolumeId) -> StoreResult<Arc<VolumeSlot>> {
+        self.volume_ids.lock().insert(volume_id);
+        self.cache.get_or_load(volume_id, || self.load_slot(volume_id))
+    }
+
+    fn load_slot(&self, volume_id: VolumeId) -> StoreResult<VolumeSlot> {
+        let files = self.get_files(volume_id);
+        let slot = VolumeSlot::load(files.clone())?;
+        let found_packs = self.unrecovered_volumes.lock().remove(&volume_id);
+        if let Some(found_packs) = found_packs {
+            // The earlier process may have died before it synced a version that this one will sign.
+            sync_optional_log(&files)?;
+            let used_packs = slot.get_snapshot().list_pack_numbers();
+            found_packs.difference(&used_packs).try_for_each(|number| files.get_pack(*number).remove())?;
+        }
+        Ok(slot)
+    }
+
+    /// Returns a number above those of all files, and of the packs of `volume` whose files are lost.
+    fn allocate_pack_number(&self, volume: &StoredVolume) -> PackNumber {
+        let lowest_unused = volume.list_pack_numbers().last().map_or(0, |number| number + 1);
+        self.next_pack_number.fetch_max(lowest_unused, Ordering::Relaxed);
+        self.next_pack_number.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
+fn sync_optional_log(files: &VolumeFiles) -> StoreResult<()> {
+    files.get_log().sync().or_else(|error| if error.is_not_found() { Ok(()) } else { Err(error) })
+}
