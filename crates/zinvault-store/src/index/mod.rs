@@ -55,7 +55,6 @@ struct Contents {
     buffer: BTreeSet<IndexEntry>,
     runs: Vec<Arc<Run>>,
     coverage: Coverage,
-    height: Height,
 }
 
 /// The file index. Reads never wait for a flush or a merge.
@@ -83,12 +82,12 @@ impl FileIndex {
             opened => opened?,
         };
         remove_unlisted_files(directory, &runs)?;
-        let (coverage, height) = (manifest.coverage.clone(), manifest.height);
+        let coverage = manifest.coverage.clone();
         Ok(Self {
             directory: directory.to_owned(),
             next_run_number: manifest.runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into(),
             manifest: Mutex::new(manifest),
-            contents: RwLock::new(Contents { buffer: BTreeSet::new(), runs, coverage, height }),
+            contents: RwLock::new(Contents { buffer: BTreeSet::new(), runs, coverage }),
             reset_count: AtomicU64::new(0),
         })
     }
@@ -110,13 +109,12 @@ impl FileIndex {
 
     /// Returns the owner's cursor: the height of the last block that it has processed.
     pub fn get_height(&self) -> Height {
-        self.contents.read().height
+        self.manifest.lock().height
     }
 
     /// Sets the cursor. It becomes durable together with the entries inserted before it.
     pub fn set_height(&self, height: Height) {
-        let _manifest = self.manifest.lock();
-        self.contents.write().height = height;
+        self.manifest.lock().height = height;
     }
 
     /// Lists the deal indices below `deal_count` that the index lacks. It does not read the disk.
@@ -173,7 +171,7 @@ impl FileIndex {
         if !contents.buffer.is_empty() {
             runs.push(self.create_run(contents.buffer.iter().copied().map(Ok))?);
         }
-        (manifest.coverage, manifest.height) = (contents.coverage.clone(), contents.height);
+        manifest.coverage = contents.coverage.clone();
         drop(contents);
         let result = self.replace_runs(&mut manifest, runs);
         // The buffer is freed after the lock is released.

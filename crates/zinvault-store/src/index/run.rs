@@ -39,6 +39,15 @@ fn build_run_path(directory: &Path, number: u64) -> PathBuf {
     directory.join(format!("{number:012}.run"))
 }
 
+fn encode_entry(entry: IndexEntry) -> [u8; ENTRY_LENGTH] {
+    (u128::from(entry.key.0) << 64 | u128::from(entry.volume_id) << 32 | u128::from(entry.deal_index)).to_le_bytes()
+}
+
+fn decode_entry(bytes: &[u8; ENTRY_LENGTH]) -> IndexEntry {
+    let bits = u128::from_le_bytes(*bytes);
+    IndexEntry { key: FileKey((bits >> 64) as u64), volume_id: (bits >> 32) as u32, deal_index: bits as u32 }
+}
+
 impl Run {
     /// Durably writes `entries`, which must be sorted and distinct. A failure leaves no file.
     pub(super) fn create(
@@ -103,8 +112,8 @@ impl Run {
             result => result.with_path("read", &self.path)?,
         }
         let payload = read_frame(&mut &page[..], PAGE_LENGTH).with_path("read", &self.path)?;
-        let payload = payload.filter(|payload| !payload.is_empty()).ok_or_else(build_error)?;
-        payload.chunks(ENTRY_LENGTH).map(borsh::from_slice).collect::<Result<_, _>>().map_err(|_| build_error())
+        let payload = payload.filter(|payload| payload.len() >= ENTRY_LENGTH).ok_or_else(build_error)?;
+        Ok(payload.as_chunks().0.iter().map(decode_entry).collect())
     }
 }
 
@@ -116,7 +125,7 @@ fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry
     let (mut entry_count, mut page_count) = (0, 0);
     while entries.peek().is_some() {
         for entry in entries.by_ref().take(PAGE_ENTRY_COUNT) {
-            entry?.serialize(&mut payload).with_path("encode a page of", path)?;
+            payload.extend_from_slice(&encode_entry(entry?));
             entry_count += 1;
         }
         append_frame(&mut page, &payload);
