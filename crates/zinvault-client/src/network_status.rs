@@ -12,7 +12,7 @@ use zinvault_ledger::voters::sum_weights;
 
 use crate::chain::ChainStatus;
 use crate::transport::Node;
-use crate::wire::{FinalityRequest, TipRequest};
+use crate::wire::TipRequest;
 use crate::{Client, ClientError};
 
 /// An operator that takes longer to report its tip counts as unreachable.
@@ -66,18 +66,8 @@ impl Client {
 
     /// Returns the newest verified checkpoint, after asking several nodes for theirs.
     pub async fn fetch_checkpoint(&self) -> Result<TrustedVoters, ClientError> {
-        let light_client = &*self.light_client;
-        let mut hedge = light_client.hedge_across_nodes(|node| async move {
-            light_client.verify_anchor(&node, &node.send_request(&FinalityRequest { set_id: None }).await?).await
-        });
-        let quorum = light_client.directory.get_quorum();
-        hedge.start_calls(quorum);
-        for response_count in 0..quorum {
-            if hedge.wait_for_response().await.is_none() && response_count == 0 {
-                return Err(hedge.build_error("a finality proof"));
-            }
-        }
-        Ok(TrustedVoters::clone(&light_client.get_checkpoint()))
+        self.light_client.update_checkpoint().await?;
+        Ok(TrustedVoters::clone(&self.light_client.get_checkpoint()))
     }
 
     /// Asks every operator for its position, and explains a pause of receipts.

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 
@@ -10,12 +12,13 @@ use super::LightClient;
 use crate::atomic_file::{DEFAULT_MODE, replace_file};
 use crate::transport::{CallError, Node, OperatorUrls};
 use crate::wire::FinalityRequest;
-use crate::{Network, SetupError};
+use crate::{ClientError, Network, SetupError};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.json";
 const OPERATORS_FILE_NAME: &str = "operators.json";
 /// Bounds the proofs that one node can make the client fetch on the way to one anchor.
 const MAX_BISECTION_STEPS: usize = 512;
+const FIRST_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads a checkpoint file of `network`.
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<TrustedVoters, SetupError> {
@@ -72,6 +75,30 @@ impl LightClient {
             }
         }
         Err(CallError::Invalid(format!("no proofs lead from the checkpoint to voter set {}", anchor.voters.set_id)))
+    }
+
+    /// Advances the checkpoint to the newest final block that a quorum of nodes knows. Fails if none answers.
+    pub async fn update_checkpoint(&self) -> Result<(), ClientError> {
+        let mut hedge = self.hedge_across_nodes(|node| async move {
+            self.verify_anchor(&node, &node.send_request(&FinalityRequest { set_id: None }).await?).await
+        });
+        let quorum = self.directory.get_quorum();
+        hedge.start_calls(quorum);
+        for response_count in 0..quorum {
+            if hedge.wait_for_response().await.is_none() && response_count == 0 {
+                return Err(hedge.build_error("a finality proof"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the block against which the age of an answer is judged. The first call updates the checkpoint, since
+    /// a client that has just started would otherwise accept state as old as its last run.
+    pub async fn get_recent_final_block(&self) -> BlockRef {
+        let update =
+            async || drop(tokio::time::timeout(FIRST_UPDATE_TIMEOUT, Box::pin(self.update_checkpoint())).await);
+        self.first_checkpoint_update.get_or_init(update).await;
+        self.checkpoint.lock().block
     }
 
     /// Advances the checkpoint to at least `finalized_height`, which `node` claims to have.

@@ -32,6 +32,7 @@ pub(crate) struct LightClient {
     pub status: watch::Sender<ChainStatus>,
     data_directory: Option<PathBuf>,
     checkpoint: Mutex<Arc<TrustedVoters>>,
+    first_checkpoint_update: tokio::sync::OnceCell<()>,
     /// Held while a finality proof is fetched, so that the tip pollers do not all fetch the same one.
     finality_fetch_lock: tokio::sync::Mutex<()>,
     /// When the directory was last fetched. Held during a fetch.
@@ -47,6 +48,7 @@ impl LightClient {
             status: watch::Sender::default(),
             data_directory,
             checkpoint: Mutex::new(Arc::new(network.founders().clone())),
+            first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),
             network,

@@ -84,7 +84,7 @@ impl LightClient {
         mut request: StateRequest,
         verify_proofs: impl Fn(&Hash, &StateResponse) -> Result<T, CallError> + Sync,
     ) -> Result<T, ClientError> {
-        let known_block = self.get_checkpoint().block;
+        let known_block = self.get_recent_final_block().await;
         request.known_anchor_hash = known_block.hash;
         let (request, verify_proofs) = (&request, &verify_proofs);
         let call_node = |node: Arc<Node>| async move {

@@ -59,7 +59,7 @@ impl Lookup {
 
     /// Finds the final deals for `file_id`: all of those of `account_id`, or else some of any account.
     pub async fn find_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealSearch {
-        let min_height = self.light_client.get_finalized_height().saturating_sub(MAX_LAG_BLOCKS);
+        let min_height = self.light_client.get_recent_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
         let FileVolumes { volumes, error } = (self.index_batcher.run_query(file_id).await)
             .unwrap_or_else(|error| FileVolumes { volumes: Vec::new(), error: Some(error) });
         let mut search = DealSearch { index_error: error, ..DealSearch::default() };

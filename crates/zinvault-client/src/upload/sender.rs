@@ -97,7 +97,7 @@ impl Sender {
         let size = transfer.deal.deal.size;
         let (bytes, delay, max_concurrency) = if size <= MAX_SMALL_FILE_SIZE {
             let bytes = transfer.content.read_range(0, size as usize).await;
-            (Some(bytes.map_err(|error| ClientError::Content(error.to_string()))?), &self.small_file_delay, 3)
+            (Some(bytes.map_err(|error| convert_read_error(&error))?), &self.small_file_delay, 3)
         } else {
             (None, &self.streamed_file_delay, 1)
         };
@@ -109,7 +109,7 @@ impl Sender {
             && let Some((_, result)) = hedge.wait_for_result().await
         {
             if let Some(error) = transfer.content_error.lock().take() {
-                return Err(ClientError::Content(error));
+                return Err(error);
             }
             let refusal = match result {
                 Ok(_) => return Ok(()),
@@ -133,6 +133,17 @@ impl Sender {
     }
 }
 
+/// Content that is gone or forbidden fails the upload. Any other error, such as too many open files, may pass.
+fn convert_read_error(error: &std::io::Error) -> ClientError {
+    use std::io::ErrorKind::{NotFound, PermissionDenied, UnexpectedEof};
+
+    let permanent_error = ClientError::Content(error.to_string());
+    match error.kind() {
+        NotFound | PermissionDenied | UnexpectedEof => permanent_error,
+        _ => ClientError::Unavailable(permanent_error.to_string()),
+    }
+}
+
 /// One signed deal on its way to operators.
 struct Transfer<'a> {
     deal: SignedDeal,
@@ -142,7 +153,7 @@ struct Transfer<'a> {
     /// The number of operators that may have received the deal and have not refused it.
     unrefused_count: AtomicUsize,
     /// A local read error, which the HTTP client would report as a connection failure.
-    content_error: Arc<Mutex<Option<String>>>,
+    content_error: Arc<Mutex<Option<ClientError>>>,
 }
 
 impl Transfer<'_> {
@@ -194,7 +205,7 @@ impl Transfer<'_> {
                 return std::io::Result::Ok(None);
             }
             let chunk = (content.read_range(position, length as usize).await)
-                .inspect_err(|error| *content_error.lock() = Some(error.to_string()))?;
+                .inspect_err(|error| *content_error.lock() = Some(convert_read_error(error)))?;
             sent_length.store(position + length, Ordering::Relaxed);
             Ok(Some((chunk, state)))
         }))

@@ -10,8 +10,10 @@ use zinvault_client::FileDigest;
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::{Hash, codec};
 
-/// The encoded length of a [`RecordHeader`] with its format version and checksum.
-pub(super) const HEADER_LENGTH: u64 = 145;
+/// The encoded length of a [`RecordHeader`] with its format version, checksum and state byte.
+pub(super) const HEADER_LENGTH: u64 = 146;
+const STATE_PENDING: u8 = 0;
+const STATE_ENDED: u8 = 0xed;
 
 /// Describes the bytes that follow it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +27,7 @@ pub(super) struct RecordHeader {
 impl RecordHeader {
     /// Encodes the header in [`HEADER_LENGTH`] bytes.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, self.compute_checksum()))
+        codec::encode(&(self, self.compute_checksum(), STATE_PENDING))
     }
 
     fn compute_checksum(&self) -> Hash {
@@ -33,7 +35,12 @@ impl RecordHeader {
     }
 }
 
-/// Lists the complete records of the file at `path`, each with the offset of its bytes, and makes them durable.
+/// Marks the record whose bytes start at `offset` as ended, without syncing.
+pub(super) fn mark_record_ended(path: &Path, offset: u64) -> io::Result<()> {
+    File::options().write(true).open(path)?.write_all_at(&[STATE_ENDED], offset - 1)
+}
+
+/// Lists the complete, pending records of the file at `path`, each with the offset of its bytes, and makes them durable.
 pub(super) fn recover_records(path: &Path) -> io::Result<Vec<(RecordHeader, u64)>> {
     let file = File::open(path)?;
     file.sync_data()?;
@@ -49,7 +56,7 @@ pub(super) fn recover_records(path: &Path) -> io::Result<Vec<(RecordHeader, u64)
     Ok(complete_records)
 }
 
-/// Reads headers up to the end of the file or the first torn write.
+/// Reads the headers of pending records, up to the end of the file or the first torn write.
 fn read_headers(file: &File) -> io::Result<Vec<(RecordHeader, u64)>> {
     let file_length = file.metadata()?.len();
     let (mut records, mut position) = (Vec::new(), 0);
@@ -57,11 +64,11 @@ fn read_headers(file: &File) -> io::Result<Vec<(RecordHeader, u64)>> {
         let mut bytes = [0; HEADER_LENGTH as usize];
         file.read_exact_at(&mut bytes, position)?;
         let offset = position + HEADER_LENGTH;
-        match codec::decode::<(RecordHeader, Hash)>(&bytes, bytes.len()) {
-            Ok((header, checksum))
+        match codec::decode::<(RecordHeader, Hash, u8)>(&bytes, bytes.len()) {
+            Ok((header, checksum, state))
                 if checksum == header.compute_checksum() && header.digest.size <= file_length - offset =>
             {
-                records.push((header, offset));
+                records.extend((state != STATE_ENDED).then_some((header, offset)));
                 position = offset + header.digest.size;
             }
             // An unwritten block reads as zeros. Any other version is another release's, and must not be discarded.

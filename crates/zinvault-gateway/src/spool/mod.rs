@@ -1,8 +1,8 @@
 //! The durable copy of every pending upload.
 //!
 //! Small uploads share append-only files, and a large one has its own. A file is deleted when all of its uploads have
-//! ended. Success writes nothing: after a crash, an upload that already has a receipt is resumed, finds its deal by
-//! look-up and ends at no charge.
+//! ended. The end of an upload is marked but not synced: after a power loss, an upload that already has a receipt may
+//! be resumed. It then finds its deal by look-up and ends at no charge.
 
 mod failures;
 mod format;
@@ -96,11 +96,11 @@ impl SpoolRecord {
         Content::File { path: self.file.path.clone(), offset: self.offset }
     }
 
-    /// Marks the upload as ended, and deletes the file if it was the last in it.
-    pub async fn release(self) {
+    /// Marks the upload as ended. Dropping the last record of a file then deletes the file.
+    fn mark_ended(self) {
         self.file.live_record_count.fetch_sub(1, Ordering::Relaxed);
-        if let Some(file) = Arc::into_inner(self.file) {
-            let _ = tokio::task::spawn_blocking(|| drop(file)).await;
+        if let Err(error) = format::mark_record_ended(&self.file.path, self.offset) {
+            tracing::warn!(%error, path = %self.file.path.display(), "cannot mark a spool record as ended");
         }
     }
 }
@@ -110,6 +110,7 @@ pub(crate) struct Spool {
     directory: Arc<SpoolDirectory>,
     /// Admission control bounds the bytes in this queue.
     append_sender: std::sync::mpsc::Sender<log::Append>,
+    release_sender: std::sync::mpsc::Sender<SpoolRecord>,
 }
 
 impl Spool {
@@ -127,7 +128,10 @@ impl Spool {
         }
         let directory = Arc::new(SpoolDirectory { path: path.to_owned(), next_file_number: next_file_number.into() });
         let (append_sender, receiver) = std::sync::mpsc::channel();
-        let spool = Self { directory: directory.clone(), append_sender };
+        let (release_sender, release_receiver) = std::sync::mpsc::channel();
+        let spool = Self { directory: directory.clone(), append_sender, release_sender };
+        let release_records = move || release_receiver.into_iter().for_each(SpoolRecord::mark_ended);
+        std::thread::Builder::new().name("spool-release".into()).spawn(release_records)?;
         std::thread::Builder::new().name("spool".into()).spawn(move || log::write_groups(&directory, &receiver))?;
         Ok((spool, records))
     }
@@ -137,6 +141,11 @@ impl Spool {
         let (result_sender, result_receiver) = oneshot::channel();
         let _ = self.append_sender.send(log::Append { account_id, digest, bytes, result_sender });
         result_receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Ends the upload of `record` in the background, so that a restart does not resume it.
+    pub fn release_record(&self, record: SpoolRecord) {
+        let _ = self.release_sender.send(record);
     }
 
     /// Starts the file of a large upload. Blocks the thread.
@@ -194,7 +203,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn records_survive_a_restart_until_all_are_released() {
+    async fn records_survive_a_restart_until_they_are_released() {
         let directory = tempfile::tempdir().unwrap();
         let (spool, _) = Spool::open(directory.path()).unwrap();
         append_bytes(&spool, b"").await;
@@ -207,9 +216,9 @@ mod tests {
         drop(spool);
         assert_eq!(recover_contents(directory.path()).await, [&b""[..], b"small", b"large"]);
 
-        for record in Spool::open(directory.path()).unwrap().1 {
-            record.release().await;
-        }
+        Spool::open(directory.path()).unwrap().1.remove(0).mark_ended();
+        assert_eq!(recover_contents(directory.path()).await, [b"small", b"large"]);
+        Spool::open(directory.path()).unwrap().1.into_iter().for_each(SpoolRecord::mark_ended);
         assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
     }
 

@@ -93,7 +93,7 @@ impl Uploads {
         for record in records {
             let (file_id, account_id) = (record.digest.file_id, record.account_id);
             if uploads.failure_keys.lock().contains(&(file_id, account_id)) {
-                tokio::spawn(record.release());
+                uploads.spool.release_record(record);
             } else if let Some(account) = accounts.find_by_id(&account_id) {
                 let admission = Admission {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
@@ -188,7 +188,7 @@ impl Uploads {
         if let Some(upload) = registry.find_upload(&file_id, &account.id)
             && (has_marker || upload.is_live(get_current_time_ms()))
         {
-            tokio::spawn(record.release());
+            self.spool.release_record(record);
             return upload;
         }
         let upload = Upload::new(file_id, account.id, record.digest.size, Some(admission.unsent_slot));
@@ -216,9 +216,9 @@ impl Uploads {
         if let Err(error) = &result {
             Box::pin(self.record_failure(&task.upload, error)).await;
         }
+        self.spool.release_record(task.record);
         drop(task.reservations);
         self.registry.lock().finish_upload(task.upload, result);
-        task.record.release().await;
     }
 
     /// Returns once the failure is durable. Until then the upload counts as pending.

@@ -14,7 +14,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 use crate::admission::Reservation;
 
 /// Older receipts are fetched from the network again.
-const MAX_RECEIPTS: usize = 65_536;
+const MAX_RECEIPTS: usize = 100_000;
 /// Older failures are reported as unknown files.
 const MAX_FAILURES: usize = 262_144;
 

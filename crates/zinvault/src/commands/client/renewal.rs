@@ -84,7 +84,7 @@ async fn renew_deals(archive: &Archive, deals: &[DealEntry], timeout: Duration, 
             Err(error) => reporter.report_failure(json!({"file_id": deal.file_id}), deal.file_id, error),
         }
     };
-    futures::stream::iter(deals).for_each_concurrent(MAX_TEMPORARY_MIB as usize, |deal| renew_deal(deal)).await;
+    futures::stream::iter(deals).for_each_concurrent(MAX_TEMPORARY_MIB as usize, renew_deal).await;
 }
 
 /// Returns the latest deals for `file_ids`, or else for all of the account's files, earliest expiry first.
