@@ -167,6 +167,8 @@ pub struct VerifiedBatch {
     record_leaf: Hash,
     encoded_length: usize,
     batch: Arc<Batch>,
+    /// Set only by `test_utils::trust_audit_answer`.
+    pub(crate) is_answer_trusted: bool,
 }
 
 impl VerifiedBatch {
@@ -174,7 +176,13 @@ impl VerifiedBatch {
     pub fn assume_verified(batch: impl Into<Arc<Batch>>) -> Self {
         let batch = batch.into();
         let encoded_length = borsh::object_length(&batch).map_or(usize::MAX, |length| length + 1);
-        Self { hash: batch.compute_hash(), record_leaf: batch.compute_record_leaf(), encoded_length, batch }
+        Self {
+            hash: batch.compute_hash(),
+            record_leaf: batch.compute_record_leaf(),
+            encoded_length,
+            batch,
+            is_answer_trusted: false,
+        }
     }
 
     /// Returns the batch.

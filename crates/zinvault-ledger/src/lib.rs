@@ -22,6 +22,8 @@ mod random;
 pub mod records;
 pub mod saved;
 pub mod state;
+#[cfg(feature = "test-utils")]
+pub mod test_utils;
 pub mod transition;
 pub mod volume;
 pub mod voters;

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
-use crate::chunk_proof::ChunkProof;
+use crate::chunk_proof::{ChunkProof, ReplicaVersion};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
 use crate::deal::{Deal, SignedDeal, VolumePrefix};
@@ -151,6 +151,14 @@ pub struct SealRecord {
     pub previous_root: Hash,
     /// The Merkle root over the first `sealed_chunk_count` leaves.
     pub replica_root: Hash,
+}
+
+impl SealRecord {
+    /// Returns the version of the copy that the record states.
+    pub fn to_version(&self) -> ReplicaVersion {
+        let Self { replica_root, sealed_chunk_count, prefix, .. } = *self;
+        ReplicaVersion { replica_root, sealed_chunk_count, prefix }
+    }
 }
 
 /// One operator's seal records, at most one per volume. A block skips those that do not apply.

@@ -136,14 +136,21 @@ impl Transition<'_> {
         self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });
     }
 
-    pub(super) fn apply_answer(&mut self, operator_id: OperatorId, answer: &AuditAnswer) -> Result<(), BatchError> {
+    pub(super) fn apply_answer(
+        &mut self,
+        operator_id: OperatorId,
+        answer: &AuditAnswer,
+        is_trusted: bool,
+    ) -> Result<(), BatchError> {
         let AuditAnswer { volume_id, obligation_id, .. } = *answer;
         let mut volume = self.load_volume(volume_id)?;
         let replica_index = volume.find_replica_index(&operator_id)?;
         let replica = &mut volume.replicas[replica_index];
         ensure!(obligation_id < self.state.globals.obligation_count, BatchError::UnknownObligation { obligation_id });
         let index = replica.obligations.iter().position(|open| open.id == obligation_id).ok_or(BatchError::Stale)?;
-        self.verify_answer(&operator_id, &replica.obligations[index], answer)?;
+        if !is_trusted {
+            self.verify_answer(&operator_id, &replica.obligations[index], answer)?;
+        }
 
         let mut obligation = replica.obligations.remove(index);
         let mut payment = 0;

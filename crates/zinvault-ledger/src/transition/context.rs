@@ -75,7 +75,7 @@ impl<'a> Transition<'a> {
         match batch.batch() {
             Batch::Deals(deals) => self.apply_deal_batch(deals),
             Batch::Seals(signed) => self.apply_seal_batch(signed),
-            Batch::Operator(signed) => self.apply_operator_record(signed),
+            Batch::Operator(signed) => self.apply_operator_record(signed, batch.is_answer_trusted),
             Batch::Account(signed) => self.apply_account_record(signed),
             Batch::Deposit(signed) => self.apply_deposit(signed),
         }?;

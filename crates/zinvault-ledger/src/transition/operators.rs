@@ -14,7 +14,11 @@ use crate::volume::Volume;
 const REPORTER_REWARD_DIVISOR: u64 = 10;
 
 impl Transition<'_> {
-    pub(super) fn apply_operator_record(&mut self, signed: &Signed<OperatorRecord>) -> Result<(), BatchError> {
+    pub(super) fn apply_operator_record(
+        &mut self,
+        signed: &Signed<OperatorRecord>,
+        is_answer_trusted: bool,
+    ) -> Result<(), BatchError> {
         let OperatorRecord { operator_id, challenge, ref action } = signed.body;
         self.authenticate_operator(operator_id, signed.signer.key)?;
         let signing_height = self.get_signing_height(challenge)?;
@@ -22,7 +26,7 @@ impl Transition<'_> {
             OperatorAction::DemandAudit(ref demand) => {
                 self.apply_demand(Demander::Operator(operator_id), demand, signing_height)?;
             }
-            OperatorAction::AnswerAudit(ref answer) => self.apply_answer(operator_id, answer)?,
+            OperatorAction::AnswerAudit(ref answer) => self.apply_answer(operator_id, answer, is_answer_trusted)?,
             OperatorAction::ReportBadChunk(ref report) => self.apply_bad_chunk_report(&operator_id, report)?,
             OperatorAction::ReportLoss { volume_id, replica_root } => {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;

@@ -58,7 +58,7 @@ impl Transition<'_> {
         if sealed_chunk_count > volume.longest_copy_length() {
             volume.void_deadline_ms = None;
         }
-        let version = ReplicaVersion { replica_root, sealed_chunk_count, prefix };
+        let version = record.to_version();
         let progress_bytes = (sealed_chunk_count - old.sealed_chunk_count) * CHUNK_BYTES;
         let progress_ms = compute_sealing_ms(progress_bytes, self.get_operator(&operator_id).profile.sealing_rate);
         let replica = &mut volume.replicas[index];

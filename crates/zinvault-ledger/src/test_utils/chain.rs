@@ -1,0 +1,163 @@
+//! A chain of valid blocks with really sealed tickets.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zinvault_seal::Hash;
+
+use super::{Holdings, build_genesis, derive_account_keyring, derive_operator_keyring, derive_owner_keyring};
+use crate::batch::VerifiedBatch;
+use crate::block::{TicketKind, TicketProof};
+use crate::chunk_proof::ChunkProof;
+use crate::crypto::{Keyring, PublicKey};
+use crate::genesis::Genesis;
+use crate::header::WitnessProof;
+use crate::ids::OperatorId;
+use crate::lottery::list_witnesses;
+use crate::parameters::Parameters;
+use crate::state::State;
+use crate::transition::{AppliedBlock, BlockTemplate, BuiltBlock, apply_block, build_block};
+
+/// Plays every participant of one network, and panics on misuse. A clone is a fork.
+#[derive(Clone)]
+pub struct TestChain {
+    pub genesis: Genesis,
+    /// The state after the tip.
+    pub state: State,
+    pub holdings: Holdings,
+    /// The operators that produce no blocks and send no records.
+    pub offline_ids: BTreeSet<OperatorId>,
+    keyrings: BTreeMap<PublicKey, Keyring>,
+}
+
+impl TestChain {
+    /// Starts at block 0 of [`build_genesis`].
+    pub fn new(parameters: Parameters, operator_count: usize, account_count: usize) -> Self {
+        Self::from_genesis(build_genesis(parameters, operator_count, account_count))
+    }
+
+    /// Starts at block 0 of an edited result of [`build_genesis`].
+    pub fn from_genesis(genesis: Genesis) -> Self {
+        let founder_indices = 0..genesis.founders.len();
+        let keyrings = (founder_indices
+            .flat_map(|index| [derive_operator_keyring(index), derive_owner_keyring(index)]))
+        .chain((0..genesis.accounts.len()).map(derive_account_keyring));
+        Self {
+            state: State::from_genesis(&genesis).expect("the genesis document is valid"),
+            holdings: Holdings::new(&genesis),
+            offline_ids: BTreeSet::new(),
+            keyrings: keyrings.map(|keyring| (keyring.public_key(), keyring)).collect(),
+            genesis,
+        }
+    }
+
+    /// Lets the chain sign with a key that is not in the genesis document.
+    pub fn add_keyring(&mut self, keyring: Keyring) {
+        self.keyrings.insert(keyring.public_key(), keyring);
+    }
+
+    /// Returns the secret keys of `key`.
+    pub fn get_keyring(&self, key: &PublicKey) -> &Keyring {
+        &self.keyrings[key]
+    }
+
+    /// Witnesses the tip at `rank`. Block 0 has no witness.
+    pub fn witness_tip(&self, rank: u16) -> Option<WitnessProof> {
+        let state = &self.state;
+        let witness = list_witnesses(state.network_id(), state.voters(), state.height()).nth(rank.into())?;
+        let digest = WitnessProof::compute_digest(state.network_id(), &state.tip_hash());
+        (state.height() > 0)
+            .then(|| WitnessProof { rank, vrf: self.get_keyring(&witness.signing_key).prove_vrf(&digest) })
+    }
+
+    /// Computes the challenge that `witness` yields on the tip.
+    pub fn compute_challenge(&self, witness: Option<WitnessProof>) -> Hash {
+        witness.map_or(self.state.tip_hash(), |witness| witness.compute_challenge())
+    }
+
+    /// Seals the operator's tickets and returns a template with the best one, stamped with its due time.
+    ///
+    /// An upload ticket lacks its replica path, which [`TestChain::record_ticket`] adds.
+    pub fn draw_ticket(&self, producer_id: OperatorId, parent_witness: Option<WitnessProof>) -> Option<BlockTemplate> {
+        let (challenge, ranges) = (self.compute_challenge(parent_witness), self.state.list_ticket_ranges(&producer_id));
+        let (range, position, chunk) = (ranges.iter())
+            .flat_map(|range| range.positions.clone().map(move |position| (range, position)))
+            .map(|(range, position)| {
+                (range, position, self.holdings.seal_chunk(&producer_id, range.volume_id, position, challenge))
+            })
+            .min_by_key(|(.., chunk)| chunk.compute_leaf())?;
+        let witness_rank = parent_witness.map_or(0, |witness| witness.rank);
+        let timestamp_ms = self.state.compute_due_ms(&producer_id, &chunk.compute_leaf(), witness_rank)?;
+        let deal = self.holdings.prove_deal(range.volume_id, position, &range.prefix);
+        let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
+        let ticket = TicketProof { kind: range.kind, volume_id: range.volume_id, proof };
+        Some(BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket })
+    }
+
+    /// Returns the template of the online operator that is due first under the witness of rank 0.
+    pub fn run_lottery(&self) -> BlockTemplate {
+        let witness = self.witness_tip(0);
+        let templates = self.list_online_ids().into_iter().filter_map(|id| self.draw_ticket(id, witness));
+        templates.min_by_key(|template| template.timestamp_ms).expect("an online voter has a ticket")
+    }
+
+    /// Completes an upload ticket and returns the seal batch that its block must contain.
+    pub fn record_ticket(&mut self, template: &mut BlockTemplate) -> Option<VerifiedBatch> {
+        let ticket = Some(&mut template.ticket).filter(|ticket| ticket.kind == TicketKind::Upload)?;
+        let records = self.seal_volumes(&template.producer_id, ticket.proof.chunk.salt);
+        let version = records.iter().find(|record| record.volume_id == ticket.volume_id)?.to_version();
+        ticket.proof = self.holdings.prove_chunk(ticket.volume_id, &version, ticket.proof.position);
+        Some(self.sign_seals(template.producer_id, records))
+    }
+
+    /// Builds a child of the tip from `template` as it is, without checking it or moving the tip.
+    pub fn build_block(&self, template: BlockTemplate, batches: Vec<VerifiedBatch>) -> BuiltBlock {
+        let (_, voter) = self.state.child_voters().find_voter(&template.producer_id).expect("the producer is a voter");
+        build_block(&self.state, template, batches, self.get_keyring(&voter.signing_key))
+            .expect("the key is the voter's")
+    }
+
+    /// Makes a child the tip.
+    pub fn adopt_block(&mut self, applied: &AppliedBlock) {
+        self.holdings.add_deals(&applied.appended);
+        self.state = applied.state.clone();
+        assert_eq!(self.state.sum_credits(), self.state.supply(), "credits are not conserved");
+    }
+
+    /// Extends the chain by a verified block from `template`, with those of `batches` that apply.
+    pub fn produce_block_from(&mut self, mut template: BlockTemplate, batches: Vec<VerifiedBatch>) -> BuiltBlock {
+        let batches = self.record_ticket(&mut template).into_iter().chain(batches).collect();
+        let built = self.build_block(template, batches);
+        self.adopt_block(&apply_block(&self.state, &built.block, &built.batches).expect("the built block is valid"));
+        built
+    }
+
+    /// Extends the chain by the lottery winner's block. A winner with an upload ticket adds its own seal records.
+    pub fn produce_block(&mut self, batches: Vec<VerifiedBatch>) -> BuiltBlock {
+        self.produce_block_from(self.run_lottery(), batches)
+    }
+
+    /// Like [`TestChain::produce_block`], and every online operator also seals, answers and resumes.
+    pub fn run_block(&mut self, mut batches: Vec<VerifiedBatch>) -> BuiltBlock {
+        let template = self.run_lottery();
+        for operator_id in self.list_online_ids() {
+            batches.extend(self.perform_duties(operator_id, template.ticket.proof.chunk.salt));
+        }
+        self.produce_block_from(template, batches)
+    }
+
+    /// Calls [`TestChain::run_block`] until `predicate` holds, and returns the blocks.
+    pub fn run_until(&mut self, predicate: impl Fn(&State) -> bool) -> Vec<BuiltBlock> {
+        const MAX_BLOCK_COUNT: usize = 1_000;
+
+        let mut blocks = Vec::new();
+        while !predicate(&self.state) {
+            assert!(blocks.len() < MAX_BLOCK_COUNT, "the predicate is false after {MAX_BLOCK_COUNT} blocks");
+            blocks.push(self.run_block(Vec::new()));
+        }
+        blocks
+    }
+
+    fn list_online_ids(&self) -> Vec<OperatorId> {
+        self.state.list_operators().map(|operator| operator.id).filter(|id| !self.offline_ids.contains(id)).collect()
+    }
+}

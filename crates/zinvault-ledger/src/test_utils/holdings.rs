@@ -1,0 +1,125 @@
+//! All operators' files and sealed copies, in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_seal::merkle::{MerkleTree, compute_root};
+use zinvault_seal::{Hash, SealedChunk};
+
+use crate::chunk_proof::{ChunkProof, ReplicaVersion, derive_seal_key};
+use crate::deal::{DealEntry, DealProof, VolumePrefix};
+use crate::genesis::Genesis;
+use crate::ids::{FileId, NetworkId, OperatorId, VolumeId};
+use crate::obligation::Obligation;
+use crate::outcome::AppendedDeals;
+use crate::records::{AuditAnswer, SealRecord};
+use crate::volume::Volume;
+
+/// Seals and proves small files for any operator. Every version of every copy stays provable.
+#[derive(Clone)]
+pub struct Holdings {
+    network_id: NetworkId,
+    seal_rounds: u32,
+    files: BTreeMap<FileId, Arc<[u8]>>,
+    entries: BTreeMap<VolumeId, Vec<DealEntry>>,
+    chunks_by_root: BTreeMap<Hash, Arc<[SealedChunk]>>,
+}
+
+impl Holdings {
+    /// Starts with the founding file.
+    pub fn new(genesis: &Genesis) -> Self {
+        let (network_id, seal_rounds) = (genesis.compute_network_id(), genesis.parameters.seal_rounds());
+        let (files, entries, chunks_by_root) = Default::default();
+        let mut holdings = Self { network_id, seal_rounds, files, entries, chunks_by_root };
+        holdings.add_file(genesis.founding_file.content.as_bytes());
+        holdings.add_deals(&genesis.list_founding_deals());
+        holdings
+    }
+
+    /// Makes `content` available for sealing.
+    pub fn add_file(&mut self, content: &[u8]) {
+        self.files.insert(blake3::hash(content).into(), content.into());
+    }
+
+    /// Records the deals of one block.
+    pub fn add_deals(&mut self, appended: &[AppendedDeals]) {
+        appended.iter().for_each(|deals| self.entries.entry(deals.volume_id).or_default().extend(&deals.entries));
+    }
+
+    fn find_entry(&self, volume_id: VolumeId, position: u64) -> (usize, DealEntry) {
+        let entries = &self.entries[&volume_id];
+        let index = entries.partition_point(|entry| entry.end_chunk() <= position);
+        (index, entries[index])
+    }
+
+    /// Seals one chunk of a volume.
+    pub fn seal_chunk(&self, operator_id: &OperatorId, volume_id: VolumeId, position: u64, salt: Hash) -> SealedChunk {
+        let (_, entry) = self.find_entry(volume_id, position);
+        let key = derive_seal_key(&self.network_id, operator_id, &entry);
+        SealedChunk::from_file(&key, salt, &self.files[&entry.file_id], position - entry.first_chunk, self.seal_rounds)
+            .expect("the position is inside the file")
+    }
+
+    /// Proves the deal that contains `position`.
+    pub fn prove_deal(&self, volume_id: VolumeId, position: u64, prefix: &VolumePrefix) -> DealProof {
+        let (index, entry) = self.find_entry(volume_id, position);
+        let entries = &self.entries[&volume_id][..prefix.deal_count as usize];
+        let tree: MerkleTree = entries.iter().map(DealEntry::compute_leaf).collect();
+        DealProof {
+            entry,
+            deal_index: index as u32,
+            path: tree.build_path(index as u64).expect("the prefix has the deal"),
+        }
+    }
+
+    /// Returns the operator's recorded chunks, followed by the rest of the volume sealed under `salt`.
+    pub fn extend_copy(&self, operator_id: &OperatorId, volume: &Volume, salt: Hash) -> Vec<SealedChunk> {
+        let recorded =
+            volume.find_replica(operator_id).and_then(|copy| self.chunks_by_root.get(&copy.version.replica_root));
+        let mut chunks = recorded.map_or_else(Vec::new, |chunks| chunks.to_vec());
+        let new_positions = chunks.len() as u64..volume.prefix.chunk_count;
+        chunks.extend(new_positions.map(|position| self.seal_chunk(operator_id, volume.id, position, salt)));
+        chunks
+    }
+
+    /// Keeps `chunks`, whether correctly sealed or not, and builds the record that claims them.
+    pub fn store_copy(&mut self, operator_id: &OperatorId, volume: &Volume, chunks: Vec<SealedChunk>) -> SealRecord {
+        let record = SealRecord {
+            volume_id: volume.id,
+            prefix: volume.prefix,
+            sealed_chunk_count: chunks.len() as u64,
+            previous_root: volume.find_replica(operator_id).map_or(Hash::ZERO, |replica| replica.version.replica_root),
+            replica_root: compute_root(chunks.iter().map(SealedChunk::compute_leaf)),
+        };
+        self.chunks_by_root.insert(record.replica_root, chunks.into());
+        record
+    }
+
+    /// Proves one chunk of a stored copy.
+    pub fn prove_chunk(&self, volume_id: VolumeId, version: &ReplicaVersion, position: u64) -> ChunkProof {
+        let chunks = &self.chunks_by_root[&version.replica_root];
+        let tree: MerkleTree = chunks.iter().map(SealedChunk::compute_leaf).collect();
+        ChunkProof {
+            position,
+            chunk: chunks[position as usize].clone(),
+            deal: self.prove_deal(volume_id, position, &version.prefix),
+            replica_path: tree.build_path(position).expect("the copy has the position"),
+        }
+    }
+
+    /// Answers an obligation on a stored copy.
+    pub fn build_answer(&self, volume_id: VolumeId, obligation: &Obligation) -> AuditAnswer {
+        let chunks = &self.chunks_by_root[&obligation.version.replica_root];
+        let hit_positions = obligation.scan.iter().flat_map(|scan| {
+            let hits = scan.positions.clone().filter(|&position| scan.is_hit(&chunks[position as usize].sealed));
+            hits.take(scan.required_hit_count as usize)
+        });
+        let prove_chunk = |position| self.prove_chunk(volume_id, &obligation.version, position);
+        AuditAnswer {
+            volume_id,
+            obligation_id: obligation.id,
+            samples: obligation.positions.iter().copied().map(prove_chunk).collect(),
+            hits: hit_positions.map(prove_chunk).collect(),
+        }
+    }
+}

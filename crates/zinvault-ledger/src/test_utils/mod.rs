@@ -1,0 +1,132 @@
+//! Keys, genesis documents and chains for tests and simulations. The keys are public knowledge.
+
+mod chain;
+mod holdings;
+mod records;
+
+use zinvault_seal::merkle::Accumulator;
+
+pub use self::chain::TestChain;
+pub use self::holdings::Holdings;
+use crate::batch::VerifiedBatch;
+use crate::chunk_proof::ReplicaVersion;
+use crate::codec::{FORMAT_VERSION, hash_value};
+use crate::crypto::Keyring;
+use crate::deal::VolumePrefix;
+use crate::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
+use crate::ids::{AccountId, CHUNK_BYTES, Credits, OperatorId};
+use crate::operator::OperatorProfile;
+use crate::parameters::Parameters;
+use crate::state::State;
+use crate::transition::open_first_volumes;
+
+/// The balance of each account in [`build_genesis`].
+pub const INITIAL_BALANCE: Credits = 1 << 48;
+/// The timestamp in [`build_genesis`].
+pub const GENESIS_TIMESTAMP_MS: u64 = 1_800_000_000_000;
+
+fn derive_keyring(role: &str, index: usize) -> Keyring {
+    Keyring::from_seed(&hash_value("test-seed", &(role, index as u64)).0)
+}
+
+/// Derives the keys of an operator's node.
+pub fn derive_operator_keyring(index: usize) -> Keyring {
+    derive_keyring("operator", index)
+}
+
+/// Derives the key of a founder's owner.
+pub fn derive_owner_keyring(index: usize) -> Keyring {
+    derive_keyring("owner", index)
+}
+
+/// Derives the key of a funded account.
+pub fn derive_account_keyring(index: usize) -> Keyring {
+    derive_keyring("account", index)
+}
+
+/// Derives one of the three treasury keys, of which two must sign.
+pub fn derive_treasury_keyring(index: usize) -> Keyring {
+    derive_keyring("treasury", index)
+}
+
+/// Derives the id that belongs to [`derive_operator_keyring`].
+pub fn derive_operator_id(index: usize) -> OperatorId {
+    OperatorId::from_first_key(&derive_operator_keyring(index).public_key())
+}
+
+/// Derives the id that belongs to [`derive_account_keyring`].
+pub fn derive_account_id(index: usize) -> AccountId {
+    AccountId::from_first_key(&derive_account_keyring(index).public_key())
+}
+
+/// Builds a profile with 1 TiB of capacity, 48 MiB/s of sealing and addresses that resolve nowhere.
+pub fn build_profile(index: usize) -> OperatorProfile {
+    OperatorProfile {
+        p2p_address: format!("operator-{index}.invalid:1"),
+        url: format!("http://operator-{index}.invalid"),
+        capacity_bytes: 1 << 40,
+        sealing_rate: 48 << 20,
+    }
+}
+
+/// Builds a valid genesis document from the derived keys.
+pub fn build_genesis(parameters: Parameters, operator_count: usize, account_count: usize) -> Genesis {
+    let build_founder = |index| Founder {
+        owner_key: derive_owner_keyring(index).public_key(),
+        keys: (&derive_operator_keyring(index)).into(),
+        profile: build_profile(index),
+    };
+    let build_account =
+        |index| GenesisAccount { key: derive_account_keyring(index).public_key(), balance: INITIAL_BALANCE };
+    Genesis {
+        version: FORMAT_VERSION,
+        timestamp_ms: GENESIS_TIMESTAMP_MS,
+        parameters,
+        founding_file: FoundingFile::new("The charter of a test network.\n".repeat(100)),
+        treasury: Treasury {
+            keys: (0..3).map(|index| derive_treasury_keyring(index).public_key()).collect(),
+            threshold: 2,
+        },
+        founders: (0..operator_count).map(build_founder).collect(),
+        accounts: (0..account_count).map(build_account).collect(),
+    }
+}
+
+/// Builds a state at height 0 that also has `volume_count` full, sealed volumes, assigned by the real rules.
+///
+/// Their roots are random, so chunk proofs, and thus refresh tickets and audit answers, need a stand-in.
+pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> State {
+    const MEAN_FILE_BYTES: u64 = 400_000;
+
+    let mut state = State::from_genesis(genesis).expect("the genesis document is valid");
+    let volume_bytes = genesis.parameters.volume_bytes;
+    let (deal_count, chunk_count) = (volume_bytes.div_ceil(MEAN_FILE_BYTES), volume_bytes / CHUNK_BYTES);
+    let mut remaining_count = volume_count;
+    while remaining_count > 0 {
+        let open_volumes: Vec<_> = state.list_open_volumes().take(remaining_count).cloned().collect();
+        assert!(!open_volumes.is_empty(), "the founders lack capacity for {remaining_count} more volumes");
+        remaining_count -= open_volumes.len();
+        for mut volume in open_volumes {
+            let get_node = |_| Ok::<_, std::convert::Infallible>(hash_value("test-deals", &volume.id));
+            let Ok(accumulator) = Accumulator::from_nodes(deal_count, get_node);
+            let prefix =
+                VolumePrefix { deal_root: accumulator.compute_root(), deal_count: deal_count as u32, chunk_count };
+            (volume.accumulator, volume.prefix, volume.saved_prefix) = (accumulator, prefix, prefix);
+            volume.closed_height = Some(1);
+            volume.expires_at_ms = genesis.timestamp_ms + genesis.parameters.retention_ms;
+            for replica in &mut volume.replicas {
+                let replica_root = hash_value("test-replica", &(volume.id, replica.operator_id));
+                replica.version = ReplicaVersion { replica_root, sealed_chunk_count: chunk_count, prefix };
+            }
+            state.put_volume(volume);
+        }
+        state = open_first_volumes(state);
+    }
+    state
+}
+
+/// Lets an audit answer apply without its chunk proofs, for a simulation that stores no sealed bytes.
+pub fn trust_audit_answer(mut batch: VerifiedBatch) -> VerifiedBatch {
+    batch.is_answer_trusted = true;
+    batch
+}

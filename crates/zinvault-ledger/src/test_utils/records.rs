@@ -1,0 +1,118 @@
+//! Builds signed records for the tip of a [`TestChain`].
+
+use zinvault_seal::Hash;
+use zinvault_seal::content::{ContentDigest, hash_content};
+
+use super::{TestChain, derive_treasury_keyring};
+use crate::batch::{Batch, VerifiedBatch};
+use crate::crypto::{Keyring, PublicKey};
+use crate::deal::Deal;
+use crate::ids::{AccountId, Credits, OperatorId, VolumeId};
+use crate::records::{
+    AccountAction, AccountRecord, Acknowledgement, DealBatch, Deposit, KeyedDeal, KeyedSignature, OperatorAction,
+    OperatorRecord, SealBatch, SealRecord, Signable, SignedDeposit,
+};
+
+impl TestChain {
+    /// Returns the operator's current keys.
+    pub fn get_operator_keyring(&self, operator_id: &OperatorId) -> &Keyring {
+        self.get_keyring(&self.state.get_operator(operator_id).expect("the operator exists").keys.signing_key)
+    }
+
+    /// Returns the account's current key.
+    pub fn get_account_keyring(&self, account_id: &AccountId) -> &Keyring {
+        self.get_keyring(&self.state.get_account(account_id).expect("the account exists").key)
+    }
+
+    /// Verifies a batch that is expected to be well formed.
+    pub fn verify_batch(&self, batch: Batch) -> VerifiedBatch {
+        batch.verify(self.state.network_id()).expect("the batch is well formed")
+    }
+
+    /// Builds a deal with the longest lifetime, and gives `content` to the holders.
+    pub fn build_deal(&mut self, account_id: AccountId, content: &[u8]) -> Deal {
+        self.holdings.add_file(content);
+        let ContentDigest { file_id, sha256, size, .. } = hash_content(content);
+        let expiry_height = self.state.height() + self.state.parameters().compute_deal_lifetime(size);
+        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_height }
+    }
+
+    /// Signs `deal` with its account's current key.
+    pub fn sign_deal(&self, deal: Deal) -> KeyedDeal {
+        let keyring = self.get_account_keyring(&deal.account_id);
+        KeyedDeal::new(deal.sign(self.state.network_id(), keyring), keyring.public_key())
+    }
+
+    /// Has the volume's three holders acknowledge all of `deals`.
+    pub fn acknowledge_deals(&self, volume_id: VolumeId, deals: Vec<KeyedDeal>) -> DealBatch {
+        let (deals_hash, accepted) = (DealBatch::hash_deals(volume_id, &deals), vec![true; deals.len()]);
+        let acknowledgements = self.state.get_volume(volume_id).expect("the volume exists").holder_ids().map(|id| {
+            Acknowledgement::new(self.state.network_id(), self.get_operator_keyring(&id), id, &deals_hash, &accepted)
+        });
+        DealBatch { volume_id, deals, acknowledgements }
+    }
+
+    /// Finds an open volume whose holders are all online.
+    pub fn find_writable_volume(&self) -> Option<VolumeId> {
+        let mut volumes = self.state.list_open_volumes();
+        Some(volumes.find(|volume| !volume.holder_ids().iter().any(|id| self.offline_ids.contains(id)))?.id)
+    }
+
+    /// Builds the batch that uploads one file.
+    pub fn build_upload(&mut self, account_id: AccountId, volume_id: VolumeId, content: &[u8]) -> VerifiedBatch {
+        let deal = self.build_deal(account_id, content);
+        self.verify_batch(Batch::Deals(self.acknowledge_deals(volume_id, vec![self.sign_deal(deal)])))
+    }
+
+    /// Seals all that the ledger expects of the operator, under `salt`.
+    pub fn seal_volumes(&mut self, operator_id: &OperatorId, salt: Hash) -> Vec<SealRecord> {
+        let seal_volume = |volume| {
+            let chunks = self.holdings.extend_copy(operator_id, volume, salt);
+            self.holdings.store_copy(operator_id, volume, chunks)
+        };
+        self.state.list_unsealed_volumes(operator_id).map(seal_volume).collect()
+    }
+
+    /// Signs seal records.
+    pub fn sign_seals(&self, operator_id: OperatorId, records: Vec<SealRecord>) -> VerifiedBatch {
+        let batch = SealBatch { operator_id, challenge: self.state.latest_challenge(), records };
+        self.verify_batch(Batch::Seals(batch.sign(self.state.network_id(), self.get_operator_keyring(&operator_id))))
+    }
+
+    /// Signs an operator's action.
+    pub fn sign_operator_action(&self, operator_id: OperatorId, action: OperatorAction) -> VerifiedBatch {
+        let record = OperatorRecord { operator_id, challenge: self.state.latest_challenge(), action };
+        self.verify_batch(Batch::Operator(
+            record.sign(self.state.network_id(), self.get_operator_keyring(&operator_id)),
+        ))
+    }
+
+    /// Signs an account's action with its next nonce.
+    pub fn sign_account_action(&self, account_id: AccountId, action: AccountAction) -> VerifiedBatch {
+        let nonce = self.state.get_account(&account_id).map_or(0, |account| account.nonce);
+        let record = AccountRecord { account_id, nonce, action };
+        self.verify_batch(Batch::Account(record.sign(self.state.network_id(), self.get_account_keyring(&account_id))))
+    }
+
+    /// Signs the next deposit with the first `signer_count` treasury keys.
+    pub fn sign_deposit(&self, first_key: PublicKey, amount: Credits, signer_count: usize) -> VerifiedBatch {
+        let deposit =
+            Deposit { sequence: self.state.next_deposit_sequence(), first_key, amount, reference: String::new() };
+        let digest = deposit.compute_digest(self.state.network_id());
+        let signers = (0..signer_count).map(|index| KeyedSignature::new(&derive_treasury_keyring(index), &digest));
+        self.verify_batch(Batch::Deposit(SignedDeposit { deposit, signers: signers.collect() }))
+    }
+
+    /// Builds what an honest operator sends at this tip: seal records, audit answers and its return from suspension.
+    pub fn perform_duties(&mut self, operator_id: OperatorId, salt: Hash) -> Vec<VerifiedBatch> {
+        let records = self.seal_volumes(&operator_id, salt);
+        let seals = (!records.is_empty()).then(|| self.sign_seals(operator_id, records));
+        let is_suspended = self.state.get_operator(&operator_id).is_some_and(|operator| operator.is_suspended);
+        let actions = (self.state.list_obligations(&operator_id))
+            .map(|(volume_id, obligation)| {
+                OperatorAction::AnswerAudit(self.holdings.build_answer(volume_id, obligation))
+            })
+            .chain(is_suspended.then_some(OperatorAction::Resume));
+        actions.map(|action| self.sign_operator_action(operator_id, action)).chain(seals).collect()
+    }
+}

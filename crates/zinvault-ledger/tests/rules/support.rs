@@ -1,0 +1,109 @@
+//! Setup and assertions that the test modules share.
+
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::ids::{AccountId, Credits, OperatorId, VolumeId};
+use zinvault_ledger::operator::Operator;
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{AuditDemand, OperatorAction};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::{TestChain, derive_account_id};
+use zinvault_ledger::transition::BuiltBlock;
+use zinvault_ledger::volume::{Replica, Volume};
+
+/// Asserts that a value matches a pattern, and prints the value if it does not.
+macro_rules! assert_matches {
+    ($value:expr, $pattern:pat $(if $guard:expr)?) => {
+        match $value {
+            $pattern $(if $guard)? => {}
+            other => panic!("found {other:?}, expected {}", stringify!($pattern $(if $guard)?)),
+        }
+    };
+}
+pub(crate) use assert_matches;
+
+/// Returns the dev profile with volumes of 64 chunks and few tickets.
+pub fn build_parameters() -> Parameters {
+    Parameters { volume_bytes: 64 << 10, refresh_window_chunks: 2, upload_ticket_limit: 16, ..Parameters::dev() }
+}
+
+/// Returns an idle chain with four accounts, whose founding copies are sealed.
+pub fn start_chain_with(parameters: Parameters, operator_count: usize) -> TestChain {
+    let mut chain = TestChain::new(parameters, operator_count, 4);
+    chain.run_until(State::is_idle);
+    chain
+}
+
+pub fn start_chain() -> TestChain {
+    start_chain_with(build_parameters(), 7)
+}
+
+pub fn generate_file(seed: u64, size: usize) -> Vec<u8> {
+    seed.to_le_bytes().into_iter().cycle().take(size).collect()
+}
+
+/// Records a new file of account 0 in the next block, and returns its volume and holders.
+pub fn record_upload(chain: &mut TestChain, size: usize) -> (VolumeId, [OperatorId; 3]) {
+    let volume_id = chain.find_writable_volume().unwrap();
+    let batch = chain.build_upload(derive_account_id(0), volume_id, &generate_file(chain.state.height(), size));
+    include_batch(chain, batch);
+    (volume_id, get_volume(chain, volume_id).holder_ids())
+}
+
+/// Like [`record_upload`], and runs until the file is saved and buried.
+pub fn save_upload(chain: &mut TestChain, size: usize) -> (VolumeId, [OperatorId; 3]) {
+    let upload = record_upload(chain, size);
+    chain.run_until(State::is_idle);
+    upload
+}
+
+/// Produces a block with `batch`, which must apply, and returns the outcomes.
+pub fn include_batch(chain: &mut TestChain, batch: VerifiedBatch) -> Vec<Outcome> {
+    let built = chain.produce_block(vec![batch]);
+    assert_eq!(built.skipped, []);
+    built.applied.outcomes
+}
+
+pub fn list_outcomes(blocks: &[BuiltBlock]) -> impl Iterator<Item = &Outcome> {
+    blocks.iter().flat_map(|built| &built.applied.outcomes)
+}
+
+/// Runs blocks for at least `interval_count` block intervals of wall-clock time.
+pub fn run_for_intervals(chain: &mut TestChain, interval_count: u64) -> Vec<BuiltBlock> {
+    let end_ms = chain.state.timestamp_ms() + chain.state.parameters().intervals_to_ms(interval_count);
+    chain.run_until(|state| state.timestamp_ms() >= end_ms)
+}
+
+pub fn sign_demand(
+    chain: &TestChain,
+    demander_id: OperatorId,
+    volume_id: VolumeId,
+    holder_id: OperatorId,
+) -> VerifiedBatch {
+    let demand = AuditDemand { volume_id, holder_id, positions: Vec::new() };
+    chain.sign_operator_action(demander_id, OperatorAction::DemandAudit(demand))
+}
+
+pub fn get_volume(chain: &TestChain, volume_id: VolumeId) -> &Volume {
+    chain.state.get_volume(volume_id).unwrap()
+}
+
+pub fn get_replica(chain: &TestChain, volume_id: VolumeId, operator_id: OperatorId) -> &Replica {
+    get_volume(chain, volume_id).find_replica(&operator_id).unwrap()
+}
+
+pub fn get_operator(chain: &TestChain, operator_id: OperatorId) -> &Operator {
+    chain.state.get_operator(&operator_id).unwrap()
+}
+
+pub fn get_balance(chain: &TestChain, account_id: AccountId) -> Credits {
+    chain.state.get_account(&account_id).unwrap().balance
+}
+
+pub fn get_weight(state: &State, operator_id: OperatorId) -> u64 {
+    state.voters().find_voter(&operator_id).map_or(0, |(_, voter)| voter.weight)
+}
+
+pub fn has_copies(state: &State, operator_id: OperatorId) -> bool {
+    state.list_operator_volumes(&operator_id).next().is_some()
+}
