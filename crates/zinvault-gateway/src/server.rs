@@ -22,8 +22,8 @@ use crate::uploads::Uploads;
 /// Further connections wait in the listen queue.
 const MAX_CONNECTIONS: usize = 200_000;
 const LISTEN_BACKLOG: u32 = 8192;
-/// Closes a connection that sends no complete request head, idle ones included.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Closes a connection that sends no complete request head, or accepts no response bytes, for this long.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds the buffers that a connection keeps while it waits for a receipt.
 const MAX_CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
 
@@ -103,9 +103,11 @@ async fn accept_connections(listener: &TcpListener, router: Router) {
 
 async fn serve_connection(stream: TcpStream, router: Router) {
     let _ = stream.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(CONNECTION_TIMEOUT));
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
+        .header_read_timeout(CONNECTION_TIMEOUT)
         .max_buf_size(MAX_CONNECTION_BUFFER_LENGTH)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     if let Err(error) = connection.await {

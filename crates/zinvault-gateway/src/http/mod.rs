@@ -31,14 +31,16 @@ pub(crate) struct Services {
     pub uploads: Arc<Uploads>,
     buffer_quota: Arc<Quota>,
     read_permits: Arc<Semaphore>,
+    read_ahead_permits: Arc<Semaphore>,
 }
 
 impl Services {
     /// Bundles the services.
     pub fn new(client: Arc<Client>, accounts: Accounts, uploads: Arc<Uploads>) -> Arc<Self> {
         let buffer_quota = Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES);
-        let read_permits = Arc::new(Semaphore::new(read::MAX_BUFFERED_SEGMENTS));
-        Arc::new(Self { client, accounts, uploads, buffer_quota, read_permits })
+        let read_permits = Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS));
+        let read_ahead_permits = Arc::new(Semaphore::new(read::MAX_READ_AHEAD_SEGMENTS));
+        Arc::new(Self { client, accounts, uploads, buffer_quota, read_permits, read_ahead_permits })
     }
 }
 

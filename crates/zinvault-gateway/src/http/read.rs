@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FileReader};
 use zinvault_ledger::ids::FileId;
@@ -17,8 +17,10 @@ use super::Services;
 use super::extract::FileIdParameter;
 use super::range::{Selection, select_range};
 
-/// Bounds the segments that all reads together hold in memory.
-pub(super) const MAX_BUFFERED_SEGMENTS: usize = 1024;
+/// Each read holds one segment in memory.
+pub(super) const MAX_CONCURRENT_READS: usize = 1024;
+/// The further segments of all long reads. The bound is separate, so that long reads cannot block short ones.
+pub(super) const MAX_READ_AHEAD_SEGMENTS: usize = 1024;
 /// A read that finds no free memory within this time is refused.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -28,7 +30,7 @@ pub(super) async fn get_file(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
-    let mut permit = reserve_segments(&services, 1).await?;
+    let read_permit = reserve_segments(&services.read_permits, 1).await?;
     let reader = open_file(&services, file_id).await?;
     let (size, etag) = (reader.size(), format!("\"{file_id}\""));
     let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
@@ -64,12 +66,12 @@ pub(super) async fn get_file(
         Body::empty()
     } else {
         let read_ahead_count = FileReader::count_buffered_segments(range.end - range.start) - 1;
-        permit.merge(reserve_segments(&services, read_ahead_count).await?);
+        let permits = [read_permit, reserve_segments(&services.read_ahead_permits, read_ahead_count).await?];
         // A failure of the first part can still be a status. A later one closes the connection short of the length.
         let mut parts = reader.read_range(range);
         let first_part = parts.try_next().await?;
         Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
-            let _held_until_the_body_ends = &permit;
+            let _held_until_the_body_ends = &permits;
             if let Err(error) = result {
                 tracing::warn!(%file_id, %error, "read aborted");
             }
@@ -78,8 +80,8 @@ pub(super) async fn get_file(
     Ok((status, cache_headers, content_headers, content_range, body).into_response())
 }
 
-async fn reserve_segments(services: &Services, segment_count: u32) -> Result<OwnedSemaphorePermit, WireError> {
-    let acquisition = services.read_permits.clone().acquire_many_owned(segment_count);
+async fn reserve_segments(permits: &Arc<Semaphore>, segment_count: u32) -> Result<OwnedSemaphorePermit, WireError> {
+    let acquisition = permits.clone().acquire_many_owned(segment_count);
     let permit = tokio::time::timeout(ADMISSION_TIMEOUT, acquisition).await.ok().and_then(Result::ok);
     let message = "the gateway is busy: all read buffers are in use";
     permit.ok_or_else(|| WireError::new(ErrorCode::Busy, message))
