@@ -15,6 +15,8 @@ mod protocol;
 mod recovery;
 mod rounds;
 mod session;
+#[cfg(test)]
+mod tests;
 mod vote_log;
 
 use std::collections::VecDeque;
