@@ -1,0 +1,294 @@
+//! Admission control: a holder acknowledges only what its accounts can pay and what it can store and seal in time.
+//!
+//! Files have two classes with a budget each. Ordinary files are limited to what the holder seals between one block
+//! and the deadline for its seal records in the next. *Bulk* files may take several blocks. Within a class, an account
+//! may reserve a multiple of the capacity that is still free, so a busy account always leaves room for a new one.
+
+use std::collections::BTreeMap;
+
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+
+use super::sealing::get_sealing_window_ms;
+
+/// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
+const ACCOUNT_SHARE_FACTOR: u64 = 8;
+/// The sealing time, in bytes, that stands for a file's padding, signature checks and bookkeeping.
+const FILE_OVERHEAD_BYTES: u64 = 4 << 10;
+/// The bulk budget, in sealing windows. One bulk file or volume counts for at most one window.
+const BULK_WINDOW_COUNT: u64 = 6;
+/// An acknowledged deal that these many blocks have not recorded probably lacks another holder's acknowledgement.
+const RESERVATION_LIFETIME_BLOCKS: u64 = 3;
+
+/// Returns the size above which a file is a bulk file.
+pub fn get_bulk_threshold(parameters: &Parameters) -> u64 {
+    parameters.deal_lifetime_bytes_per_block.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
+}
+
+/// Why a holder refuses a deal that the ledger would accept.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    #[error("the balance is {balance} credits, below the price of {price} plus {pending_price} for pending uploads")]
+    PendingCharges { balance: Credits, price: Credits, pending_price: Credits },
+    #[error("the operator has {used_bytes} bytes to seal, and its limit is {budget_bytes}")]
+    SealingBacklog { used_bytes: u64, budget_bytes: u64 },
+    #[error("the account has {account_bytes} bytes pending at this operator, and its share is {share_bytes}")]
+    AccountShare { account_bytes: u64, share_bytes: u64 },
+    #[error("the operator's disk is full: pending uploads need {required_bytes} bytes, and {free_bytes} are free")]
+    DiskFull { required_bytes: u64, free_bytes: u64 },
+}
+
+/// What a holder can take on top of one tip. Arrays are indexed by class: ordinary, then bulk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Capacity {
+    /// See [`get_bulk_threshold`].
+    pub bulk_threshold: u64,
+    pub budget_bytes: [u64; 2],
+    /// The part of each budget that recorded deals use.
+    pub backlog_bytes: [u64; 2],
+    /// The disk space that recorded deals and assigned repairs will take.
+    pub unsealed_bytes: u64,
+    pub free_disk_bytes: u64,
+}
+
+impl Capacity {
+    /// Computes the capacity of a holder with unlimited disk space.
+    ///
+    /// It seals at its declared rate, or at `rate_limit` bytes a second if that is lower.
+    pub fn new(state: &State, operator_id: &OperatorId, rate_limit: u64) -> Self {
+        let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
+        let rate = operator.profile.sealing_rate.min(rate_limit);
+        let window_bytes = (rate / 1000).saturating_mul(get_sealing_window_ms(state.parameters()));
+        let mut backlog_bytes = [0, 0];
+        for volume in state.list_unsealed_volumes(operator_id) {
+            let Some(replica) = volume.find_replica(operator_id).filter(|replica| replica.is_holder()) else {
+                continue;
+            };
+            let sealed_chunk_count = replica.version.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
+            let count_bytes = |end_chunk: u64| end_chunk.saturating_sub(sealed_chunk_count) * CHUNK_BYTES;
+            // The tip's own deals are sealed before the next block. A bulk file must not exhaust the ordinary budget.
+            let overdue_append = volume.appends.iter().rfind(|append| append.height < state.height());
+            let overdue_bytes = overdue_append.map_or(0, |append| count_bytes(append.prefix.chunk_count));
+            backlog_bytes[0] = (backlog_bytes[0] + overdue_bytes).min(window_bytes / 2);
+            backlog_bytes[1] += count_bytes(volume.prefix.chunk_count).min(window_bytes);
+        }
+        Self {
+            bulk_threshold: get_bulk_threshold(state.parameters()),
+            budget_bytes: [window_bytes, window_bytes.saturating_mul(BULK_WINDOW_COUNT)],
+            backlog_bytes,
+            unsealed_bytes: operator.usage.backlog_bytes,
+            free_disk_bytes: u64::MAX,
+        }
+    }
+
+    /// Keeps a quarter of each budget for co-holders' requests, so that most refusals precede the transfer of any bytes.
+    pub fn reduce_for_entry_holder(self) -> Self {
+        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes - bytes / 4), ..self }
+    }
+}
+
+#[derive(Debug)]
+struct Reservation {
+    deal: Deal,
+    price: Credits,
+    class_index: usize,
+    cost_bytes: u64,
+    transfer_count: u32,
+    acknowledged_height: Option<Height>,
+}
+
+/// Sums over reservations.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct Totals {
+    price: Credits,
+    size: u64,
+    cost_bytes: [u64; 2],
+}
+
+impl Totals {
+    fn combine_with(&mut self, reservation: &Reservation, operation: fn(u64, u64) -> u64) {
+        self.price = operation(self.price, reservation.price);
+        self.size = operation(self.size, reservation.deal.size);
+        let cost_bytes = &mut self.cost_bytes[reservation.class_index];
+        *cost_bytes = operation(*cost_bytes, reservation.cost_bytes);
+    }
+}
+
+/// The deals that a holder is receiving or has acknowledged, and that no block has recorded yet.
+#[derive(Debug, Default)]
+pub struct ReservationTable {
+    reservations: BTreeMap<DealId, Reservation>,
+    account_totals: BTreeMap<AccountId, Totals>,
+    totals: Totals,
+}
+
+impl ReservationTable {
+    /// Starts a transfer of `deal`, whose account has `balance` on the ledger. Transfers of one deal share a reservation.
+    pub fn reserve_deal(
+        &mut self,
+        deal: &Deal,
+        price: Credits,
+        balance: Credits,
+        capacity: &Capacity,
+    ) -> Result<DealId, AdmissionError> {
+        let deal_id = deal.compute_id();
+        let class_index = usize::from(deal.size > capacity.bulk_threshold);
+        let cost_bytes = (deal.size + FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
+        let mut reservation =
+            Reservation { deal: *deal, price, class_index, cost_bytes, transfer_count: 1, acknowledged_height: None };
+        // The id does not cover the size, so only a deal of the same size is a retry.
+        if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.size != deal.size) {
+            self.check_limits(&reservation, balance, capacity)?;
+        }
+        if let Some(existing) = self.remove_reservation(&deal_id) {
+            let (transfer_count, acknowledged_height) = (existing.transfer_count + 1, existing.acknowledged_height);
+            let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.size);
+            reservation = Reservation { transfer_count, acknowledged_height, ..larger };
+        }
+        self.update_totals(&reservation, u64::wrapping_add);
+        self.reservations.insert(deal_id, reservation);
+        Ok(deal_id)
+    }
+
+    /// Keeps the reservation after its transfers have ended. `height` is that of the tip.
+    pub fn mark_acknowledged(&mut self, deal_id: &DealId, height: Height) {
+        if let Some(reservation) = self.reservations.get_mut(deal_id) {
+            reservation.acknowledged_height = Some(height);
+        }
+    }
+
+    /// Ends a transfer that [`Self::reserve_deal`] started.
+    pub fn finish_transfer(&mut self, deal_id: &DealId) {
+        let Some(reservation) = self.reservations.get_mut(deal_id) else { return };
+        reservation.transfer_count = reservation.transfer_count.saturating_sub(1);
+        if reservation.transfer_count == 0 && reservation.acknowledged_height.is_none() {
+            self.remove_reservation(deal_id);
+        }
+    }
+
+    /// Releases, at a new tip of `height`, the deals that are stale or that `is_settled` reports as recorded or invalid.
+    pub fn release_settled_deals(&mut self, height: Height, is_settled: impl Fn(&Deal) -> bool) {
+        let should_release = |_: &DealId, reservation: &mut Reservation| {
+            let is_stale = |acknowledged_height| acknowledged_height + RESERVATION_LIFETIME_BLOCKS <= height;
+            (reservation.transfer_count == 0 && reservation.acknowledged_height.is_some_and(is_stale))
+                || is_settled(&reservation.deal)
+        };
+        for (_, reservation) in self.reservations.extract_if(.., should_release).collect::<Vec<_>>() {
+            self.update_totals(&reservation, u64::wrapping_sub);
+        }
+    }
+
+    fn check_limits(&self, new: &Reservation, balance: Credits, capacity: &Capacity) -> Result<(), AdmissionError> {
+        let account = self.account_totals.get(&new.deal.account_id).copied().unwrap_or_default();
+        if account.price.saturating_add(new.price) > balance {
+            return Err(AdmissionError::PendingCharges { balance, price: new.price, pending_price: account.price });
+        }
+        // A file is on disk twice until its seal is final: staged and sealed.
+        let required_bytes = capacity.unsealed_bytes + 2 * (self.totals.size + new.deal.size);
+        if required_bytes >= capacity.free_disk_bytes {
+            return Err(AdmissionError::DiskFull { required_bytes, free_bytes: capacity.free_disk_bytes });
+        }
+        let budget_bytes = capacity.budget_bytes[new.class_index];
+        let used_bytes = capacity.backlog_bytes[new.class_index] + self.totals.cost_bytes[new.class_index];
+        if used_bytes >= budget_bytes {
+            return Err(AdmissionError::SealingBacklog { used_bytes, budget_bytes });
+        }
+        let account_bytes = account.cost_bytes[new.class_index];
+        let share_bytes = (budget_bytes - used_bytes).saturating_mul(ACCOUNT_SHARE_FACTOR);
+        if account_bytes >= share_bytes {
+            return Err(AdmissionError::AccountShare { account_bytes, share_bytes });
+        }
+        Ok(())
+    }
+
+    fn remove_reservation(&mut self, deal_id: &DealId) -> Option<Reservation> {
+        self.reservations.remove(deal_id).inspect(|reservation| self.update_totals(reservation, u64::wrapping_sub))
+    }
+
+    fn update_totals(&mut self, reservation: &Reservation, operation: fn(u64, u64) -> u64) {
+        self.totals.combine_with(reservation, operation);
+        let account_totals = self.account_totals.entry(reservation.deal.account_id).or_default();
+        account_totals.combine_with(reservation, operation);
+        if *account_totals == Totals::default() {
+            self.account_totals.remove(&reservation.deal.account_id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_seal::Hash;
+
+    use super::*;
+
+    const FILE_SIZE: u64 = 10_000 - FILE_OVERHEAD_BYTES;
+    const CAPACITY: Capacity = Capacity {
+        bulk_threshold: 1 << 20,
+        budget_bytes: [900_000, 5_400_000],
+        backlog_bytes: [0, 0],
+        unsealed_bytes: 0,
+        free_disk_bytes: u64::MAX,
+    };
+
+    fn build_deal(account_index: u8, sequence: u32, size: u64) -> Deal {
+        let account_id = AccountId([account_index; 32]);
+        Deal { account_id, file_id: Hash::ZERO, sha256: Hash::ZERO, size, sequence, expiry_height: 100 }
+    }
+
+    fn reserve_until_refused(table: &mut ReservationTable, account_index: u8, size: u64) -> usize {
+        let mut reserve_deal =
+            |sequence| table.reserve_deal(&build_deal(account_index, sequence, size), 0, 0, &CAPACITY);
+        (0..).take_while(|sequence| reserve_deal(*sequence).is_ok()).count()
+    }
+
+    #[test]
+    fn a_busy_account_leaves_room_for_others_and_the_total_is_bounded() {
+        let mut table = ReservationTable::default();
+        let counts = [0, 1, 2, 3].map(|account_index| reserve_until_refused(&mut table, account_index, FILE_SIZE));
+        assert_eq!(counts, [80, 9, 1, 0]);
+    }
+
+    #[test]
+    fn bulk_files_do_not_use_the_ordinary_budget() {
+        let mut table = ReservationTable::default();
+        assert_eq!(reserve_until_refused(&mut table, 0, 16 << 30), BULK_WINDOW_COUNT as usize);
+        assert_eq!(reserve_until_refused(&mut table, 1, FILE_SIZE), 80);
+    }
+
+    #[test]
+    fn pending_deals_count_against_the_balance_once() {
+        let mut table = ReservationTable::default();
+        let [first, second] = [0, 1].map(|sequence| build_deal(0, sequence, FILE_SIZE));
+        let deal_id = table.reserve_deal(&first, 60, 100, &CAPACITY).unwrap();
+        assert_eq!(table.reserve_deal(&Deal { expiry_height: 101, ..first }, 60, 100, &CAPACITY), Ok(deal_id));
+        let expected = Err(AdmissionError::PendingCharges { balance: 100, price: 60, pending_price: 60 });
+        table.finish_transfer(&deal_id);
+        assert_eq!(table.reserve_deal(&second, 60, 100, &CAPACITY), expected);
+        table.finish_transfer(&deal_id);
+        assert!(table.reserve_deal(&second, 60, 100, &CAPACITY).is_ok());
+    }
+
+    #[test]
+    fn acknowledged_deals_are_released_when_recorded_or_stale() {
+        let mut table = ReservationTable::default();
+        for sequence in 0..2 {
+            let deal_id = table.reserve_deal(&build_deal(0, sequence, FILE_SIZE), 1, 2, &CAPACITY).unwrap();
+            table.mark_acknowledged(&deal_id, 10);
+            table.finish_transfer(&deal_id);
+        }
+        table.release_settled_deals(11, |deal| deal.sequence == 0);
+        assert_eq!(table.totals.size, FILE_SIZE);
+        table.release_settled_deals(10 + RESERVATION_LIFETIME_BLOCKS, |_| false);
+        assert_eq!((table.totals, table.account_totals.len()), (Totals::default(), 0));
+    }
+
+    #[test]
+    fn disk_space_must_suffice_for_the_staged_and_the_sealed_copy() {
+        let capacity = Capacity { unsealed_bytes: 500, free_disk_bytes: 2500, ..CAPACITY };
+        let reserve_deal = |size| ReservationTable::default().reserve_deal(&build_deal(0, 0, size), 0, 0, &capacity);
+        assert!(reserve_deal(999).is_ok());
+        assert_eq!(reserve_deal(1000), Err(AdmissionError::DiskFull { required_bytes: 2500, free_bytes: 2500 }));
+    }
+}

@@ -1,0 +1,68 @@
+//! Interim copies: while the ledger is stalled and cannot assign repairs, reachable operators stand in for the
+//! unreachable holders, in an order that every node computes alike.
+//!
+//! An interim copy is not on the ledger and earns nothing. It serves as a source for the repair that follows the stall.
+
+use zinvault_ledger::codec::hash_value;
+use zinvault_ledger::ids::{OperatorId, REPLICA_COUNT};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::{ReplicaStatus, Volume};
+
+use super::sealing::{CopyKind, CopyTask};
+
+/// Returns the time without a new final block after which the ledger counts as stalled.
+///
+/// It is the time that a running ledger would take to suspend a silent holder.
+pub fn get_stall_timeout_ms(parameters: &Parameters) -> u64 {
+    parameters.deadline_ms()
+}
+
+/// Lists the operators that may make an interim copy of `volume`, in the order in which they step in.
+pub fn list_candidates<'a>(state: &State, volume: &'a Volume) -> impl Iterator<Item = OperatorId> + use<'a> {
+    let mut ring = list_assignable_operators(state);
+    let start_index = compute_start_index(state, volume, ring.len());
+    ring.rotate_left(start_index);
+    ring.into_iter().filter(|id| volume.find_replica(id).is_none())
+}
+
+/// Lists the interim copies that fall to `operator_id`, those of volumes with one reachable copy first.
+pub fn plan_interim_tasks(
+    state: &State,
+    operator_id: &OperatorId,
+    is_peer_reachable: impl Fn(&OperatorId) -> bool,
+) -> Vec<CopyTask> {
+    let is_reachable = |id: &OperatorId| id == operator_id || is_peer_reachable(id);
+    let ring = list_assignable_operators(state);
+    let build_task = |volume: &Volume| {
+        let live_count = (volume.replicas.iter())
+            .filter(|copy| !matches!(copy.status, ReplicaStatus::Suspended { .. }) && is_reachable(&copy.operator_id))
+            .count();
+        if !(1..REPLICA_COUNT).contains(&live_count) || volume.saved_prefix.deal_count == 0 {
+            return None;
+        }
+        let (head, tail) = ring.split_at(compute_start_index(state, volume, ring.len()));
+        let candidates = tail.iter().chain(head).filter(|id| volume.find_replica(id).is_none() && is_reachable(id));
+        candidates.take(REPLICA_COUNT - live_count).any(|id| id == operator_id).then_some(CopyTask {
+            volume_id: volume.id,
+            kind: CopyKind::Repair { priority: if live_count == 1 { 0 } else { volume.get_repair_priority() } },
+            target: volume.saved_prefix,
+            ticket_positions: 0..0,
+        })
+    };
+    let mut tasks: Vec<CopyTask> = state.list_volumes().filter_map(build_task).collect();
+    tasks.sort_by_key(|task| task.kind);
+    tasks
+}
+
+/// The order is that of registration, which operators cannot choose.
+fn list_assignable_operators(state: &State) -> Vec<OperatorId> {
+    let mut operators: Vec<_> = state.list_operators().filter(|operator| operator.is_assignable()).collect();
+    operators.sort_by_key(|operator| operator.registration_index);
+    operators.into_iter().map(|operator| operator.id).collect()
+}
+
+fn compute_start_index(state: &State, volume: &Volume, operator_count: usize) -> usize {
+    let [first, second, third, ..] = hash_value("interim-order", &(state.network_id(), volume.id)).0;
+    u32::from_le_bytes([first, second, third, 0]) as usize % operator_count.max(1)
+}

@@ -1,0 +1,6 @@
+//! What the ledger's state asks of one operator, as functions of that state.
+
+pub mod admission;
+pub mod interim;
+pub mod retention;
+pub mod sealing;

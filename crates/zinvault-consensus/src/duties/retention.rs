@@ -1,0 +1,63 @@
+//! When a holder may delete plaintext, old versions of a copy, and whole copies.
+//!
+//! Every rule reads the state after the last final block, so no reorg can make a deletion wrong.
+
+use zinvault_ledger::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Replica;
+use zinvault_seal::Hash;
+
+/// Computes the lowest expiry height of a deal whose plaintext the operator may still have to seal.
+///
+/// A deal with a lower one can no longer be recorded, and if it was, the operator's seal of it is final.
+pub fn compute_min_staged_expiry(finalized: &State, operator_id: &OperatorId) -> Height {
+    let oldest_unsealed_heights = finalized.list_unsealed_volumes(operator_id).filter_map(|volume| {
+        let sealed_chunk_count = volume.find_replica(operator_id)?.version.sealed_chunk_count;
+        volume.appends.iter().find(|append| append.prefix.chunk_count > sealed_chunk_count).map(|append| append.height)
+    });
+    oldest_unsealed_heights.min().unwrap_or(finalized.height() + 1)
+}
+
+/// What one operator has to keep of one volume.
+#[derive(Debug, Clone, Copy)]
+pub struct CopyRetention<'a> {
+    pub finalized: &'a State,
+    pub tip: &'a State,
+    pub operator_id: &'a OperatorId,
+    pub volume_id: VolumeId,
+    /// At least the height of every tip at which the operator has sealed or signed anything for the volume.
+    pub last_active_height: Height,
+}
+
+impl CopyRetention<'_> {
+    /// Returns whether no block that is not final can contain a seal record that the operator has signed so far.
+    pub fn is_settled(&self) -> bool {
+        self.finalized.height() > self.last_active_height + self.finalized.parameters().challenge_lifetime_blocks
+    }
+
+    /// Returns the operator's copy in the final state.
+    pub fn find_final_replica(&self) -> Option<&Replica> {
+        self.finalized.get_volume(self.volume_id)?.find_replica(self.operator_id)
+    }
+
+    /// Returns whether the ledger may ask for proofs against the version with `replica_root` and `chunk_count`.
+    pub fn must_keep_version(&self, replica_root: &Hash, chunk_count: u64) -> bool {
+        let Some(replica) = self.find_final_replica() else { return true };
+        let final_chunk_count = replica.version.sealed_chunk_count;
+        // A longer version is progress that is not final yet. One of equal length is a refresh or a dead fork's.
+        chunk_count > final_chunk_count
+            || (chunk_count == final_chunk_count && !self.is_settled())
+            || replica.version.replica_root == *replica_root
+            || replica.obligations.iter().any(|obligation| obligation.version.replica_root == *replica_root)
+    }
+
+    /// Returns whether the copy is not assigned, and its volume has expired or has three final copies without it.
+    pub fn may_remove_copy(&self) -> bool {
+        let is_dispensable = |state: &State| {
+            state.get_volume(self.volume_id).is_none_or(|volume| {
+                volume.find_replica(self.operator_id).is_none() && volume.count_good_copies() == REPLICA_COUNT
+            })
+        };
+        self.is_settled() && is_dispensable(self.finalized) && is_dispensable(self.tip)
+    }
+}
