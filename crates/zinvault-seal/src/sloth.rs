@@ -51,7 +51,8 @@ fn select_root(input: &Word, root: &Word, square: &Word) -> Word {
         return *input;
     }
     let root = reduce_limbs(split_word(root));
-    let is_residue = reduce_limbs(split_word(square)) == split_word(input);
+    // The prime is odd, so a non-zero value and its negation differ in parity.
+    let is_residue = is_odd(reduce_limbs(split_word(square))) == is_odd(split_word(input));
     join_limbs(negate_if(is_odd(root) == is_residue, root))
 }
 
