@@ -15,11 +15,13 @@ pub struct Account {
     pub nonce: u64,
     /// The file that lists what the account has archived.
     pub manifest: Option<FileId>,
+    /// The `sequence` of the last deposit to this account.
+    pub last_deposit_sequence: Option<u64>,
 }
 
 impl Account {
     /// Creates an account without credits.
     pub fn new(key: PublicKey) -> Self {
-        Self { key, balance: 0, nonce: 0, manifest: None }
+        Self { key, balance: 0, nonce: 0, manifest: None, last_deposit_sequence: None }
     }
 }

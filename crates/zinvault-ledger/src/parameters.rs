@@ -102,7 +102,7 @@ define_parameters! {
     volume_deal_limit: 65_536, 65_536, [1, 1 << 24];
     /// Age at which a volume closes
     volume_age_intervals: 17_280, 17_280, [1, 1 << 24];
-    /// Most open volumes that one operator holds
+    /// Most open volumes of an operator with the mean capacity; the limit scales with capacity
     max_open_volumes: 8, 8, [1, 64];
     /// Lead over the median queue position, in volumes, up to which an operator is assigned more
     assignment_band_volumes: 2, 2, [1, 64];
@@ -120,7 +120,7 @@ define_parameters! {
     refresh_window_chunks: 256, 32, [1, 1 << 20];
     /// Least duration of a refresh job
     refresh_min_blocks: 360, 360, [1, 1 << 24];
-    /// Time to answer an audit or a demand, and to record a seal beyond the time that sealing takes
+    /// Time to answer a demand (twice that for a scheduled audit), and to record a seal beyond the time that sealing takes
     deadline_intervals: 20, 20, [4, 100_000];
     /// Time after a suspension in which the holder of a volume with two other copies can return
     grace_intervals: 8, 8, [0, 100_000];

@@ -212,10 +212,9 @@ impl Volume {
         self.holders().iter().filter(|holder| holder.status != ReplicaStatus::Active).count()
     }
 
-    /// Returns whether the volume lacks a replacement, or has one that stalled although a holder could serve it.
+    /// Returns whether the volume lacks a replacement, or has one that stalled.
     pub(crate) fn needs_repairer(&self) -> bool {
-        let has_source = self.count_good_copies() > 0;
-        let working_repairers = self.repairers().iter().filter(|repairer| repairer.fault.is_none() || !has_source);
+        let working_repairers = self.repairers().iter().filter(|repairer| repairer.fault.is_none());
         working_repairers.count() < self.count_outgoing_holders()
     }
 

@@ -118,7 +118,11 @@ impl State {
 
     /// Finds the height of the header that commits to `challenge`, if records may still name it.
     pub fn find_challenge_height(&self, challenge: &Hash) -> Option<Height> {
-        self.globals.recent_challenges.iter().find_map(|(recent, height)| (recent == challenge).then_some(*height))
+        self.globals
+            .recent_challenges
+            .iter()
+            .rev()
+            .find_map(|(recent, height)| (recent == challenge).then_some(*height))
     }
 
     /// Returns the accumulator over the hashes of the blocks below the tip.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zinvault_seal::merkle::{MerkleTree, compute_root};
+use zinvault_seal::merkle::MerkleTree;
 use zinvault_seal::{Hash, SealedChunk};
 
 use crate::chunk_proof::{ChunkProof, ReplicaVersion, derive_seal_key};
@@ -22,15 +22,15 @@ pub struct Holdings {
     seal_rounds: u32,
     files: BTreeMap<FileId, Arc<[u8]>>,
     entries: BTreeMap<VolumeId, Vec<DealEntry>>,
-    chunks_by_root: BTreeMap<Hash, Arc<[SealedChunk]>>,
+    copies_by_root: BTreeMap<Hash, Arc<(Vec<SealedChunk>, MerkleTree)>>,
 }
 
 impl Holdings {
     /// Starts with the founding file.
     pub fn new(genesis: &Genesis) -> Self {
         let (network_id, seal_rounds) = (genesis.compute_network_id(), genesis.parameters.seal_rounds());
-        let (files, entries, chunks_by_root) = Default::default();
-        let mut holdings = Self { network_id, seal_rounds, files, entries, chunks_by_root };
+        let (files, entries, copies_by_root) = Default::default();
+        let mut holdings = Self { network_id, seal_rounds, files, entries, copies_by_root };
         holdings.add_file(genesis.founding_file.content.as_bytes());
         holdings.add_deals(&genesis.list_founding_deals());
         holdings
@@ -75,8 +75,8 @@ impl Holdings {
     /// Returns the operator's recorded chunks, followed by the rest of the volume sealed under `salt`.
     pub fn extend_copy(&self, operator_id: &OperatorId, volume: &Volume, salt: Hash) -> Vec<SealedChunk> {
         let recorded =
-            volume.find_replica(operator_id).and_then(|copy| self.chunks_by_root.get(&copy.version.replica_root));
-        let mut chunks = recorded.map_or_else(Vec::new, |chunks| chunks.to_vec());
+            volume.find_replica(operator_id).and_then(|copy| self.copies_by_root.get(&copy.version.replica_root));
+        let mut chunks = recorded.map_or_else(Vec::new, |copy| copy.0.clone());
         let new_positions = chunks.len() as u64..volume.prefix.chunk_count;
         chunks.extend(new_positions.map(|position| self.seal_chunk(operator_id, volume.id, position, salt)));
         chunks
@@ -84,21 +84,21 @@ impl Holdings {
 
     /// Keeps `chunks`, whether correctly sealed or not, and builds the record that claims them.
     pub fn store_copy(&mut self, operator_id: &OperatorId, volume: &Volume, chunks: Vec<SealedChunk>) -> SealRecord {
+        let tree: MerkleTree = chunks.iter().map(SealedChunk::compute_leaf).collect();
         let record = SealRecord {
             volume_id: volume.id,
             prefix: volume.prefix,
             sealed_chunk_count: chunks.len() as u64,
             previous_root: volume.find_replica(operator_id).map_or(Hash::ZERO, |replica| replica.version.replica_root),
-            replica_root: compute_root(chunks.iter().map(SealedChunk::compute_leaf)),
+            replica_root: tree.compute_root(),
         };
-        self.chunks_by_root.insert(record.replica_root, chunks.into());
+        self.copies_by_root.insert(record.replica_root, Arc::new((chunks, tree)));
         record
     }
 
     /// Proves one chunk of a stored copy.
     pub fn prove_chunk(&self, volume_id: VolumeId, version: &ReplicaVersion, position: u64) -> ChunkProof {
-        let chunks = &self.chunks_by_root[&version.replica_root];
-        let tree: MerkleTree = chunks.iter().map(SealedChunk::compute_leaf).collect();
+        let (chunks, tree) = &*self.copies_by_root[&version.replica_root];
         ChunkProof {
             position,
             chunk: chunks[position as usize].clone(),
@@ -109,7 +109,7 @@ impl Holdings {
 
     /// Answers an obligation on a stored copy.
     pub fn build_answer(&self, volume_id: VolumeId, obligation: &Obligation) -> AuditAnswer {
-        let chunks = &self.chunks_by_root[&obligation.version.replica_root];
+        let (chunks, _) = &*self.copies_by_root[&obligation.version.replica_root];
         let hit_positions = obligation.scan.iter().flat_map(|scan| {
             let hits = scan.positions.clone().filter(|&position| scan.is_hit(&chunks[position as usize].sealed));
             hits.take(scan.required_hit_count as usize)

@@ -26,7 +26,9 @@ impl Transition<'_> {
         if self.state.get_account(&account_id).is_none() {
             self.state.accounts.insert(account_id, Account::new(first_key));
         }
-        self.get_account_mut(&account_id).balance += amount;
+        let account = self.get_account_mut(&account_id);
+        account.balance += amount;
+        account.last_deposit_sequence = Some(sequence);
         self.outcomes.push(Outcome::Deposited { account_id, amount });
         self.require_burial();
         Ok(())

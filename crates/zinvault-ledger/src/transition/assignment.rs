@@ -5,12 +5,11 @@ use super::seals::compute_sealing_ms;
 use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::Outcome;
+use crate::parameters::{Parameters, multiply_divide};
 use crate::random::RandomStream;
 use crate::state::compute_queue_distance;
 use crate::volume::Volume;
 
-/// A small network keeps this many volumes open, so that some stay writable when a third of its operators fail.
-const MIN_OPEN_VOLUME_COUNT: usize = 16;
 /// The band has at least this many operators, if that many are eligible.
 const MIN_BAND_WIDTH: usize = 4;
 /// The attempts at rejection sampling before a draw falls back to a uniform choice.
@@ -32,11 +31,17 @@ struct Candidate {
     is_on_probation: bool,
 }
 
-/// Finds the median of `positions`, or a higher one where that leaves fewer than [`MIN_BAND_WIDTH`] at or below it.
-pub(super) fn find_reference_position(mut positions: Vec<u64>) -> u64 {
-    let Some(last_index) = positions.len().checked_sub(1) else { return 0 };
-    let index = (last_index / 2).max(MIN_BAND_WIDTH - 1).min(last_index);
-    *positions.select_nth_unstable(index).1
+/// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
+/// leaves fewer than [`MIN_BAND_WIDTH`] operators at or below it. Many small identities cannot move it.
+pub(super) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
+    queue.sort_unstable_by_key(|&(position, _)| position);
+    let total_bytes: u128 = queue.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
+    let mut cumulative_bytes = 0;
+    let median_index = queue.iter().position(|&(_, capacity_bytes)| {
+        cumulative_bytes += u128::from(capacity_bytes);
+        2 * cumulative_bytes >= total_bytes
+    });
+    median_index.map_or(0, |index| queue[index.max(MIN_BAND_WIDTH - 1).min(queue.len() - 1)].0)
 }
 
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
@@ -48,7 +53,8 @@ fn prefer_candidates(candidates: &mut Vec<&Candidate>, min_count: usize, predica
 
 /// Keeps the `candidates` that are not far ahead of their median, and returns that median.
 fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
-    let reference = find_reference_position(candidates.iter().map(|candidate| candidate.queue_position).collect());
+    let queue = candidates.iter().map(|candidate| (candidate.queue_position, candidate.capacity_bytes));
+    let reference = find_reference_position(queue.collect());
     candidates.retain(|candidate| candidate.band_position <= reference);
     reference
 }
@@ -72,12 +78,7 @@ impl Transition<'_> {
             }
         }
 
-        // A quarter of the operators' open slots stays free, or a closing volume's holders would be drawn together.
-        let slot_count = candidates.len() * self.parameters.max_open_volumes as usize;
-        let target_count = candidates.len().max(MIN_OPEN_VOLUME_COUNT).min(slot_count.div_ceil(REPLICA_COUNT + 1));
-        while self.state.count_open_volumes() < target_count
-            && let Some(holder_ids) = self.choose_holders(&candidates)
-        {
+        while let Some(holder_ids) = self.choose_holders(&candidates) {
             let volume_id = self.state.next_volume_id();
             self.state.globals.volume_count += 1;
             self.state.put_volume(Volume::new(volume_id, holder_ids, self.height(), self.now_ms()));
@@ -110,14 +111,26 @@ impl Transition<'_> {
         }
     }
 
+    /// Draws the holders of a new volume, unless enough volumes are open or too few operators can take one.
     fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
-        let parameters = self.parameters;
-        let mut band: Vec<_> =
-            candidates.iter().filter(|candidate| candidate.free_bytes >= parameters.volume_bytes).collect();
+        let Parameters { volume_bytes, max_open_volumes, .. } = *self.parameters;
+        // A quarter of the slots stays free, or the holders of a closing volume would be drawn together again.
+        let slot_count = candidates.len() as u64 * max_open_volumes;
+        let target_count = slot_count.div_ceil(REPLICA_COUNT as u64 + 1);
+        let total_bytes = candidates.iter().map(|candidate| candidate.capacity_bytes).fold(0, u64::saturating_add);
+        // Slots are divided by capacity, and a quarter of the open volumes stays free of any one operator.
+        let has_free_slot = |candidate: &&Candidate| {
+            let limit = multiply_divide(slot_count, candidate.capacity_bytes, total_bytes).min(target_count * 3 / 4);
+            candidate.open_volume_count < limit.max(1)
+        };
+
+        let mut band: Vec<_> = candidates.iter().filter(|candidate| candidate.free_bytes >= volume_bytes).collect();
         prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_on_probation);
         let reference = restrict_to_band(&mut band);
-        band.retain(|candidate| candidate.open_volume_count < parameters.max_open_volumes);
-        if band.len() < REPLICA_COUNT {
+        band.retain(has_free_slot);
+        let is_needed = (self.state.count_open_volumes() as u64) < target_count
+            || band.iter().any(|candidate| candidate.open_volume_count == 0);
+        if !is_needed || band.len() < REPLICA_COUNT {
             return None;
         }
         // Only the first holder is drawn from those without an open volume, who may all come from one closed volume.

@@ -14,6 +14,8 @@ use crate::volume::{Replica, SuspensionReason, Volume};
 
 /// The most open demands of one demander on one holder, or on one copy where receipts wait.
 const MAX_DEMANDS_PER_DEMANDER: u64 = 4;
+/// A scheduled audit gets this many deadlines, because it needs a scan and may run on idle blocks.
+const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
 /// The most copies that one scheduled audit covers.
 const MAX_COPIES_PER_AUDIT: usize = 256;
 
@@ -122,6 +124,7 @@ impl Transition<'_> {
         let (obligation_id, operator_id) = (self.state.globals.obligation_count, replica.operator_id);
         self.state.globals.obligation_count += 1;
         let (demander, deposit) = demand.unzip();
+        let deadline_factor = if demand.is_some() { 1 } else { SCHEDULED_DEADLINE_FACTOR };
         replica.obligations.push(Obligation {
             id: obligation_id,
             height: self.height(),
@@ -130,7 +133,7 @@ impl Transition<'_> {
             scan,
             demander,
             deposit: deposit.unwrap_or(0),
-            deadline_ms: self.now_ms() + self.parameters.deadline_ms(),
+            deadline_ms: self.now_ms() + deadline_factor * self.parameters.deadline_ms(),
             is_overdue: false,
         });
         self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });

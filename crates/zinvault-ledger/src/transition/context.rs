@@ -52,7 +52,9 @@ impl<'a> Transition<'a> {
         let elapsed_ms = header.timestamp_ms.saturating_sub(globals.timestamp_ms);
         globals.height = header.height;
         globals.timestamp_ms = header.timestamp_ms;
-        globals.ledger_time_ms += elapsed_ms.min(parameters.idle_interval_ms());
+        // The slow blocks of a partition without a quorum must not use up the other side's deadlines.
+        globals.ledger_time_ms +=
+            elapsed_ms.min(parent.min_delay_ms() + parameters.block_interval_ms()).min(parameters.idle_interval_ms());
         globals.history.push(parent.tip_hash());
         globals.recent_challenges.push_front((header.compute_challenge(), header.height));
         if parent.child_voters().set_id != parent.voters().set_id {

@@ -82,7 +82,8 @@ impl Transition<'_> {
         let active_bytes = operators().map(|operator| operator.active_capacity_bytes).fold(0, u64::saturating_add);
         let budget = multiply_divide(active_bytes, self.parameters.capacity_growth_ppm, PARTS_PER_MILLION);
         let queued = operators().filter(|operator| operator.is_assignable() && operator.active_capacity_bytes > 0);
-        let reference = find_reference_position(queued.map(|operator| operator.queue_position).collect());
+        let queue = queued.map(|operator| (operator.queue_position, operator.active_capacity_bytes));
+        let reference = find_reference_position(queue.collect());
         for operator_id in self.select_operators(|operator| get_pending_bytes(operator) > 0) {
             let operator = self.get_operator_mut(&operator_id);
             let old_bytes = operator.active_capacity_bytes;

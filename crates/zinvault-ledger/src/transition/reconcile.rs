@@ -21,7 +21,9 @@ impl Transition<'_> {
         let mut short_volume_ids = BTreeSet::new();
         while let Some(volume_id) = self.dirty_volume_ids.pop_first() {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
-            let is_expired = volume.expires_at_ms <= self.state.timestamp_ms();
+            // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
+            let is_expired = volume.expires_at_ms <= self.state.timestamp_ms()
+                && volume.opened_ms + self.parameters.retention_ms / 2 <= self.now_ms();
             if !is_expired {
                 self.reconcile_volume(&mut volume);
             }

@@ -87,6 +87,7 @@ impl Transition<'_> {
     /// Clears the deadlines and faults of complete copies, sets those of short ones, and records misses.
     pub(super) fn update_seal_deadlines(&mut self, volume: &mut Volume) {
         let has_repairer = !volume.repairers().is_empty();
+        let has_source = volume.count_good_copies() > 0;
         let base_ms = self.parameters.deadline_ms();
         for replica in &mut volume.replicas {
             let sealed_chunk_count = replica.version.sealed_chunk_count;
@@ -107,6 +108,9 @@ impl Transition<'_> {
                 let allowance_ms = self.compute_backlog_allowance_ms(&replica.operator_id, 0).min(base_ms);
                 let deadline_ms = append.ledger_time_ms + base_ms + allowance_ms;
                 replica.seal_deadline_ms = replica.seal_deadline_ms.max(Some(deadline_ms));
+            }
+            if !replica.is_holder() && !has_source {
+                replica.seal_deadline_ms = replica.seal_deadline_ms.max(Some(self.now_ms() + base_ms));
             }
             if *replica.seal_deadline_ms.get_or_insert(self.now_ms() + base_ms) <= self.now_ms() {
                 (replica.seal_deadline_ms, replica.fault) = (None, Some(SuspensionReason::MissedSeal));
