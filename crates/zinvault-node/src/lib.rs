@@ -3,5 +3,6 @@
 pub mod config;
 pub mod metrics;
 mod tasks;
+pub mod transfer;
 
 pub use tasks::run_blocking;

@@ -14,6 +14,8 @@ mod read;
 mod refresh;
 mod scrub;
 mod shared_tree;
+#[cfg(any(test, feature = "test-utils"))]
+pub mod test_utils;
 #[cfg(test)]
 mod tests;
 mod version;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use zinvault_seal::{Chunk, content, seal_runs};
+use zinvault_seal::{Chunk, content, seal_runs, unseal_runs};
 
 use super::ReplicaStore;
 use super::read::SealedChunks;
@@ -47,6 +47,19 @@ impl StoredVersion {
     /// Reads `positions` in order and in bounded memory. Each item holds a first position and verified chunks.
     pub fn scan_sealed(&self, positions: Range<u64>) -> impl Iterator<Item = StoreResult<(u64, SealedChunks)>> {
         split_positions(positions, SCAN_CHUNK_COUNT).map(|part| Ok((part.start, self.read_sealed(part)?)))
+    }
+
+    /// Recomputes the outboard of deal `deal_index` from the sealed chunks, which must cover the whole file.
+    pub fn compute_outboard(&self, deal_index: u32) -> StoreResult<Vec<u8>> {
+        let entry = &self.get_deal(deal_index)?.entry;
+        let mut hasher = content::OutboardHasher::default();
+        for part in self.scan_sealed(entry.first_chunk..entry.end_chunk()) {
+            let (first_position, SealedChunks { mut chunks, .. }) = part?;
+            unseal_runs(&mut self.split_into_runs(first_position, &mut chunks)?, self.files.config().seal_rounds);
+            let padded = chunks.as_flattened();
+            hasher.update(&padded[..padded.len().min((entry.size - hasher.size()) as usize)]);
+        }
+        Ok(hasher.finalize().1)
     }
 
     /// Reads every byte that this version does not share with `intact_version`, and lists what is damaged.

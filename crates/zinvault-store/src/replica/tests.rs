@@ -4,11 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng};
-use zinvault_ledger::deal::DealEntry;
-use zinvault_seal::content::{count_segments, hash_content};
-use zinvault_seal::test_data::{BOUNDARY_SIZES, generate_bytes};
-use zinvault_seal::{Chunk, ChunkRun, Hash, SealKey, merkle, pad_to_chunks, seal_runs};
+use zinvault_seal::content::count_segments;
+use zinvault_seal::test_data::BOUNDARY_SIZES;
+use zinvault_seal::{Chunk, Hash, merkle, pad_to_chunks};
 
+use super::test_utils::{SealedFile, derive_key, open_store, seal_files};
 use super::*;
 use crate::StoreError;
 
@@ -22,11 +22,11 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
-        Self { store: open_store(&directory, DEFAULT_CACHE_BYTES), directory }
+        Self { store: open_store(directory.path(), DEFAULT_CACHE_BYTES), directory }
     }
 
     fn reopen(&mut self) {
-        self.store = open_store(&self.directory, DEFAULT_CACHE_BYTES);
+        self.store = open_store(self.directory.path(), DEFAULT_CACHE_BYTES);
     }
 
     fn get_volume(&self) -> Arc<StoredVolume> {
@@ -52,67 +52,6 @@ impl Fixture {
     }
 }
 
-fn open_store(directory: &tempfile::TempDir, cache_bytes: u64) -> ReplicaStore {
-    let config = ReplicaStoreConfig {
-        replica_directory: directory.path().join("replicas"),
-        metadata_directory: directory.path().join("volumes"),
-        network_id: Hash::ZERO,
-        operator_id: OperatorId::ZERO,
-        seal_rounds: 1,
-        cache_bytes,
-    };
-    ReplicaStore::open(config).unwrap()
-}
-
-fn derive_key(entry: &DealEntry) -> SealKey {
-    SealKey::new(&Hash::ZERO, &OperatorId::ZERO.0, &entry.compute_deal_id().0, &entry.file_id)
-}
-
-#[derive(Clone)]
-struct SealedFile {
-    content: Vec<u8>,
-    entry: DealEntry,
-    outboard: Vec<u8>,
-    salt: Hash,
-    sealed: SealedChunks,
-}
-
-impl SealedFile {
-    fn new(seed: u64, size: usize, salt_byte: u8) -> Self {
-        let content = generate_bytes(seed, size);
-        let digest = hash_content(&content);
-        let entry = DealEntry {
-            account_id: Default::default(),
-            file_id: digest.file_id,
-            sha256: digest.sha256,
-            size: digest.size,
-            sequence: 0,
-            price: 1,
-            first_chunk: 0,
-            height: 1,
-            recorded_at_ms: 0,
-            expires_at_ms: 1,
-        };
-        let (salt, mut chunks) = (Hash([salt_byte; 32]), pad_to_chunks(&content));
-        let leaves =
-            seal_runs(&mut [ChunkRun { key: derive_key(&entry), salt, first_index: 0, chunks: &mut chunks }], 1);
-        Self { content, entry, outboard: digest.outboard, salt, sealed: SealedChunks { chunks, leaves } }
-    }
-
-    fn push_deal(&self, writer: &mut VersionWriter) {
-        writer.push_deal(DealEntry { first_chunk: writer.chunk_count(), ..self.entry }, &self.outboard).unwrap();
-    }
-
-    fn append_to(&self, writer: &mut VersionWriter) {
-        self.push_deal(writer);
-        writer.append_sealed(self.salt, &self.sealed.chunks, &self.sealed.leaves).unwrap();
-    }
-}
-
-fn seal_files(sizes: &[usize], salt_byte: u8) -> Vec<SealedFile> {
-    sizes.iter().map(|&size| SealedFile::new(size as u64, size, salt_byte)).collect()
-}
-
 fn pad_files(files: &[SealedFile]) -> Vec<Chunk> {
     files.iter().flat_map(|file| pad_to_chunks(&file.content)).collect()
 }
@@ -125,6 +64,7 @@ fn assert_version_holds(version: &StoredVersion, files: &[SealedFile]) {
     assert!(version.read_plaintext(start..chunk_count).unwrap() == pad_files(files)[start as usize..]);
     let prefix = version.deals().get_prefix(files.len() as u32).unwrap();
     for ((deal_index, entry), file) in version.deals().iter_from(0).zip(files) {
+        assert!(version.compute_outboard(deal_index).unwrap() == file.outboard);
         let segments = (0..count_segments(entry.size)).map(|index| version.read_segment(deal_index, index).unwrap());
         assert!(segments.map(|segment| segment.content).collect::<Vec<_>>().concat() == file.content);
         for proof in version.build_chunk_proofs(prefix.deal_count, &[entry.first_chunk, entry.end_chunk() - 1]).unwrap()
@@ -300,7 +240,7 @@ fn a_refresh_copy_wraps_survives_lost_writes_and_replaces_the_old_pack() {
 #[test]
 fn an_open_writer_survives_the_eviction_of_other_volumes() {
     let mut fixture = Fixture::new();
-    fixture.store = open_store(&fixture.directory, 0);
+    fixture.store = open_store(fixture.directory.path(), 0);
     let files = seal_files(&[300_000], 1);
     let mut open_writer = fixture.store.begin_version(VOLUME_ID, None).unwrap();
     files[0].append_to(&mut open_writer);

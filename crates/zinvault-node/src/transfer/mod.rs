@@ -1,0 +1,16 @@
+//! The peer protocol by which holders serve a volume to its repairers and to each other.
+//!
+//! A [`VolumeSource`] trusts no peer. It checks deal entries against the ledger's accumulator, plaintext and outboards
+//! against the file id, and receipt proofs against final headers, and it asks another holder after any failure.
+
+mod messages;
+mod segments;
+mod server;
+mod source;
+#[cfg(test)]
+pub(crate) mod tests;
+
+pub use messages::{PeerError, Refusal};
+pub use segments::{FetchedSegment, SegmentRange, SegmentStream};
+pub use server::serve_volumes;
+pub use source::{TransferError, VolumeSource};

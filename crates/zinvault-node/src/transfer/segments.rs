@@ -1,0 +1,172 @@
+//! A pipeline of requests that yields verified plaintext in order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use tokio_util::task::AbortOnDropHandle;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_seal::Hash;
+use zinvault_seal::content::{OutboardHasher, Subtree, count_segments};
+
+use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, PeerError, Query};
+use super::source::{TransferError, VolumeSource};
+use crate::run_blocking;
+
+const MIN_WINDOW: usize = 4;
+/// Bounds the memory of one stream to about this many MiB.
+const MAX_WINDOW: usize = 48;
+/// The window holds one request for each such part of the round-trip time, which sustains about 40 MB/s.
+const REQUEST_SPACING: Duration = Duration::from_millis(25);
+
+/// Consecutive segments of one file.
+#[derive(Debug, Clone)]
+pub struct SegmentRange {
+    pub deal_index: u32,
+    pub entry: DealEntry,
+    pub segments: Range<u64>,
+    /// Whether the first segment of the range must carry the file's outboard.
+    pub needs_outboard: bool,
+}
+
+/// One segment, verified against the file id.
+#[derive(Debug, Clone)]
+pub struct FetchedSegment {
+    pub deal_index: u32,
+    pub entry: DealEntry,
+    pub segment_index: u64,
+    /// The plaintext, without padding.
+    pub content: Vec<u8>,
+    /// See [`SegmentRange::needs_outboard`].
+    pub outboard: Option<Vec<u8>>,
+}
+
+type BatchResult = Result<Vec<FetchedSegment>, TransferError>;
+
+/// Yields the segments of a list of ranges in order. Requests proceed in the background until it is dropped.
+pub struct SegmentStream {
+    source: VolumeSource,
+    unrequested: VecDeque<SegmentRange>,
+    in_flight: VecDeque<AbortOnDropHandle<(BatchResult, Duration)>>,
+    ready: std::vec::IntoIter<FetchedSegment>,
+    /// The shortest response time so far, which excludes the queueing that the window itself causes.
+    round_trip: Option<Duration>,
+}
+
+impl VolumeSource {
+    /// Starts to fetch `ranges`. Small files share a request, and the requests are spread over the holders.
+    pub fn fetch_segments(&self, ranges: impl IntoIterator<Item = SegmentRange>) -> SegmentStream {
+        let mut stream = SegmentStream {
+            source: self.clone(),
+            unrequested: ranges.into_iter().filter(|range| !range.segments.is_empty()).collect(),
+            in_flight: VecDeque::new(),
+            ready: Default::default(),
+            round_trip: None,
+        };
+        stream.fill_window();
+        stream
+    }
+
+    /// Fills in the content of each of `batch`, and each outboard that is `Some`.
+    async fn fetch_batch(&self, batch: Vec<FetchedSegment>) -> BatchResult {
+        // The outboard of a file of one segment is computed from its content. A batch has at most one other.
+        let large_index = batch.iter().position(needs_fetched_outboard);
+        let fetch_outboard = async {
+            let Some(segment) = large_index.map(|index| &batch[index]) else { return Ok(None) };
+            self.fetch_outboard(segment.deal_index, segment.entry).await.map(Some)
+        };
+        let fetch_contents = self.try_peers(|peer| {
+            let batch = batch.clone();
+            async move {
+                let contents =
+                    self.request(peer, Query::Segments(batch.iter().map(describe_segment).collect())).await?;
+                run_blocking(move || verify_contents(batch, contents)).await
+            }
+        });
+        let (outboard, mut segments) = futures::try_join!(fetch_outboard, fetch_contents)?;
+        if let Some(index) = large_index {
+            segments[index].outboard = outboard;
+        }
+        Ok(segments)
+    }
+}
+
+impl SegmentStream {
+    /// Returns the next segment, or `None` after the last one. Drop the stream after an error or a cancellation.
+    pub async fn next_segment(&mut self) -> Result<Option<FetchedSegment>, TransferError> {
+        if self.ready.as_slice().is_empty()
+            && let Some(task) = self.in_flight.pop_front()
+        {
+            let (result, duration) = match task.await {
+                Ok(output) => output,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                Err(_runtime_shutdown) => std::future::pending().await,
+            };
+            self.ready = result?.into_iter();
+            self.round_trip = Some(self.round_trip.map_or(duration, |shortest| shortest.min(duration)));
+            self.fill_window();
+        }
+        Ok(self.ready.next())
+    }
+
+    fn fill_window(&mut self) {
+        let window = self.round_trip.unwrap_or_default().div_duration_f32(REQUEST_SPACING) as usize;
+        while self.in_flight.len() < window.clamp(MIN_WINDOW, MAX_WINDOW) && !self.unrequested.is_empty() {
+            let (source, batch) = (self.source.clone(), self.take_batch());
+            self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                let start = Instant::now();
+                (source.fetch_batch(batch).await, start.elapsed())
+            })));
+        }
+    }
+
+    /// Takes as many segments as one response can hold, with empty contents.
+    fn take_batch(&mut self) -> Vec<FetchedSegment> {
+        let (mut batch, mut content_length) = (Vec::new(), 0);
+        while let Some(range) = self.unrequested.front_mut() {
+            let (deal_index, entry, segment_index) = (range.deal_index, range.entry, range.segments.start);
+            let outboard = range.needs_outboard.then(Vec::new);
+            let segment = FetchedSegment { deal_index, entry, segment_index, content: Vec::new(), outboard };
+            content_length += Subtree::for_segment(entry.size, segment_index).map_or(0, |subtree| subtree.byte_count());
+            let is_full = batch.len() == MAX_ITEM_COUNT || content_length > MAX_CONTENT_LENGTH;
+            if is_full || (needs_fetched_outboard(&segment) && !batch.is_empty()) {
+                break;
+            }
+            batch.push(segment);
+            (range.segments.start, range.needs_outboard) = (segment_index + 1, false);
+            if range.segments.is_empty() {
+                self.unrequested.pop_front();
+            }
+        }
+        batch
+    }
+}
+
+fn needs_fetched_outboard(segment: &FetchedSegment) -> bool {
+    segment.outboard.is_some() && count_segments(segment.entry.size) > 1
+}
+
+fn describe_segment(segment: &FetchedSegment) -> (FileRef, u64) {
+    (FileRef { deal_index: segment.deal_index, file_id: segment.entry.file_id }, segment.segment_index)
+}
+
+fn verify_contents(
+    mut batch: Vec<FetchedSegment>,
+    contents: Vec<(Vec<u8>, Vec<Hash>)>,
+) -> Result<Vec<FetchedSegment>, PeerError> {
+    if contents.len() != batch.len() {
+        return Err(PeerError::invalid(format_args!("it has {} segments, expected {}", contents.len(), batch.len())));
+    }
+    for (segment, (content, path)) in batch.iter_mut().zip(contents) {
+        Subtree::for_segment(segment.entry.size, segment.segment_index)
+            .and_then(|subtree| subtree.verify(&segment.entry.file_id, &content, &path))
+            .map_err(PeerError::invalid)?;
+        if segment.outboard.is_some() && !needs_fetched_outboard(segment) {
+            let mut hasher = OutboardHasher::default();
+            hasher.update(&content);
+            segment.outboard = Some(hasher.finalize().1);
+        }
+        segment.content = content;
+    }
+    Ok(batch)
+}

@@ -1,0 +1,96 @@
+//! Answers peers from the replica store. It needs no ledger state, so it also serves while the node catches up.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::codec;
+use zinvault_net::{Network, Protocol};
+use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume};
+
+use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
+use crate::run_blocking;
+
+/// The requests of one protocol that are answered at a time. Further ones wait in the network's queue for each peer.
+const WORKER_COUNT: usize = 4;
+
+/// Serves the replica protocol until the future is dropped.
+pub async fn serve_volumes(network: Network, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
+    serve_protocol(network, Protocol::Replica, replicas, answer_request).await
+}
+
+/// Answers each request of `protocol` with `answer`, on a blocking thread.
+pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: BorshSerialize + 'static>(
+    network: Network,
+    protocol: Protocol,
+    replicas: Arc<ReplicaStore>,
+    answer: fn(&ReplicaStore, R) -> Result<T, Refusal>,
+) -> anyhow::Result<()> {
+    let run_worker = || async {
+        loop {
+            let inbound = network.next_request(protocol).await;
+            let Ok(request) = codec::decode(&inbound.body, MAX_REQUEST_LENGTH) else {
+                network.report_misbehavior(inbound.peer);
+                continue;
+            };
+            let replicas = replicas.clone();
+            inbound.responder.respond(run_blocking(move || codec::encode(&answer(&replicas, request))).await);
+        }
+    };
+    futures::future::join_all((0..WORKER_COUNT).map(|_| run_worker())).await;
+    Ok(())
+}
+
+/// Encodes as its content alone, since the query determines the variant.
+enum Response {
+    DealEntries(Vec<zinvault_ledger::deal::DealEntry>),
+    SavedProofs(Vec<zinvault_ledger::saved::SavedProof>),
+    Outboard(Vec<u8>),
+    Segments(Vec<(Vec<u8>, Vec<zinvault_seal::Hash>)>),
+}
+
+impl BorshSerialize for Response {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match self {
+            Self::DealEntries(entries) => entries.serialize(writer),
+            Self::SavedProofs(proofs) => proofs.serialize(writer),
+            Self::Outboard(bytes) => bytes.serialize(writer),
+            Self::Segments(segments) => segments.serialize(writer),
+        }
+    }
+}
+
+fn answer_request(replicas: &ReplicaStore, request: Request) -> Result<Response, Refusal> {
+    let volume = replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored)?;
+    Ok(match request.query {
+        Query::DealEntries { prefix, first_index } => {
+            let deals = volume.find_version_with(&prefix).ok_or(Refusal::NotStored)?.deals();
+            let entry_count = (prefix.deal_count.saturating_sub(first_index) as usize).min(MAX_ITEM_COUNT);
+            Response::DealEntries(deals.iter_from(first_index).take(entry_count).map(|(_, entry)| *entry).collect())
+        }
+        Query::SavedProofs { min_chunk_count } => {
+            Response::SavedProofs(volume.list_saved_proofs(min_chunk_count).take(MAX_ITEM_COUNT).cloned().collect())
+        }
+        Query::Outboard { file, offset } => {
+            let byte_range = offset..offset.saturating_add(MAX_CONTENT_LENGTH as u64);
+            Response::Outboard(find_version(&volume, file)?.read_unverified_outboard(file.deal_index, byte_range)?)
+        }
+        Query::Segments(requested) if requested.len() > MAX_ITEM_COUNT => return Err(Refusal::TooLarge),
+        Query::Segments(requested) => {
+            let mut remaining_length = MAX_CONTENT_LENGTH;
+            let segments = requested.into_iter().map(|(file, segment_index)| {
+                let segment = find_version(&volume, file)?.read_segment(file.deal_index, segment_index)?;
+                remaining_length = remaining_length.checked_sub(segment.content.len()).ok_or(Refusal::TooLarge)?;
+                Ok((segment.content, segment.path))
+            });
+            Response::Segments(segments.collect::<Result<_, Refusal>>()?)
+        }
+    })
+}
+
+/// Finds the longest version that has `file`.
+fn find_version(volume: &StoredVolume, file: FileRef) -> Result<&Arc<StoredVersion>, Refusal> {
+    (volume.versions().iter())
+        .filter(|version| version.deals().get(file.deal_index).is_some_and(|entry| entry.file_id == file.file_id))
+        .max_by_key(|version| version.chunk_count())
+        .ok_or(Refusal::NotStored)
+}

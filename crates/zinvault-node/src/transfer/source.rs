@@ -1,0 +1,214 @@
+//! Verified requests for one volume, with load balancing and failover among its holders.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::{DealEntry, VolumePrefix};
+use zinvault_ledger::header::Header;
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::state::State;
+use zinvault_net::{Network, Protocol};
+use zinvault_seal::content::{get_outboard_length, verify_outboard};
+use zinvault_seal::merkle::{self, Accumulator};
+
+use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, PeerError, Query, Refusal, Request, send_request};
+use crate::run_blocking;
+
+/// The time that a request may take beyond the link delays of the dial and of its own round trip.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(8);
+/// The pages of deal entries or of an outboard that are requested at a time.
+const PAGE_WINDOW: usize = 8;
+
+/// Why no holder supplied the requested data.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error("volume {volume_id} has no other holder to fetch from")]
+    NoPeers { volume_id: VolumeId },
+    #[error("all {peer_count} other holders of volume {volume_id} failed, the last one with: {last_error}")]
+    AllPeersFailed { volume_id: VolumeId, peer_count: usize, last_error: PeerError },
+}
+
+struct Peer {
+    key: PublicKey,
+    /// A moving average of the response time. A failure counts as a timeout.
+    latency: Option<Duration>,
+    /// Has one more owner for each request in flight.
+    in_flight: Arc<()>,
+}
+
+/// The other holders of one volume. Clones share what is known of the holders' speed.
+#[derive(Clone)]
+pub struct VolumeSource {
+    network: Network,
+    volume_id: VolumeId,
+    timeout: Duration,
+    peers: Arc<Mutex<Vec<Peer>>>,
+}
+
+impl VolumeSource {
+    /// Fetches from those of `holder_ids` that are registered in `state`, except this node.
+    pub fn new(network: &Network, state: &State, volume_id: VolumeId, holder_ids: &[OperatorId]) -> Self {
+        let keys = holder_ids.iter().filter_map(|holder_id| Some(state.get_operator(holder_id)?.keys.transport_key));
+        let timeout = TRANSFER_TIMEOUT + Duration::from_millis(8 * state.parameters().delay_bound_ms);
+        Self::from_keys(network, volume_id, keys, timeout)
+    }
+
+    pub(crate) fn from_keys(
+        network: &Network,
+        volume_id: VolumeId,
+        keys: impl Iterator<Item = PublicKey>,
+        timeout: Duration,
+    ) -> Self {
+        let keys = keys.filter(|key| *key != network.local_key());
+        let peers: Vec<Peer> = keys.map(|key| Peer { key, latency: None, in_flight: Arc::default() }).collect();
+        peers.iter().for_each(|peer| network.connect(peer.key));
+        Self { network: network.clone(), volume_id, timeout, peers: Arc::new(Mutex::new(peers)) }
+    }
+
+    /// Fetches the entries that extend the accumulator `known` to `target`.
+    pub async fn fetch_deal_entries(
+        &self,
+        known: Accumulator,
+        target: VolumePrefix,
+    ) -> Result<Vec<DealEntry>, TransferError> {
+        let known = &known;
+        self.try_peers(|peer| async move {
+            let first_indices = (known.leaf_count() as u32..target.deal_count).step_by(MAX_ITEM_COUNT);
+            let queries = first_indices.map(|first_index| Query::DealEntries { prefix: target, first_index });
+            let entries: Vec<DealEntry> = self.request_pages(peer, queries.collect(), MAX_ITEM_COUNT).await?;
+            let mut accumulator = known.clone();
+            run_blocking(move || {
+                entries.iter().for_each(|entry| accumulator.push(entry.compute_leaf()));
+                let (root, expected) = (accumulator.compute_root(), target.deal_root);
+                (root == expected).then_some(entries).ok_or_else(|| {
+                    PeerError::invalid(format_args!("the entries have root {root}, expected {expected}"))
+                })
+            })
+            .await
+        })
+        .await
+    }
+
+    /// Fetches the outboard of the file of `entry`.
+    pub async fn fetch_outboard(&self, deal_index: u32, entry: DealEntry) -> Result<Vec<u8>, TransferError> {
+        let file = FileRef { deal_index, file_id: entry.file_id };
+        self.try_peers(|peer| async move {
+            let offsets = (0..get_outboard_length(entry.size)).step_by(MAX_CONTENT_LENGTH);
+            let queries = offsets.map(|offset| Query::Outboard { file, offset });
+            let outboard = self.request_pages(peer, queries.collect(), MAX_CONTENT_LENGTH).await?;
+            let verify = move || verify_outboard(&entry.file_id, entry.size, &outboard).map(|()| outboard);
+            run_blocking(verify).await.map_err(PeerError::invalid)
+        })
+        .await
+    }
+
+    /// Fetches the receipt proofs whose `saved_chunk_count` is in `chunk_counts`, from a holder that has the last one.
+    ///
+    /// `read_header` returns the header of a final block. It runs on a blocking thread.
+    pub async fn fetch_saved_proofs(
+        &self,
+        chunk_counts: RangeInclusive<u64>,
+        read_header: impl Fn(Height) -> Option<Header> + Clone + Send + Sync + 'static,
+    ) -> Result<Vec<SavedProof>, TransferError> {
+        let ((first_count, last_count), volume_id) = (chunk_counts.into_inner(), self.volume_id);
+        let read_header = &read_header;
+        self.try_peers(|peer| async move {
+            let (mut proofs, mut min_chunk_count) = (Vec::new(), first_count);
+            while min_chunk_count <= last_count {
+                let mut page: Vec<SavedProof> = self.request(peer, Query::SavedProofs { min_chunk_count }).await?;
+                page.retain(|proof| (min_chunk_count..=last_count).contains(&proof.saved.saved_chunk_count));
+                min_chunk_count = page.last().ok_or(Refusal::NotStored)?.saved.saved_chunk_count + 1;
+                let read_header = read_header.clone();
+                let verify = move || verify_saved_proofs(volume_id, &page, read_header).map(|()| page);
+                proofs.extend(run_blocking(verify).await?);
+            }
+            Ok(proofs)
+        })
+        .await
+    }
+
+    pub(super) async fn request<T: BorshDeserialize>(&self, peer: PublicKey, query: Query) -> Result<T, PeerError> {
+        let request = Request { volume_id: self.volume_id, query };
+        send_request(&self.network, peer, Protocol::Replica, &request, self.timeout).await
+    }
+
+    /// Runs `fetch` on each peer in turn until it succeeds, starting with the one that should finish first.
+    pub(super) async fn try_peers<T, F: Future<Output = Result<T, PeerError>>>(
+        &self,
+        fetch: impl Fn(PublicKey) -> F,
+    ) -> Result<T, TransferError> {
+        let volume_id = self.volume_id;
+        let mut failure = TransferError::NoPeers { volume_id };
+        let mut tried_indices = Vec::new();
+        while let Some((index, key, _in_flight)) = self.select_peer(&tried_indices) {
+            tried_indices.push(index);
+            let start = Instant::now();
+            let result = fetch(key).await;
+            self.record_latency(index, if result.is_ok() { start.elapsed() } else { self.timeout });
+            match result {
+                Ok(value) => return Ok(value),
+                Err(last_error) => {
+                    tracing::debug!(volume_id, peer = %key, error = %last_error, "a holder failed a request");
+                    failure = TransferError::AllPeersFailed { volume_id, peer_count: tried_indices.len(), last_error };
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    fn select_peer(&self, tried_indices: &[usize]) -> Option<(usize, PublicKey, Arc<()>)> {
+        let estimate_cost = |peer: &Peer| {
+            let queue_length = Arc::strong_count(&peer.in_flight) as u32;
+            (!self.network.is_connected(&peer.key), peer.latency.unwrap_or(Duration::from_millis(1)) * queue_length)
+        };
+        let peers = self.peers.lock();
+        let untried = peers.iter().enumerate().filter(|(index, _)| !tried_indices.contains(index));
+        untried
+            .min_by_key(|(_, peer)| estimate_cost(peer))
+            .map(|(index, peer)| (index, peer.key, peer.in_flight.clone()))
+    }
+
+    fn record_latency(&self, peer_index: usize, sample: Duration) {
+        let latency = &mut self.peers.lock()[peer_index].latency;
+        *latency = Some(latency.map_or(sample, |average| (average + sample) / 2));
+    }
+
+    async fn request_pages<T: BorshDeserialize>(
+        &self,
+        peer: PublicKey,
+        queries: Vec<Query>,
+        max_page_length: usize,
+    ) -> Result<Vec<T>, PeerError> {
+        let pages = stream::iter(queries).map(|query| async move {
+            let mut page: Vec<T> = self.request(peer, query).await?;
+            page.truncate(max_page_length);
+            Ok(page)
+        });
+        pages.buffered(PAGE_WINDOW).try_concat().await
+    }
+}
+
+fn verify_saved_proofs(
+    volume_id: VolumeId,
+    proofs: &[SavedProof],
+    read_header: impl Fn(Height) -> Option<Header>,
+) -> Result<(), PeerError> {
+    if !proofs.is_sorted_by(|left, right| left.saved.saved_chunk_count < right.saved.saved_chunk_count) {
+        return Err(PeerError::invalid("the receipt proofs are not in ascending order"));
+    }
+    proofs.iter().try_for_each(|proof| {
+        let (height, leaf, index) = (proof.outcome_height, proof.saved.compute_leaf(), proof.outcome_index.into());
+        let is_in_block = read_header(height).is_some_and(|header| {
+            merkle::verify_path(&header.outcomes_root, leaf, index, header.outcome_count.into(), &proof.path)
+        });
+        (is_in_block && proof.saved.volume_id == volume_id).then_some(()).ok_or_else(|| {
+            PeerError::invalid(format_args!("a receipt proof matches no outcome of the final block at height {height}"))
+        })
+    })
+}

@@ -1,0 +1,130 @@
+//! Fetches a volume over loopback from honest, damaged and lying holders.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinvault_ledger::crypto::Keyring;
+use zinvault_net::{Network, NetworkConfig, Protocol};
+use zinvault_seal::Hash;
+use zinvault_seal::content::count_segments;
+use zinvault_seal::test_data::BOUNDARY_SIZES;
+use zinvault_store::replica::test_utils::{SealedFile, open_store, seal_files};
+use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, StoredVersion};
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+fn start_network(seed_byte: u8) -> Network {
+    let config = NetworkConfig {
+        network_id: Hash::ZERO,
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        advertise_address: None,
+        bootstrap_addresses: Vec::new(),
+        max_connection_count: 8,
+        block_interval: Duration::from_secs(10),
+        faults: None,
+    };
+    let (network, service) = Network::start(config, &Keyring::from_seed(&[seed_byte; 32])).unwrap();
+    tokio::spawn(service);
+    network
+}
+
+fn introduce_peers(network: &Network, peers: &[&Network]) {
+    network.set_addresses(peers.iter().map(|peer| (peer.local_key(), peer.listen_address().to_string())));
+}
+
+/// A node that serves `files` as volume 0.
+pub(crate) struct TestHolder {
+    pub directory: tempfile::TempDir,
+    pub network: Network,
+    pub replicas: Arc<ReplicaStore>,
+    pub version: Arc<StoredVersion>,
+}
+
+impl TestHolder {
+    pub fn start(seed_byte: u8, files: &[SealedFile]) -> Self {
+        let (directory, network) = (tempfile::tempdir().unwrap(), start_network(seed_byte));
+        let replicas = Arc::new(open_store(directory.path(), DEFAULT_CACHE_BYTES));
+        let mut writer = replicas.begin_version(0, None).unwrap();
+        files.iter().for_each(|file| file.append_to(&mut writer));
+        tokio::spawn(serve_volumes(network.clone(), replicas.clone()));
+        Self { directory, network, replicas, version: writer.commit().unwrap() }
+    }
+
+    pub fn create_source(&self, peers: &[&Network]) -> VolumeSource {
+        introduce_peers(&self.network, peers);
+        VolumeSource::from_keys(&self.network, 0, peers.iter().map(|peer| peer.local_key()), TIMEOUT)
+    }
+}
+
+/// Starts a peer that relays the responses of `honest` with their last byte altered.
+fn start_lying_peer(honest: &Network) -> Network {
+    let (network, honest_key) = (start_network(9), honest.local_key());
+    introduce_peers(&network, &[honest]);
+    let relay = network.clone();
+    tokio::spawn(async move {
+        loop {
+            let inbound = relay.next_request(Protocol::Replica).await;
+            let mut response =
+                relay.request(honest_key, Protocol::Replica, inbound.body, TIMEOUT).await.unwrap().to_vec();
+            *response.last_mut().unwrap() ^= 1;
+            inbound.responder.respond(response);
+        }
+    });
+    network
+}
+
+fn list_ranges(version: &StoredVersion) -> impl Iterator<Item = SegmentRange> {
+    version.deals().iter_from(0).map(|(deal_index, &entry)| SegmentRange {
+        deal_index,
+        entry,
+        segments: 0..count_segments(entry.size),
+        needs_outboard: true,
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() {
+    let tiny_files = (0..messages::MAX_ITEM_COUNT as u64 + 5).map(|seed| SealedFile::new(seed, 9, 1));
+    let files: Vec<_> = tiny_files.chain(seal_files(&BOUNDARY_SIZES, 1)).collect();
+    let (honest, damaged) = (TestHolder::start(1, &files), TestHolder::start(2, &files));
+    std::fs::remove_dir_all(damaged.directory.path()).unwrap();
+    let (liar, repairer) = (start_lying_peer(&honest.network), TestHolder::start(3, &[]));
+    let source = repairer.create_source(&[&liar, &damaged.network, &honest.network]);
+
+    let deals = honest.version.deals();
+    let (known, target) = (deals.get_accumulator(3).unwrap(), deals.get_prefix(deals.deal_count()).unwrap());
+    let entries = source.fetch_deal_entries(known, target).await.unwrap();
+    assert!(entries.iter().eq(deals.iter_from(3).map(|(_, entry)| entry)));
+
+    let mut stream = source.fetch_segments(list_ranges(&honest.version));
+    for file in &files {
+        let mut content = Vec::new();
+        for segment_index in 0..count_segments(file.entry.size) {
+            let segment = stream.next_segment().await.unwrap().unwrap();
+            assert!(segment.outboard.as_ref() == (segment_index == 0).then_some(&file.outboard));
+            content.extend(segment.content);
+        }
+        assert!(content == file.content);
+    }
+    assert!(stream.next_segment().await.unwrap().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn altered_entries_outboards_and_segments_are_rejected() {
+    let honest = TestHolder::start(1, &seal_files(&[1_100_000], 1));
+    let (liar, repairer) = (start_lying_peer(&honest.network), TestHolder::start(3, &[]));
+    let (source, deals) = (repairer.create_source(&[&liar]), honest.version.deals());
+    let ranges = list_ranges(&honest.version).map(|range| SegmentRange { needs_outboard: false, ..range });
+    for error in [
+        source.fetch_deal_entries(Default::default(), deals.get_prefix(1).unwrap()).await.err(),
+        source.fetch_outboard(0, *deals.get(0).unwrap()).await.err(),
+        source.fetch_segments(ranges).next_segment().await.err(),
+    ] {
+        assert!(
+            matches!(error, Some(TransferError::AllPeersFailed { last_error: PeerError::Invalid(_), .. })),
+            "{error:?}"
+        );
+    }
+}
