@@ -210,6 +210,7 @@ impl Operator {
 
     /// Returns whether the operator may be assigned new copies, given free capacity.
     pub fn is_assignable(&self) -> bool {
-        self.membership == Membership::Active && !self.is_suspended && !self.is_disk_full
+        let has_capacity = self.active_capacity_bytes > 0 && !self.is_disk_full;
+        self.membership == Membership::Active && !self.is_suspended && has_capacity
     }
 }

@@ -81,7 +81,7 @@ impl Transition<'_> {
         let pending_bytes = operators().map(get_pending_bytes).fold(0, u64::saturating_add);
         let active_bytes = operators().map(|operator| operator.active_capacity_bytes).fold(0, u64::saturating_add);
         let budget = multiply_divide(active_bytes, self.parameters.capacity_growth_ppm, PARTS_PER_MILLION);
-        let queued = operators().filter(|operator| operator.is_assignable() && operator.active_capacity_bytes > 0);
+        let queued = operators().filter(|operator| operator.is_assignable());
         let queue = queued.map(|operator| (operator.queue_position, operator.active_capacity_bytes));
         let reference = find_reference_position(queue.collect());
         for operator_id in self.select_operators(|operator| get_pending_bytes(operator) > 0) {

@@ -186,10 +186,11 @@ fn junk_changes_neither_block_shares_nor_the_block_interval() {
     let base = start_chain();
     let volume_id = base.find_writable_volume().unwrap();
     let (mut junk_win_count, mut total_delay_ms) = (0, 0);
+    let template = base.run_lottery();
     for seed in 0..BLOCK_COUNT {
         let mut chain = base.clone();
         let batch = chain.build_upload(derive_account_id(0), volume_id, &generate_file(seed, 16 << 10));
-        include_batch(&mut chain, batch);
+        chain.adopt_block(&chain.build_block(template.clone(), vec![batch]).applied);
         let winner = chain.run_lottery();
         junk_win_count += u64::from(get_volume(&chain, volume_id).holder_ids().contains(&winner.producer_id));
         total_delay_ms += winner.timestamp_ms - chain.state.timestamp_ms();

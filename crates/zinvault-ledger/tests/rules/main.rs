@@ -1,4 +1,12 @@
 //! Tests of the ledger's rules through its public interface, on chains with really sealed tickets.
 
+mod assignment;
+mod audits;
 mod blocks;
+mod conservation;
+mod deals;
+mod formats;
+mod membership;
+mod repair;
+mod seals;
 mod support;

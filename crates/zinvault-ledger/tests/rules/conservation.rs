@@ -1,0 +1,152 @@
+//! Random records, failures and reorgs. After every block, credits are conserved, derived sums are right, and a node
+//! that starts from a snapshot computes the same block.
+
+use rand::prelude::*;
+use zinvault_ledger::Hash;
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, OperatorAction, ProvenKeys};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::execute_block;
+use zinvault_ledger::volume::ReplicaStatus;
+
+use crate::support::*;
+
+const ACCOUNT_COUNT: usize = 4;
+
+fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatch> {
+    let account_index = random.random_range(0..ACCOUNT_COUNT);
+    let account_id = derive_account_id(account_index);
+    let operator = chain.state.list_operators().choose(random)?.clone();
+    let volume = chain.state.list_volumes().choose(random)?.clone();
+    let replica = volume.replicas.choose(random)?;
+    let (volume_id, holder_id, replica_root) = (volume.id, replica.operator_id, replica.version.replica_root);
+    let amount = random.random_range(0..INITIAL_BALANCE / 2);
+    Some(match random.random_range(0..100) {
+        0..40 => chain.build_upload(account_id, volume_id, &vec![0; random.random_range(0..3_000)]),
+        40..46 => {
+            chain.sign_deposit(derive_account_keyring(account_index).public_key(), amount, random.random_range(1..4))
+        }
+        46..54 => chain.sign_account_action(account_id, AccountAction::Withdraw { amount, reference: String::new() }),
+        54..66 => sign_demand(chain, operator.id, volume_id, holder_id),
+        66..72 => {
+            let demand = AuditDemand { volume_id, holder_id, positions: Vec::new() };
+            chain.sign_account_action(account_id, AccountAction::DemandAudit(demand))
+        }
+        72..79 => chain.sign_operator_action(holder_id, OperatorAction::ReportLoss { volume_id, replica_root }),
+        79..83 => chain.sign_operator_action(operator.id, OperatorAction::SetDiskFull(random.random_bool(0.3))),
+        83..86 => {
+            let keyring = derive_operator_keyring(random.random_range(6..12));
+            let keys = ProvenKeys::new(chain.state.network_id(), &keyring, &account_id);
+            chain.add_keyring(keyring);
+            chain.sign_account_action(account_id, AccountAction::RegisterOperator { keys, profile: build_profile(0) })
+        }
+        // Operator 0 stays honest and online, so that there is always a producer.
+        _ if [operator.id, holder_id].contains(&derive_operator_id(0)) => return None,
+        86 => chain.sign_account_action(operator.owner_id, AccountAction::ExitOperator { operator_id: operator.id }),
+        87..90 => {
+            let mut chunks = chain.holdings.extend_copy(&holder_id, &volume, Hash::ZERO);
+            chunks.first_mut()?.sealed.fill(0);
+            let record = chain.holdings.store_copy(&holder_id, &volume, chunks);
+            chain.sign_seals(holder_id, vec![record])
+        }
+        _ => chain.sign_operator_action(operator.id, OperatorAction::ReportBadChunk(Box::new(find_bad_chunk(chain)?))),
+    })
+}
+
+fn find_bad_chunk(chain: &TestChain) -> Option<BadChunkReport> {
+    let volumes = chain.state.list_volumes().filter(|volume| !volume.is_founding());
+    let copies =
+        volumes.flat_map(|volume| volume.replicas.iter().map(|copy| (volume.id, copy.operator_id, copy.version)));
+    copies.filter(|(.., version)| version.sealed_chunk_count > 0).find_map(|(volume_id, holder_id, version)| {
+        let proof = chain.holdings.prove_chunk(volume_id, &version, 0);
+        let (replica_root, plaintext) = (version.replica_root, vec![0; proof.deal.entry.size.min(1_024) as usize]);
+        (*proof.chunk.sealed == [0; 1_024]).then_some(BadChunkReport {
+            volume_id,
+            holder_id,
+            replica_root,
+            proof,
+            plaintext,
+        })
+    })
+}
+
+fn assert_consistent(state: &State) {
+    for operator in state.list_operators() {
+        let copies: Vec<_> = state.list_volumes().filter_map(|volume| volume.find_replica(&operator.id)).collect();
+        let sealed_counts = copies.iter().filter(|copy| copy.is_holder()).map(|copy| copy.version.sealed_chunk_count);
+        let sealed_bytes: u64 = sealed_counts.map(|count| state.parameters().compute_counted_bytes(count)).sum();
+        assert_eq!(operator.usage.sealed_bytes, sealed_bytes);
+        assert_eq!(state.list_operator_volumes(&operator.id).count(), copies.len());
+    }
+    for volume in state.list_volumes() {
+        assert!(volume.replicas.len() <= 6);
+        for (index, replica) in volume.replicas.iter().enumerate() {
+            assert_eq!(replica.status == ReplicaStatus::Repairing, index >= 3);
+            assert!(volume.replicas[..index].iter().all(|earlier| earlier.operator_id != replica.operator_id));
+            let is_complete = replica.version.sealed_chunk_count == volume.prefix.chunk_count;
+            assert!(is_complete || replica.seal_deadline_ms.is_some() || replica.fault.is_some(), "{volume:?}");
+        }
+    }
+}
+
+/// Returns the outcomes of all blocks, reverted ones included.
+fn run_random_chain(seed: u64) -> Vec<Outcome> {
+    println!("seed {seed}");
+    let parameters = Parameters {
+        volume_bytes: 4_096,
+        refresh_window_chunks: 1,
+        epoch_length: 8,
+        deadline_intervals: 4,
+        grace_intervals: 2,
+        void_intervals: 5,
+        audit_period_intervals: 20,
+        unbonding_intervals: 3,
+        volume_age_intervals: 30,
+        retention_ms: 90_000,
+        ..build_parameters()
+    };
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut chain = TestChain::new(parameters, 7, ACCOUNT_COUNT);
+    let (mut ancestors, mut outcomes) = (Vec::new(), Vec::new());
+    let mut restored_state = chain.state.clone();
+    while chain.state.get_volume(0).is_some() {
+        if random.random_bool(0.05) && ancestors.len() > 6 {
+            (chain, restored_state) = ancestors.split_off(ancestors.len() - random.random_range(1..=6)).remove(0);
+        }
+        ancestors.push((chain.clone(), restored_state.clone()));
+        if random.random_bool(0.12) {
+            chain.offline_ids = (1..12).filter(|_| random.random_bool(0.4)).map(derive_operator_id).collect();
+        }
+        let batches = (0..4).filter_map(|_| draw_batch(&mut chain, &mut random)).collect();
+        let is_sealing_stalled = (40..48).contains(&chain.state.height());
+        let built = if is_sealing_stalled { chain.produce_block(batches) } else { chain.run_block(batches) };
+
+        let expected_sum =
+            built.applied.outcomes.iter().fold(restored_state.sum_credits(), |sum, outcome| match outcome {
+                Outcome::Deposited { amount, .. } => sum + amount,
+                Outcome::Withdrawn { amount, .. } => sum - amount,
+                _ => sum,
+            });
+        assert_eq!(chain.state.sum_credits(), expected_sum);
+        assert_consistent(&chain.state);
+        execute_block(&restored_state, &built.block, &built.batches).unwrap();
+        restored_state =
+            State::from_snapshot(&chain.genesis, built.block.header(), &chain.state.encode_snapshot()).unwrap();
+        outcomes.extend(built.applied.outcomes);
+    }
+    outcomes
+}
+
+/// `ZINVAULT_TEST_SEEDS` raises the number of seeds.
+#[test]
+fn credits_are_conserved_across_random_records_and_reorgs() {
+    const OUTCOME_VARIANT_COUNT: usize = 22;
+
+    let seed_count = std::env::var("ZINVAULT_TEST_SEEDS").map_or(6, |text| text.parse().unwrap());
+    let variants: std::collections::HashSet<_> =
+        (0..seed_count).flat_map(run_random_chain).map(|outcome| std::mem::discriminant(&outcome)).collect();
+    assert_eq!(variants.len(), OUTCOME_VARIANT_COUNT, "the runs must reach every kind of outcome");
+}
