@@ -132,6 +132,11 @@ impl Accumulator {
         self.leaf_count += 1;
     }
 
+    /// Lists the peaks with their hashes, from left to right.
+    pub fn list_peak_nodes(&self) -> impl Iterator<Item = (NodeId, Hash)> {
+        list_peaks(self.leaf_count).zip(self.peaks.iter().copied())
+    }
+
     /// Computes the root.
     pub fn compute_root(&self) -> Hash {
         fold_peaks(&self.peaks)
