@@ -1,4 +1,24 @@
 //! Zinvault's lottery, witnesses, fork choice, finality and sync, without I/O.
 
 pub mod duties;
+mod action;
+mod backend;
+mod chain_block;
+mod config;
 pub mod finality;
+mod message;
+mod storage;
+mod view;
+
+pub use self::action::{Action, PeerId};
+pub use self::backend::{Backend, RealBackend};
+pub use self::chain_block::{ChainBlock, StoredBlock};
+pub use self::config::{EngineConfig, LocalTicket, Restart};
+pub use self::finality::Delivery;
+pub use self::message::{
+    MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status, Topic, Verdict,
+};
+pub use self::storage::{
+    ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,
+};
+pub use self::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zinvault_seal::{Hash, merkle};
 
 use crate::certificate::{BlockRef, Certificate, CertificateError};
-use crate::crypto::verify_signatures;
+use crate::crypto::{SignatureCheck, verify_signatures};
 use crate::header::{Header, SignedHeader};
 use crate::ids::{Height, NetworkId};
 use crate::voters::{VoterSet, sum_weights};
@@ -46,13 +46,18 @@ pub struct FinalityProof {
 
 impl FinalityProof {
     /// Checks that a quorum of `voters` finalized `header`, but not that `voters` is a real set of this network.
-    fn verify_consistency(&self, network_id: &NetworkId) -> Result<(), ChainProofError> {
+    fn verify_consistency(
+        &self,
+        network_id: &NetworkId,
+        verify_votes: impl FnOnce(&[SignatureCheck]) -> bool,
+    ) -> Result<(), ChainProofError> {
         if self.certificate.target != BlockRef::from(&self.header)
             || self.header.voter_set_hash != self.voters.compute_hash()
         {
             return Err(ChainProofError::HeaderMismatch { height: self.header.height });
         }
-        Ok(self.certificate.verify(network_id, &self.voters)?)
+        let checks = self.certificate.verify_structure(network_id, &self.voters)?;
+        verify_votes(&checks).then_some(()).ok_or(CertificateError::BadSignature.into())
     }
 }
 
@@ -79,7 +84,16 @@ impl TrustedVoters {
     /// The proof's set is accepted if it is the trusted set or its announced successor, or if its signers hold more
     /// than a third of the trusted weight: one of them is then honest, and it signed the set's hash.
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), ChainProofError> {
-        proof.verify_consistency(&self.network_id)?;
+        self.verify_finality_with(proof, verify_signatures)
+    }
+
+    /// Does [`TrustedVoters::verify_finality`] with `verify_votes` as the check of signatures.
+    pub fn verify_finality_with(
+        &self,
+        proof: &FinalityProof,
+        verify_votes: impl FnOnce(&[SignatureCheck]) -> bool,
+    ) -> Result<(), ChainProofError> {
+        proof.verify_consistency(&self.network_id, verify_votes)?;
         if proof.voters == self.voters || proof.header.voter_set_hash == self.next_voter_set_hash {
             return Ok(());
         }
@@ -95,12 +109,17 @@ impl TrustedVoters {
     /// Verifies `proof`, and makes it the trusted checkpoint if it is newer.
     pub fn advance_to(&mut self, proof: &FinalityProof) -> Result<(), ChainProofError> {
         self.verify_finality(proof)?;
+        self.trust_verified(proof);
+        Ok(())
+    }
+
+    /// Makes `proof`, which the caller has verified, the trusted checkpoint if it is newer.
+    pub fn trust_verified(&mut self, proof: &FinalityProof) {
         if proof.header.height > self.block.height {
             self.block = proof.certificate.target;
             self.voters.clone_from(&proof.voters);
             self.next_voter_set_hash = proof.header.next_voter_set_hash;
         }
-        Ok(())
     }
 }
 
@@ -163,7 +182,7 @@ impl ChainProof {
             if step.header.height > trusted.block.height {
                 trusted.advance_to(step)?;
             } else {
-                step.verify_consistency(&trusted.network_id)?;
+                step.verify_consistency(&trusted.network_id, verify_signatures)?;
             }
         }
         trusted.verify_finality(&self.anchor)

@@ -1,0 +1,68 @@
+//! The inputs of an engine that come from its own node.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::block::TicketProof;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
+
+/// The settings of one engine.
+#[derive(Debug, Clone)]
+pub struct EngineConfig {
+    pub genesis: Arc<Genesis>,
+    /// `State::from_genesis` of `genesis`.
+    pub genesis_state: State,
+    /// The node signs with whichever of these a height's voter set lists: both keyrings during a key rotation, and
+    /// none on an observer.
+    pub keyrings: Vec<Keyring>,
+    /// Final blocks between state snapshots, which bounds the replay at a restart.
+    pub snapshot_interval: u64,
+    /// Whether to download every block that some peer still has, even if a snapshot would be faster.
+    pub is_archive: bool,
+    /// A checkpoint from which to verify peers' snapshots, if the founders are no longer trusted.
+    pub checkpoint: Option<TrustedVoters>,
+    /// The restarts after a lost quorum that the operators have agreed on.
+    pub restarts: Vec<Restart>,
+}
+
+impl EngineConfig {
+    /// Returns the default settings.
+    pub fn new(genesis: Arc<Genesis>, genesis_state: State, keyrings: Vec<Keyring>) -> Self {
+        Self {
+            genesis,
+            genesis_state,
+            keyrings,
+            snapshot_interval: 64,
+            is_archive: false,
+            checkpoint: None,
+            restarts: Vec::new(),
+        }
+    }
+}
+
+/// The agreement to continue from a final block without operators that are permanently lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restart {
+    /// The highest block that is final on any survivor.
+    pub base: BlockRef,
+    pub lost_operators: Vec<OperatorId>,
+}
+
+/// The best ticket that the node has sealed for one tip.
+#[derive(Debug, Clone)]
+pub struct LocalTicket {
+    pub parent_hash: Hash,
+    /// The challenge under which the ticket was sealed.
+    pub challenge: Hash,
+    pub proof: TicketProof,
+    /// For an upload ticket, the node's seal batch that covers it.
+    pub seal_batch: Option<VerifiedBatch>,
+}
