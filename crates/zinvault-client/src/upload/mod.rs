@@ -131,6 +131,7 @@ impl Upload<'_> {
         }
         let search = client.lookup.find_deals(request.digest.file_id, Some(request.account.id)).await;
         if let Some(step) = self.adopt_deal(search.deals) {
+            self.holders_deadline_height = None;
             return Ok(step);
         }
         if let Some(error) = search.index_error {
