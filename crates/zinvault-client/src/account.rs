@@ -4,9 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::Serialize;
+use zinvault_ledger::account::Account;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::Keyring;
-use zinvault_ledger::ids::{AccountId, Credits, FileId};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId};
+use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
 
 use crate::config::ClientConfig;
@@ -54,9 +56,19 @@ pub struct AccountStatus {
 }
 
 impl Client {
-    /// Reads an account from proven ledger state.
+    /// Reads an operator's proven entry in the ledger state.
+    pub async fn get_operator(&self, operator_id: OperatorId) -> Result<Option<Operator>, ClientError> {
+        self.light_client.fetch_operator(operator_id).await
+    }
+
+    /// Reads an account's proven entry in the ledger state.
+    pub async fn get_account_entry(&self, account_id: AccountId) -> Result<Option<Account>, ClientError> {
+        self.state.accounts.run_query(account_id).await
+    }
+
+    /// Summarizes an account from proven ledger state.
     pub async fn get_account(&self, account_id: AccountId) -> Result<AccountStatus, ClientError> {
-        let account = self.state.accounts.run_query(account_id).await?;
+        let account = self.get_account_entry(account_id).await?;
         let (balance, nonce, manifest_id) = account.map(|it| (it.balance, it.nonce, it.manifest)).unwrap_or_default();
         Ok(AccountStatus { account_id, balance, nonce, manifest_id })
     }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use zinvault_ledger::Hash;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
-use zinvault_ledger::operator::Membership;
+use zinvault_ledger::operator::{Membership, Operator};
 use zinvault_ledger::state::{MapKey, StateProof};
 use zinvault_ledger::volume::Volume;
 
@@ -101,6 +101,16 @@ impl LightClient {
             verify_proofs(&header.state_root, &response)
         };
         self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
+    }
+
+    /// Reads one operator.
+    pub async fn fetch_operator(&self, operator_id: OperatorId) -> Result<Option<Operator>, ClientError> {
+        let request = StateRequest { operator_ids: vec![operator_id], ..StateRequest::default() };
+        let verify_proof = |state_root: &Hash, response: &StateResponse| {
+            let (_, proof) = response.operators.first().ok_or(CallError::from_invalid("the proof is missing"))?;
+            Ok(proof.verify(state_root, &operator_id).map_err(CallError::from_invalid)?.cloned())
+        };
+        self.fetch_state(request, verify_proof).await
     }
 
     /// Updates the directory, at most once per block interval. An operator is changed or removed only by a proof.

@@ -6,7 +6,7 @@ mod put;
 mod read;
 mod renewal;
 mod report;
-mod session;
+pub(super) mod session;
 mod status;
 mod verify;
 
