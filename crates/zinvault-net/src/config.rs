@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zinvault_ledger::ids::NetworkId;
 
+use crate::Topic;
 use crate::faults::FaultConfig;
 
 /// A handshake takes three round trips, and a link may have a delay of 2 s.
@@ -22,6 +23,8 @@ pub struct NetworkConfig {
     pub bootstrap_addresses: Vec<String>,
     /// Above this count, the least recently used connections that this node does not need are closed.
     pub max_connection_count: usize,
+    /// The gossip that this node receives and relays.
+    pub topics: Vec<Topic>,
     /// The unit of every timeout.
     pub block_interval: Duration,
     pub faults: Option<FaultConfig>,

@@ -101,8 +101,8 @@ fn compute_message_id(message: &gossipsub::Message) -> MessageId {
     MessageId::new(&hash.as_bytes()[..16])
 }
 
-/// Builds gossipsub, subscribed to every topic. journal/network.md explains the values.
-pub(crate) fn build_gossip(block_interval: Duration) -> gossipsub::Behaviour {
+/// Builds gossipsub, subscribed to `topics`. journal/network.md explains the values.
+pub(crate) fn build_gossip(topics: &[Topic], block_interval: Duration) -> gossipsub::Behaviour {
     let heartbeat_interval = (block_interval / 10).max(Duration::from_millis(250));
     let config = gossipsub::ConfigBuilder::default()
         // Payloads carry their own signatures.
@@ -139,7 +139,7 @@ pub(crate) fn build_gossip(block_interval: Duration) -> gossipsub::Behaviour {
         .expect("the gossip settings are consistent");
     let mut gossip = gossipsub::Behaviour::new(MessageAuthenticity::Anonymous, config)
         .expect("anonymous messages match the validation mode");
-    for topic in Topic::ALL {
+    for topic in topics {
         gossip.subscribe(&topic.to_gossipsub()).expect("the subscription filter allows three topics");
     }
     gossip

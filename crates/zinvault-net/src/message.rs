@@ -8,8 +8,8 @@ pub use crate::link::Responder;
 
 /// The longest direct message, request or response.
 pub const MAX_BODY_LENGTH: usize = 8 << 20;
-/// The longest gossip message.
-pub const MAX_GOSSIP_LENGTH: usize = 1 << 20;
+/// The longest gossip message: a batch of the greatest length in its envelope.
+pub const MAX_GOSSIP_LENGTH: usize = zinvault_ledger::batch::MAX_BATCH_LENGTH + 256;
 
 /// A kind of request. Requests of one protocol never wait behind those of another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

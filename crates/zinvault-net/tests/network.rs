@@ -26,6 +26,7 @@ fn make_config() -> NetworkConfig {
         advertise_address: None,
         bootstrap_addresses: Vec::new(),
         max_connection_count: 64,
+        topics: Topic::ALL.into(),
         block_interval: Duration::from_secs(1),
         faults: None,
     }

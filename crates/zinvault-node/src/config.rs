@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use zinvault_client::config::{ConfigError, read_toml_file, resolve_paths};
+use zinvault_consensus::Restart;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_net::faults::FaultConfig;
 
@@ -28,6 +29,8 @@ pub struct NodeConfig {
     /// The address of the public HTTP API.
     pub http_listen: SocketAddr,
     pub p2p: PeerConfig,
+    #[serde(default)]
+    pub chain: ChainConfig,
     #[serde(default)]
     pub storage: StorageConfig,
     #[serde(default)]
@@ -57,7 +60,7 @@ pub struct PeerConfig {
     /// `host:port` of nodes to contact when too few of the operators on the local ledger answer.
     #[serde(default)]
     pub bootstrap: Vec<String>,
-    /// Connections to co-holders and upcoming witnesses are kept even above this count.
+    /// Connections to co-holders and gossip neighbors are kept even above this count.
     #[serde(default = "PeerConfig::get_default_max_connections")]
     pub max_connections: NonZeroUsize,
 }
@@ -71,6 +74,18 @@ impl PeerConfig {
     fn get_default_max_connections() -> NonZeroUsize {
         const { NonZeroUsize::new(384).unwrap() }
     }
+}
+
+/// The `[chain]` section, which only key rotation and recovery need.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ChainConfig {
+    /// The key that `key_file` replaces. It signs until the voter set lists the new one.
+    pub previous_key_file: Option<PathBuf>,
+    /// A checkpoint file from which to verify peers' snapshots. By default they are verified from the founders.
+    pub checkpoint: Option<PathBuf>,
+    /// The restarts after a lost quorum that the operators have agreed on.
+    pub restarts: Vec<Restart>,
 }
 
 /// The `[storage]` section.
@@ -87,7 +102,7 @@ pub struct StorageConfig {
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { disk_quota_bytes: None, archive: false, retained_block_count: const { NonZeroU64::new(8640).unwrap() } }
+        Self { disk_quota_bytes: None, archive: false, retained_block_count: const { NonZeroU64::new(4320).unwrap() } }
     }
 }
 
@@ -114,6 +129,7 @@ impl NodeConfig {
         let mut config: Self = read_toml_file(path)?;
         let partition_file = config.devnet.iter_mut().map(|devnet| &mut devnet.partition_file);
         resolve_paths(path, partition_file.chain([&mut config.genesis, &mut config.key_file, &mut config.data_dir]));
+        resolve_paths(path, config.chain.previous_key_file.iter_mut().chain(&mut config.chain.checkpoint));
         Ok(config)
     }
 

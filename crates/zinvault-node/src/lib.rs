@@ -1,8 +1,16 @@
 //! A Zinvault node: the services that connect the consensus engine, the stores and the network.
+//!
+//! [`Node::start`] builds one [`NodeContext`] and hands it to each service in `services.rs`.
 
+pub mod chain;
 pub mod config;
+mod context;
+mod http;
+pub mod keys;
 pub mod metrics;
+mod services;
 mod tasks;
 pub mod transfer;
 
+pub use context::{NodeContext, report_store_error};
 pub use tasks::run_blocking;

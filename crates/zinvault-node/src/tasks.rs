@@ -23,7 +23,11 @@ impl Supervisor {
     }
 
     /// Spawns `service`, which is dropped at shutdown. Its error or panic starts the shutdown.
-    pub fn spawn_service(&self, name: &'static str, service: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+    pub fn spawn_service(
+        &self,
+        name: &'static str,
+        service: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) {
         let supervisor = self.clone();
         self.tracker.spawn(async move {
             let service = AssertUnwindSafe(service).catch_unwind();

@@ -43,7 +43,7 @@ impl LinkBehaviour {
             return Err(ConnectionDenied::new("the peer is banned"));
         }
         let (sender, stream_requests) = mpsc::unbounded_channel();
-        let link = Link::start(self.shared.clone(), peer, peer_id, id, sender);
+        let link = Link::new(self.shared.clone(), peer, peer_id, id, sender);
         self.new_links.push_back(link.clone());
         Ok(LinkHandler { link, stream_requests })
     }

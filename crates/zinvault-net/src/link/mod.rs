@@ -37,6 +37,10 @@ use requests::Requester;
 
 /// The first byte of a control stream. That of a request stream is its [`Protocol`].
 const CONTROL_STREAM_KIND: u8 = u8::MAX;
+/// The first byte of the stream for long direct messages, which would delay the control stream.
+const BULK_STREAM_KIND: u8 = u8::MAX - 1;
+/// Half of Yamux's initial window.
+const MAX_SHORT_MESSAGE_LENGTH: usize = 128 << 10;
 
 /// One connection to a peer.
 pub(crate) struct Link {
@@ -45,7 +49,8 @@ pub(crate) struct Link {
     pub connection_id: ConnectionId,
     shared: Arc<Shared>,
     stream_requests: mpsc::UnboundedSender<StreamRequest>,
-    control_outbox: Outbox,
+    control_outbox: OnceLock<Outbox>,
+    bulk_outbox: OnceLock<Outbox>,
     requesters: [OnceLock<Arc<Requester>>; Protocol::ALL.len()],
     /// By stream kind.
     has_inbound_stream: [AtomicBool; 256],
@@ -69,33 +74,36 @@ impl std::fmt::Debug for Link {
 }
 
 impl Link {
-    fn start(
+    fn new(
         shared: Arc<Shared>,
         peer: PublicKey,
         peer_id: PeerId,
         connection_id: ConnectionId,
         stream_requests: mpsc::UnboundedSender<StreamRequest>,
     ) -> Arc<Self> {
-        let (control_outbox, control_frames) = Outbox::new();
         let now = Instant::now();
         let peer_heartbeat = Heartbeat { is_receiving: true, is_needed: true };
-        let link = Arc::new(Self {
+        Arc::new(Self {
             peer,
             peer_id,
             connection_id,
             shared,
             stream_requests,
-            control_outbox,
+            control_outbox: OnceLock::new(),
+            bulk_outbox: OnceLock::new(),
             requesters: Default::default(),
             has_inbound_stream: std::array::from_fn(|_| AtomicBool::new(false)),
             activity: Mutex::new(Activity { received_at: now, used_at: now, heartbeat_sent_at: now, peer_heartbeat }),
             closed: CancellationToken::new(),
-        });
-        let task_link = link.clone();
-        link.spawn_task(async move {
-            frame::write_frames(task_link.open_stream(CONTROL_STREAM_KIND).await?, control_frames).await
-        });
-        link
+        })
+    }
+
+    /// Opens a one-way stream in the background, and returns its queue.
+    fn open_outbox(self: &Arc<Self>, kind: u8) -> Outbox {
+        let (outbox, frames) = Outbox::new();
+        let link = self.clone();
+        self.spawn_task(async move { frame::write_frames(link.open_stream(kind).await?, frames).await });
+        outbox
     }
 
     /// Runs `task` until the link closes, and closes the link when `task` ends.
@@ -126,23 +134,34 @@ impl Link {
         }
         match Protocol::ALL.get(usize::from(kind)) {
             Some(&protocol) => requests::serve_requests(&self, protocol, stream).await,
-            None if kind == CONTROL_STREAM_KIND => control::serve_control(&self, stream).await,
+            None if matches!(kind, CONTROL_STREAM_KIND | BULK_STREAM_KIND) => {
+                control::serve_control(&self, stream).await
+            }
             None => Err(io::Error::other(format!("unknown stream kind {kind}"))),
         }
     }
 
     /// Queues a direct message. Returns false if the queue is full or the link is closed.
-    pub fn send_message(&self, body: Bytes) -> bool {
+    pub fn send_message(self: &Arc<Self>, body: Bytes) -> bool {
         self.activity.lock().used_at = Instant::now();
-        self.control_outbox.try_push(MESSAGE_TAG, body)
+        self.queue_frame(MESSAGE_TAG, body)
     }
 
-    pub fn send_control(&self, message: &ControlMessage) {
-        self.control_outbox.try_push(CONTROL_TAG, codec::encode(message).into());
+    fn queue_frame(self: &Arc<Self>, tag: u64, body: Bytes) -> bool {
+        let outbox = if body.len() <= MAX_SHORT_MESSAGE_LENGTH {
+            self.control_outbox.get_or_init(|| self.open_outbox(CONTROL_STREAM_KIND))
+        } else {
+            self.bulk_outbox.get_or_init(|| self.open_outbox(BULK_STREAM_KIND))
+        };
+        outbox.try_push(tag, body)
+    }
+
+    pub fn send_control(self: &Arc<Self>, message: &ControlMessage) {
+        self.queue_frame(CONTROL_TAG, codec::encode(message).into());
     }
 
     /// Sends a heartbeat if one is due.
-    pub fn send_heartbeat(&self, is_needed: bool) {
+    pub fn send_heartbeat(self: &Arc<Self>, is_needed: bool) {
         let is_receiving = self.silence_duration() < self.shared.timing.unresponsive_timeout;
         let mut activity = self.activity.lock();
         if activity.heartbeat_sent_at.elapsed() >= self.shared.timing.heartbeat_interval.mul_f32(0.9) {

@@ -79,7 +79,7 @@ impl Service {
         let behaviour = Behaviour {
             limits: connection_limits::Behaviour::new(limits),
             links: LinkBehaviour::new(shared.clone()),
-            gossip: build_gossip(config.block_interval),
+            gossip: build_gossip(&config.topics, config.block_interval),
         };
         let swarm_config =
             swarm::Config::with_tokio_executor().with_substream_upgrade_protocol_override(Version::V1Lazy);

@@ -1,0 +1,151 @@
+//! Feeds messages, local inputs, peer changes and the time to the engine.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_consensus::{Delivery, Engine, Message, Verdict};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_net::{self as net, InboundMessage, Topic};
+
+use super::executor::{EngineOutput, get_topic};
+use super::handle::LocalInput;
+use super::verifier::GossipedBatch;
+use crate::NodeContext;
+use crate::metrics::Histogram;
+
+/// How often in a block interval the engine learns of changes among the responsive peers.
+const PEER_POLLS_PER_INTERVAL: u32 = 20;
+
+enum Input {
+    /// The topic is `None` for a direct message.
+    Message(Option<Topic>, InboundMessage),
+    Batch(GossipedBatch),
+    Local(LocalInput),
+    PeerPoll,
+    Timeout,
+}
+
+pub(super) struct Driver {
+    context: Arc<NodeContext>,
+    engine: Engine,
+    local_inputs: mpsc::Receiver<LocalInput>,
+    gossiped_batches: mpsc::Receiver<GossipedBatch>,
+    outputs: mpsc::Sender<EngineOutput>,
+    /// The peers that the engine knows as connected.
+    peers: BTreeSet<PublicKey>,
+    input_seconds: Histogram,
+}
+
+impl Driver {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        engine: Engine,
+        local_inputs: mpsc::Receiver<LocalInput>,
+        gossiped_batches: mpsc::Receiver<GossipedBatch>,
+        outputs: mpsc::Sender<EngineOutput>,
+    ) -> Self {
+        let input_seconds = context.metrics.register_histogram("engine_input_seconds", "Engine time for one input");
+        Self {
+            context: context.clone(),
+            engine,
+            local_inputs,
+            gossiped_batches,
+            outputs,
+            peers: BTreeSet::new(),
+            input_seconds,
+        }
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let context = self.context.clone();
+        let network = &context.network;
+        let mut peer_timer = tokio::time::interval(context.block_interval() / PEER_POLLS_PER_INTERVAL);
+        peer_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let output = EngineOutput {
+                actions: std::iter::from_fn(|| self.engine.poll_action()).collect(),
+                view: self.engine.poll_view(),
+            };
+            if (!output.actions.is_empty() || output.view.is_some()) && self.outputs.send(output).await.is_err() {
+                // The executor has stopped, and reports its own error.
+                return Ok(());
+            }
+            // The peer timer ends each wait early, so a step of the wall clock costs no more than its period.
+            let timeout = Duration::from_millis(self.engine.poll_timeout().saturating_sub(get_current_time_ms()));
+            // Ready sources are chosen at random, so a flood on one of them cannot starve another.
+            let input = tokio::select! {
+                () = context.shutdown.cancelled() => return Ok(()),
+                message = network.next_direct_message() => Input::Message(None, message),
+                message = network.next_gossip(Topic::Blocks) => Input::Message(Some(Topic::Blocks), message),
+                message = network.next_gossip(Topic::Votes) => Input::Message(Some(Topic::Votes), message),
+                Some(batch) = self.gossiped_batches.recv() => Input::Batch(batch),
+                Some(input) = self.local_inputs.recv() => Input::Local(input),
+                _ = peer_timer.tick() => Input::PeerPoll,
+                () = tokio::time::sleep(timeout) => Input::Timeout,
+            };
+            let started_at = Instant::now();
+            self.handle_input(get_current_time_ms(), input);
+            self.input_seconds.observe(started_at.elapsed().as_secs_f64());
+        }
+    }
+
+    fn handle_input(&mut self, now_ms: u64, input: Input) {
+        match input {
+            Input::Message(topic, message) => self.handle_message(now_ms, topic, message),
+            Input::Batch((batch, validation)) => {
+                validation.report(convert_verdict(&self.engine.handle_gossiped_batch(now_ms, batch)));
+            }
+            Input::Local(LocalInput::Batch(batch, reply)) => match (self.engine.submit_batch(now_ms, batch), reply) {
+                (result, Some(reply)) => drop(reply.send(result)),
+                (Err(error), None) => tracing::debug!(%error, "a local batch does not apply"),
+                (Ok(()), None) => {}
+            },
+            Input::Local(LocalInput::Ticket(ticket)) => self.engine.submit_ticket(now_ms, *ticket),
+            Input::PeerPoll => self.report_peer_changes(now_ms),
+            Input::Timeout => {}
+        }
+        if self.engine.poll_timeout() <= now_ms {
+            self.engine.handle_timeout(now_ms);
+        }
+    }
+
+    fn handle_message(&mut self, now_ms: u64, topic: Option<Topic>, inbound: InboundMessage) {
+        let InboundMessage { peer, body, validation } = inbound;
+        let message = Message::decode(&body).ok().filter(|message| topic.is_none() || get_topic(message) == topic);
+        let delivery = if topic.is_some() { Delivery::Gossip } else { Delivery::Direct };
+        // A new peer's first message precedes the next poll.
+        if !self.peers.contains(&peer) && self.context.network.is_connected(&peer) {
+            self.report_peer_changes(now_ms);
+        }
+        let verdict = message.map(|message| self.engine.handle_message(now_ms, peer, delivery, &message));
+        match &verdict {
+            Some(Verdict::Reject(error)) => tracing::warn!(%peer, %error, "rejected a message"),
+            None => tracing::warn!(%peer, ?topic, "rejected a message that is malformed or on the wrong topic"),
+            Some(Verdict::Accept | Verdict::Ignore) => {}
+        }
+        match (verdict.as_ref().map_or(net::Verdict::Reject, convert_verdict), validation) {
+            (verdict, Some(validation)) => validation.report(verdict),
+            (net::Verdict::Reject, None) => self.context.network.report_misbehavior(peer),
+            (net::Verdict::Accept | net::Verdict::Ignore, None) => {}
+        }
+    }
+
+    fn report_peer_changes(&mut self, now_ms: u64) {
+        let peers: BTreeSet<_> = self.context.network.list_peers().into_iter().collect();
+        self.peers.difference(&peers).for_each(|&peer| self.engine.handle_peer_disconnected(now_ms, peer));
+        peers.difference(&self.peers).for_each(|&peer| self.engine.handle_peer_connected(now_ms, peer));
+        self.peers = peers;
+    }
+}
+
+fn convert_verdict(verdict: &Verdict) -> net::Verdict {
+    match verdict {
+        Verdict::Accept => net::Verdict::Accept,
+        Verdict::Ignore => net::Verdict::Ignore,
+        Verdict::Reject(_) => net::Verdict::Reject,
+    }
+}

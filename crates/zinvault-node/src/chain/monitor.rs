@@ -1,0 +1,60 @@
+//! Reports the chain's progress in logs and metrics.
+
+use std::sync::Arc;
+
+use zinvault_consensus::ChainView;
+
+use crate::NodeContext;
+
+pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let metrics = &context.metrics;
+    let synced = metrics.register_gauge("synced", "1 if the node has caught up with its peers");
+    let tip_height = metrics.register_gauge("tip_height", "Height of the best block");
+    let finalized_height = metrics.register_gauge("finalized_height", "Height of the last final block");
+    let finality_lag = metrics.register_gauge("finality_lag_blocks", "Blocks above the last final block");
+    let reorg_count = metrics.register_counter("reorgs", "Tips that left the best chain");
+    let block_interval = metrics.register_histogram("block_interval_seconds", "Time from a block to its child");
+    let mut views = context.chain.subscribe();
+    let mut previous = views.borrow_and_update().clone();
+    loop {
+        let view = views.borrow_and_update().clone();
+        synced.set(view.is_synced().into());
+        tip_height.set(view.tip.block.height as i64);
+        finalized_height.set(view.finalized.block.height as i64);
+        finality_lag.set(tip_height.get() - finalized_height.get());
+        let old_tip = previous.tip.block;
+        let is_replaced = view.find_recent_block(old_tip.height).is_some_and(|block| block.hash != old_tip.hash);
+        if is_replaced || view.tip.block.height < old_tip.height {
+            reorg_count.inc();
+            tracing::info!(old_height = old_tip.height, new_height = view.tip.block.height, "reorganized the chain");
+        } else if view.tip.block.height == old_tip.height + 1 && old_tip.height > 0 {
+            let interval_ms = view.tip.state.timestamp_ms().saturating_sub(previous.tip.state.timestamp_ms());
+            block_interval.observe(interval_ms as f64 / 1000.0);
+        }
+        log_changes(&previous, &view);
+        previous = view;
+        views.changed().await?;
+    }
+}
+
+fn log_changes(previous: &ChainView, view: &ChainView) {
+    let (height, finalized_height) = (view.tip.block.height, view.finalized.block.height);
+    let get_sync_state = |view: &ChainView| view.unsynced_reason.as_ref().map(std::mem::discriminant);
+    if get_sync_state(view) != get_sync_state(previous) {
+        match view.unsynced_reason {
+            Some(reason) => tracing::info!(height, finalized_height, %reason, "not synced"),
+            None => tracing::info!(height, finalized_height, is_abstaining = view.is_abstaining, "synced"),
+        }
+    }
+    if view.pause_reason != previous.pause_reason {
+        match view.pause_reason {
+            Some(reason) => tracing::warn!(%reason, "receipts are paused"),
+            None => tracing::info!("receipts are no longer paused"),
+        }
+    }
+    if view.is_synced() && view.tip.block != previous.tip.block {
+        let batch_count = view.recent_blocks.last().map(|block| block.batches.len());
+        let (hash, witness_rank) = (view.tip.block.hash, view.witness_rank);
+        tracing::info!(height, finalized_height, batch_count, witness_rank, %hash, "new tip");
+    }
+}

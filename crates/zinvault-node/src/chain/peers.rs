@@ -1,0 +1,33 @@
+//! Tells the network layer the operators' addresses and which connections to keep.
+
+use std::sync::Arc;
+
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::state::State;
+
+use crate::NodeContext;
+
+/// Updates the address book and the pinned peers at each new tip. The engine itself dials the next witnesses.
+pub(super) async fn follow_ledger(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let mut views = context.chain.subscribe();
+    let mut last_tip = None;
+    loop {
+        let view = views.wait_for(|view| Some(view.tip.block) != last_tip).await?.clone();
+        last_tip = Some(view.tip.block);
+        let state = &view.tip.state;
+        let operators = state.list_operators();
+        let addresses = operators.map(|operator| (operator.keys.transport_key, operator.profile.p2p_address.clone()));
+        context.network.set_addresses(addresses);
+        if let Some(operator_id) = context.operator_id {
+            context.network.set_pinned_peers(list_co_holders(state, operator_id));
+        }
+    }
+}
+
+/// Lists the holders of the operator's open volumes, which every upload to those volumes needs.
+fn list_co_holders(state: &State, operator_id: OperatorId) -> impl Iterator<Item = PublicKey> {
+    let holder_ids = state.list_open_volumes().map(|volume| volume.holder_ids());
+    let co_holder_ids = holder_ids.filter(move |ids| ids.contains(&operator_id)).flatten();
+    co_holder_ids.filter_map(|id| Some(state.get_operator(&id)?.keys.transport_key))
+}

@@ -1,0 +1,84 @@
+//! `GET /v1/status` and `GET /metrics`, which a node answers even while it catches up.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use axum::Json;
+use axum::extract::State;
+use serde::Serialize;
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
+use zinvault_net::NetworkStatistics;
+use zinvault_seal::Hash;
+
+use crate::NodeContext;
+use crate::metrics::{Counter, Gauge, Metrics};
+
+#[derive(Serialize)]
+pub(super) struct NodeStatus {
+    synced: bool,
+    tip_height: Height,
+    tip_hash: Hash,
+    finalized_height: Height,
+    finalized_hash: Hash,
+    peer_count: usize,
+    unsynced_reason: Option<String>,
+    /// Why no new receipt can be issued.
+    pause_reason: Option<String>,
+    /// The node neither votes nor witnesses, because its signing mark is missing or stale.
+    abstaining: bool,
+    network_id: NetworkId,
+    operator_id: Option<OperatorId>,
+    version: &'static str,
+}
+
+pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {
+    let view = context.chain.get_view();
+    Json(NodeStatus {
+        synced: view.is_synced(),
+        tip_height: view.tip.block.height,
+        tip_hash: view.tip.block.hash,
+        finalized_height: view.finalized.block.height,
+        finalized_hash: view.finalized.block.hash,
+        peer_count: context.network.list_peers().len(),
+        unsynced_reason: view.unsynced_reason.map(|reason| reason.to_string()),
+        pause_reason: view.pause_reason.map(|reason| reason.to_string()),
+        abstaining: view.is_abstaining,
+        network_id: context.network_id,
+        operator_id: context.operator_id,
+        version: env!("CARGO_PKG_VERSION"),
+    })
+}
+
+type SelectCounter = fn(&NetworkStatistics) -> &AtomicU64;
+
+const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 6] = [
+    ("p2p_received_messages", "Direct and gossip messages", |statistics| &statistics.received_message_count),
+    ("p2p_received_message_bytes", "Bytes without duplicates", |statistics| &statistics.received_message_bytes),
+    ("p2p_received_requests", "Requests from peers", |statistics| &statistics.received_request_count),
+    ("p2p_dropped_inbound", "Arrivals at a full queue", |statistics| &statistics.dropped_inbound_count),
+    ("p2p_dropped_outbound", "Messages that were not sent", |statistics| &statistics.dropped_outbound_count),
+    ("p2p_bans", "Bans for flooding or invalid messages", |statistics| &statistics.ban_count),
+];
+
+/// Copies of the network layer's counters, refreshed at each scrape.
+pub(super) struct NetworkMetrics {
+    peer_count: Gauge,
+    counters: [(Counter, SelectCounter); NETWORK_COUNTERS.len()],
+}
+
+impl NetworkMetrics {
+    pub fn register(metrics: &Metrics) -> Self {
+        Self {
+            peer_count: metrics.register_gauge("peers", "Responsive peers"),
+            counters: NETWORK_COUNTERS.map(|(name, help, select)| (metrics.register_counter(name, help), select)),
+        }
+    }
+}
+
+pub(super) async fn get_metrics(State(context): State<Arc<NodeContext>>, metrics: Arc<NetworkMetrics>) -> String {
+    metrics.peer_count.set(context.network.list_peers().len() as i64);
+    for (counter, select) in &metrics.counters {
+        counter.inner().fetch_max(select(context.network.statistics()).load(Ordering::Relaxed), Ordering::Relaxed);
+    }
+    context.metrics.encode_text()
+}

@@ -1,0 +1,129 @@
+//! Starts and stops a node.
+
+use std::fs::{File, TryLockError};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use zinvault_client::key_file::read_key_file;
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::ids::{NetworkId, OperatorId};
+use zinvault_net::{Network, NetworkConfig, Topic};
+use zinvault_store::chain::ChainStore;
+use zinvault_store::durable;
+
+use crate::config::{NodeConfig, Role};
+use crate::http::server::{bind_listener, serve_http};
+use crate::metrics::Metrics;
+use crate::tasks::Supervisor;
+use crate::{NodeContext, chain, services};
+
+/// A running node. Dropping it stops its services without waiting for them.
+pub struct Node {
+    context: Arc<NodeContext>,
+    http_address: SocketAddr,
+    _shutdown_guard: DropGuard,
+    _locks: [File; 2],
+}
+
+impl Node {
+    /// Opens the stores and the sockets and starts every service. It blocks, and needs a Tokio runtime's context.
+    pub fn start(config: NodeConfig) -> Result<Self> {
+        let genesis = Arc::new(read_genesis(&config.genesis)?);
+        let network_id = genesis.compute_network_id();
+        let keyring = read_key_file(&config.key_file)?;
+        durable::create_directory(&config.data_dir)?;
+        let locks = [lock_path("data_dir", &config.data_dir)?, lock_path("key_file", &config.key_file)?];
+        let listener = bind_listener(config.http_listen)
+            .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
+        let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
+
+        let retained_block_count = (!config.storage.archive).then_some(config.storage.retained_block_count.get());
+        let (chain_store, stored_chain) = ChainStore::open(&config.chain_directory(), &genesis, retained_block_count)?;
+        let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, stored_chain)?;
+        let derived_id = OperatorId::from_first_key(&keyring.public_key());
+        let operator_id = (config.role == Role::Operator).then(|| config.operator_id.unwrap_or(derived_id));
+        let shutdown = CancellationToken::new();
+        let context = Arc::new(NodeContext {
+            config,
+            genesis,
+            network_id,
+            keyring,
+            operator_id,
+            network,
+            chain,
+            chain_store: Arc::new(chain_store),
+            metrics: Metrics::default(),
+            shutdown: shutdown.clone(),
+            supervisor: Supervisor::new(shutdown.clone()),
+        });
+        let http_address = listener.local_addr()?;
+        let node = Self { context, http_address, _shutdown_guard: shutdown.clone().drop_guard(), _locks: locks };
+
+        let context = &node.context;
+        context.spawn_service("network", async {
+            network_service.await;
+            Ok(())
+        });
+        restored_chain.start(context)?;
+        let router = services::start_services(context)?;
+        context.spawn_service("http", serve_http(listener, router, shutdown));
+        let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
+        tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
+        Ok(node)
+    }
+
+    /// Returns what the services share.
+    pub fn context(&self) -> &Arc<NodeContext> {
+        &self.context
+    }
+
+    /// Returns the address of the HTTP API.
+    pub fn http_address(&self) -> SocketAddr {
+        self.http_address
+    }
+
+    /// Runs until `stop` completes or a service fails, and then waits for every service to end.
+    pub async fn run_until(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        self.context.shutdown.run_until_cancelled(stop).await;
+        self.context.shutdown.cancel();
+        self.context.supervisor.join_services().await?;
+        tracing::info!("node stopped");
+        Ok(())
+    }
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis> {
+    let describe_failure = || format!("cannot read genesis file {}", path.display());
+    Genesis::from_json(&std::fs::read_to_string(path).with_context(describe_failure)?).with_context(describe_failure)
+}
+
+/// Locks a file or directory until the result is dropped or the process ends.
+fn lock_path(setting: &str, path: &Path) -> Result<File> {
+    let describe_failure = || format!("cannot lock {setting} {}", path.display());
+    let file = File::open(path).with_context(describe_failure)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("{setting} {} is in use by another node", path.display()),
+        Err(TryLockError::Error(error)) => Err(error).with_context(describe_failure),
+    }
+}
+
+fn build_network_config(config: &NodeConfig, genesis: &Genesis, network_id: NetworkId) -> NetworkConfig {
+    NetworkConfig {
+        network_id,
+        listen_address: config.p2p.listen,
+        advertise_address: config.p2p.advertise.clone(),
+        bootstrap_addresses: config.p2p.bootstrap.clone(),
+        max_connection_count: config.p2p.max_connections.get(),
+        topics: Topic::ALL
+            .into_iter()
+            .filter(|&topic| topic != Topic::Votes || config.role == Role::Operator)
+            .collect(),
+        block_interval: Duration::from_millis(genesis.parameters.block_interval_ms()),
+        faults: config.devnet.clone(),
+    }
+}

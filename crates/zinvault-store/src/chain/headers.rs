@@ -1,0 +1,82 @@
+//! Every final header, and the nodes of the block accumulator over them. Heights may be written in any order.
+
+use std::path::Path;
+
+use zinvault_ledger::header::SignedHeader;
+use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::{self, NodeId};
+
+use super::positioned_file::{PositionedFile, encode_frame};
+use crate::{StoreError, StoreResult};
+
+/// The room for one header's frame.
+const HEADER_SLOT_LENGTH: u64 = 576;
+
+pub(super) struct HeaderFiles {
+    headers: PositionedFile,
+    /// Hashes in the order of an in-order traversal, which does not depend on the leaf count.
+    nodes: PositionedFile,
+}
+
+fn get_node_offset(id: NodeId) -> u64 {
+    (((2 * id.index + 1) << id.level) - 1) * size_of::<Hash>() as u64
+}
+
+impl HeaderFiles {
+    pub fn open(directory: &Path, network_id: NetworkId) -> StoreResult<Self> {
+        let headers = PositionedFile::open_or_create(&directory.join("headers"))?;
+        let files = Self { headers, nodes: PositionedFile::open_or_create(&directory.join("accumulator"))? };
+        let genesis_id = NodeId { level: 0, index: 0 };
+        match files.read_node(genesis_id)? {
+            None => files.write_node(genesis_id, network_id).and_then(|()| files.nodes.sync())?,
+            Some(stored_id) if stored_id == network_id => {}
+            Some(stored_id) => {
+                let directory = directory.display();
+                let message = format!("{directory} holds network {stored_id}, but the genesis is of {network_id}");
+                return Err(StoreError::InvalidArgument(message));
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn write_header(&self, signed: &SignedHeader) -> StoreResult<()> {
+        let (frame, height) = (encode_frame(signed), signed.header.height);
+        assert!(frame.len() as u64 <= HEADER_SLOT_LENGTH, "a header frame of {} bytes exceeds its slot", frame.len());
+        self.headers.write_bytes(height * HEADER_SLOT_LENGTH, &frame)?;
+        self.write_node(NodeId { level: 0, index: height }, signed.header.compute_hash())
+    }
+
+    pub fn read_header(&self, height: Height) -> StoreResult<Option<SignedHeader>> {
+        if height > self.headers.get_length()? / HEADER_SLOT_LENGTH {
+            return Ok(None);
+        }
+        self.headers.read_value(height * HEADER_SLOT_LENGTH)
+    }
+
+    /// Writes a node, and each ancestor whose other child is present.
+    pub fn write_node(&self, mut id: NodeId, mut node: Hash) -> StoreResult<()> {
+        loop {
+            self.nodes.write_bytes(get_node_offset(id), &node.0)?;
+            let Some(sibling) = self.read_node(NodeId { index: id.index ^ 1, ..id })? else {
+                return Ok(());
+            };
+            let (left, right) = if id.index.is_multiple_of(2) { (node, sibling) } else { (sibling, node) };
+            (id, node) = (NodeId { level: id.level + 1, index: id.index / 2 }, merkle::hash_parent(&left, &right));
+        }
+    }
+
+    fn read_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
+        Ok(self.nodes.read_array(get_node_offset(id))?.map(Hash))
+    }
+
+    pub fn build_path(&self, height: Height, anchor_height: Height) -> StoreResult<Option<Vec<Hash>>> {
+        // `Err(None)` stands for a missing node.
+        let path = merkle::build_path(height, anchor_height, |id| self.read_node(id).map_err(Some)?.ok_or(None));
+        path.map(Some).or_else(|error| error.map_or(Ok(None), Err))
+    }
+
+    pub fn sync(&self) -> StoreResult<()> {
+        self.headers.sync().and_then(|()| self.nodes.sync())
+    }
+}

@@ -1,0 +1,302 @@
+//! The chain on disk. Every key is a height or a set id, so plain files serve and no database is needed.
+//!
+//! | path | content | kept |
+//! | --- | --- | --- |
+//! | `journal` | blocks that are not final, and the signer's round state | until final |
+//! | `blocks/` | final blocks with their batches and results | until pruned |
+//! | `snapshot` | the state after one final block | the latest |
+//! | `headers`, `accumulator` | final headers and the Merkle nodes over them | always |
+//! | `proofs/` | one finality proof for each past voter set | always |
+//! | `reserve` | unused space | until the disk is full |
+//!
+//! A restart replays the blocks above the snapshot and writes their headers again. So [`ChainStore::sync`] covers only
+//! the journal and the blocks, and the headers are synced with each snapshot.
+
+mod headers;
+mod journal;
+mod positioned_file;
+mod reserve;
+mod segment_map;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod value_file;
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+use zinvault_consensus::{ChainBlock, FinalBlock, Snapshot, SnapshotInfo, StoreWrite, StoredBlock, StoredChain};
+use zinvault_ledger::certificate::Certificate;
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::header::{SignedHeader, WitnessProof};
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::FinalityProof;
+use zinvault_ledger::outcome::{AppendedDeals, Outcome};
+use zinvault_seal::Hash;
+
+pub use value_file::ValueFile;
+pub use zinvault_consensus::ChainReader;
+
+use crate::{StoreError, StoreResult, durable};
+use headers::HeaderFiles;
+use journal::Journal;
+use reserve::Reserve;
+use segment_map::SegmentMap;
+use snapshot::SnapshotFile;
+
+/// The latest snapshot and the one before it, which a peer may still be downloading.
+const SERVED_SNAPSHOT_COUNT: usize = 2;
+
+/// A final block with the results of applying it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRecord {
+    pub stored: StoredBlock,
+    /// Present if a certificate named this very block.
+    pub certificate: Option<Arc<Certificate>>,
+    pub outcomes: Vec<Outcome>,
+    pub appended: Vec<AppendedDeals>,
+}
+
+/// The chain store. Reads may run concurrently with each other and with writes.
+pub struct ChainStore {
+    snapshot_path: PathBuf,
+    epoch_length: u64,
+    retained_block_count: Option<u64>,
+    reserve: Reserve,
+    journal: Mutex<Journal>,
+    blocks: SegmentMap,
+    headers: HeaderFiles,
+    proofs: SegmentMap,
+    /// The current set's proof changes with every block, so it reaches `proofs` only at the handover.
+    latest_proof: RwLock<Option<Arc<FinalityProof>>>,
+    /// Newest first.
+    snapshots: RwLock<VecDeque<Arc<SnapshotFile>>>,
+    snapshot_writer: Mutex<()>,
+    skipped_height: AtomicU64,
+}
+
+impl ChainStore {
+    /// Opens or creates the store, and reads what the engine restarts from. Damaged data is left out, so that the
+    /// node fetches it again. With `retained_block_count` of `None`, no block is ever pruned.
+    pub fn open(
+        directory: &Path,
+        genesis: &Genesis,
+        retained_block_count: Option<u64>,
+    ) -> StoreResult<(Self, StoredChain)> {
+        durable::create_directory(directory)?;
+        let store = Self {
+            snapshot_path: directory.join("snapshot"),
+            epoch_length: genesis.parameters.epoch_length,
+            retained_block_count,
+            reserve: Reserve::open(directory)?,
+            headers: HeaderFiles::open(directory, genesis.compute_network_id())?,
+            journal: Mutex::new(Journal::open(&directory.join("journal"))?),
+            blocks: SegmentMap::open(directory.join("blocks"))?,
+            proofs: SegmentMap::open(directory.join("proofs"))?,
+            latest_proof: RwLock::default(),
+            snapshots: RwLock::default(),
+            snapshot_writer: Mutex::default(),
+            skipped_height: AtomicU64::new(0),
+        };
+        let snapshot = store.load_snapshot(genesis)?;
+        let final_blocks = store.load_final_blocks()?;
+        let mut journal = store.journal.lock();
+        journal.release_blocks(store.get_snapshot_height() + final_blocks.len() as u64);
+        let chain = StoredChain { snapshot, final_blocks, journal: journal.live_records().to_vec() };
+        drop(journal);
+        Ok((store, chain))
+    }
+
+    fn load_snapshot(&self, genesis: &Genesis) -> StoreResult<Option<Arc<Snapshot>>> {
+        let Some(file) = SnapshotFile::open(&self.snapshot_path)? else {
+            return Ok(None);
+        };
+        let snapshot = file.load_snapshot(genesis).inspect_err(|error| tracing::warn!(%error, "ignoring the snapshot"));
+        if snapshot.is_ok() {
+            self.snapshots.write().push_front(Arc::new(file));
+        }
+        Ok(snapshot.ok().map(Arc::new))
+    }
+
+    fn load_final_blocks(&self) -> StoreResult<Vec<FinalBlock>> {
+        let mut blocks = Vec::new();
+        for height in self.get_snapshot_height() + 1.. {
+            let Some(block) = self.read_final_block(height)? else { break };
+            // After a crash of the process, a readable block may be in the page cache only.
+            self.blocks.mark_unsynced(height);
+            self.headers.write_header(&block.stored.block.signed_header)?;
+            blocks.push(block);
+        }
+        // A crash may have separated the last blocks from the certificate that finalized them.
+        blocks.truncate(blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |index| index + 1));
+        Ok(blocks)
+    }
+
+    fn get_snapshot_height(&self) -> Height {
+        self.snapshots.read().front().map_or(0, |snapshot| snapshot.height())
+    }
+
+    /// Performs `write`, which may be repeated after a failure. Snapshots are durable on return, and the rest after
+    /// [`Self::sync`].
+    pub fn apply_write(&self, write: &StoreWrite) -> StoreResult<()> {
+        match write {
+            StoreWrite::Journal(record) => self.journal.lock().append_record(record),
+            StoreWrite::Finalize { blocks, proof } => self.append_final_blocks(blocks, proof),
+            StoreWrite::Snapshot(snapshot) => self.replace_snapshot(snapshot),
+            StoreWrite::InstallSnapshot(snapshot) => {
+                self.headers.write_header(&snapshot.anchor.signed_header)?;
+                // With the peaks, the paths of later blocks need none of the skipped headers.
+                snapshot.state.history().list_peak_nodes().try_for_each(|(id, node)| self.headers.write_node(id, node))?;
+                self.write_handover_proof(&snapshot.anchor.proof)?;
+                self.replace_snapshot(snapshot)?;
+                self.skipped_height.store(snapshot.state.height(), Ordering::Release);
+                self.advance_final_height(&snapshot.anchor.proof)
+            }
+        }
+    }
+
+    fn append_final_blocks(
+        &self,
+        blocks: &[(Arc<ChainBlock>, WitnessProof)],
+        proof: &Arc<FinalityProof>,
+    ) -> StoreResult<()> {
+        self.write_handover_proof(proof)?;
+        for (block, witness) in blocks {
+            let height = block.header().height;
+            let certificate = (height == proof.header.height).then_some(&proof.certificate);
+            // This tuple has the encoding of `BlockRecord`.
+            let record = (block.to_stored(*witness), certificate, &block.applied.outcomes, &block.applied.appended);
+            self.blocks.write_value(height, &record)?;
+            self.headers.write_header(&block.block.signed_header)?;
+        }
+        self.advance_final_height(proof)
+    }
+
+    fn write_handover_proof(&self, proof: &FinalityProof) -> StoreResult<()> {
+        if proof.header.height.is_multiple_of(self.epoch_length) {
+            self.write_old_proof(proof)?;
+            self.proofs.sync()?;
+        }
+        Ok(())
+    }
+
+    fn advance_final_height(&self, proof: &Arc<FinalityProof>) -> StoreResult<()> {
+        self.set_latest_proof(proof.clone());
+        let mut journal = self.journal.lock();
+        journal.release_blocks(proof.header.height);
+        if journal.is_compaction_due() {
+            self.blocks.sync()?;
+            journal.compact()?;
+        }
+        Ok(())
+    }
+
+    fn replace_snapshot(&self, snapshot: &Snapshot) -> StoreResult<()> {
+        let _writer = self.snapshot_writer.lock();
+        let height = snapshot.state.height();
+        if height <= self.get_snapshot_height() {
+            return Ok(());
+        }
+        self.blocks.sync()?;
+        self.headers.sync()?;
+        let file = Arc::new(SnapshotFile::create(&self.snapshot_path, snapshot)?);
+        let mut snapshots = self.snapshots.write();
+        snapshots.push_front(file);
+        snapshots.truncate(SERVED_SNAPSHOT_COUNT);
+        drop(snapshots);
+        if let Some(retained_block_count) = self.retained_block_count {
+            self.blocks.delete_below(height.saturating_sub(retained_block_count))?;
+        }
+        self.reserve.refill()
+    }
+
+    /// Makes every earlier [`Self::apply_write`] durable, with at most two syncs.
+    pub fn sync(&self) -> StoreResult<()> {
+        self.blocks.sync()?;
+        self.journal.lock().sync()
+    }
+
+    /// Frees some disk space: a part of the reserve, or when that is used up, the blocks that a restart does not need.
+    /// Returns false once the reserve is used up.
+    pub fn free_space(&self) -> StoreResult<bool> {
+        let has_released = self.reserve.release_step()?;
+        if !has_released && self.retained_block_count.is_some() {
+            self.blocks.delete_below(self.get_snapshot_height())?;
+        }
+        Ok(has_released)
+    }
+
+    /// Sets the proof of the last final block, which the engine rebuilds at a restart.
+    pub fn set_latest_proof(&self, proof: Arc<FinalityProof>) {
+        *self.latest_proof.write() = Some(proof);
+    }
+
+    /// Returns the height of the last snapshot that was installed from a peer since the store was opened, or zero.
+    pub fn skipped_height(&self) -> Height {
+        self.skipped_height.load(Ordering::Acquire)
+    }
+
+    /// Reads the final block at `height`. It is `None` if it is not final, was pruned or was skipped by a snapshot.
+    pub fn read_block(&self, height: Height) -> StoreResult<Option<BlockRecord>> {
+        self.blocks.read_value(height)
+    }
+
+    /// Reads the final header at `height`. One that a snapshot skipped is `None` until it is fetched from a peer.
+    pub fn read_header(&self, height: Height) -> StoreResult<Option<SignedHeader>> {
+        self.headers.read_header(height)
+    }
+
+    /// Builds the path of the final block at `height` under the `history_root` of the block at `anchor_height`.
+    /// The path is empty if the heights are equal, and `None` if headers that it depends on are missing.
+    pub fn build_history_path(&self, height: Height, anchor_height: Height) -> StoreResult<Option<Vec<Hash>>> {
+        if height >= anchor_height {
+            return Ok((height == anchor_height).then(Vec::new));
+        }
+        self.headers.build_path(height, anchor_height)
+    }
+
+    /// Adds a verified final header that a snapshot skipped. It is durable after [`Self::sync_history`].
+    pub fn write_old_header(&self, header: &SignedHeader) -> StoreResult<()> {
+        self.headers.write_header(header)
+    }
+
+    /// Adds the verified proof of a past voter set. It is durable after [`Self::sync_history`].
+    pub fn write_old_proof(&self, proof: &FinalityProof) -> StoreResult<()> {
+        self.proofs.write_value(proof.voters.set_id, proof)
+    }
+
+    /// Makes all headers and proofs durable.
+    pub fn sync_history(&self) -> StoreResult<()> {
+        self.headers.sync()?;
+        self.proofs.sync()
+    }
+}
+
+impl ChainReader for ChainStore {
+    type Error = StoreError;
+
+    fn read_final_block(&self, height: Height) -> StoreResult<Option<FinalBlock>> {
+        Ok(self.read_block(height)?.map(|record| FinalBlock { stored: record.stored, certificate: record.certificate }))
+    }
+
+    fn read_finality_proof(&self, set_id: u64) -> StoreResult<Option<Arc<FinalityProof>>> {
+        let latest_proof = self.latest_proof.read().clone();
+        match latest_proof.filter(|proof| proof.voters.set_id == set_id) {
+            Some(proof) => Ok(Some(proof)),
+            None => self.proofs.read_value(set_id),
+        }
+    }
+
+    fn read_snapshot_info(&self) -> StoreResult<Option<SnapshotInfo>> {
+        Ok(self.snapshots.read().front().map(|snapshot| snapshot.info.clone()))
+    }
+
+    fn read_snapshot_bytes(&self, height: Height, offset: u64, max_length: usize) -> StoreResult<Option<Vec<u8>>> {
+        let snapshot = self.snapshots.read().iter().find(|snapshot| snapshot.height() == height).cloned();
+        snapshot.map(|snapshot| snapshot.read_state_bytes(offset, max_length)).transpose()
+    }
+}

@@ -1,0 +1,152 @@
+use std::ops::RangeInclusive;
+
+use tempfile::TempDir;
+use zinvault_consensus::{JournalRecord, SigningMark, SnapshotAnchor};
+use zinvault_ledger::light::verify_ancestor;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::test_utils::TestChain;
+
+use super::*;
+
+/// A real chain with unsigned certificates, which the store does not check.
+struct Fixture {
+    directory: TempDir,
+    genesis: Genesis,
+    blocks: Vec<(Arc<ChainBlock>, WitnessProof)>,
+}
+
+impl Fixture {
+    fn new(block_count: usize) -> Self {
+        let mut chain = TestChain::new(Parameters::dev(), 3, 1);
+        let produce_block = |_| {
+            let built = chain.produce_block(Vec::new());
+            (ChainBlock::new(Arc::new(built.block), built.batches, built.applied), chain.witness_tip(0).unwrap())
+        };
+        let blocks = (0..block_count).map(produce_block).collect();
+        Self { directory: tempfile::tempdir().unwrap(), genesis: chain.genesis, blocks }
+    }
+
+    fn open_store(&self, retained_block_count: Option<u64>) -> (ChainStore, StoredChain) {
+        ChainStore::open(self.directory.path(), &self.genesis, retained_block_count).unwrap()
+    }
+
+    fn build_snapshot(&self, height: usize) -> Arc<Snapshot> {
+        let (block, witness) = &self.blocks[height - 1];
+        let voters = block.state().voters().as_ref().clone();
+        let certificate =
+            Certificate { set_id: voters.set_id, round: 1, target: block.to_ref(), groups: vec![], ancestry: vec![] };
+        let proof = Arc::new(FinalityProof { header: block.header().clone(), voters, certificate });
+        let anchor = SnapshotAnchor { signed_header: block.block.signed_header.clone(), witness: *witness, proof };
+        Arc::new(Snapshot { anchor, state: block.state().clone() })
+    }
+
+    fn finalize_blocks(&self, store: &ChainStore, heights: RangeInclusive<usize>) {
+        let blocks = self.blocks[heights.start() - 1..*heights.end()].to_vec();
+        let proof = self.build_snapshot(*heights.end()).anchor.proof.clone();
+        store.apply_write(&StoreWrite::Finalize { blocks, proof }).unwrap();
+    }
+
+    fn remove_last_byte(&self, name: &str) {
+        let file = std::fs::File::options().write(true).open(self.directory.path().join(name)).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    }
+
+    fn assert_history_paths(&self, store: &ChainStore, anchor_height: Height) {
+        let anchor = store.read_header(anchor_height).unwrap().unwrap().header;
+        for height in 1..=anchor_height {
+            let path = store.build_history_path(height, anchor_height).unwrap().unwrap();
+            verify_ancestor(&anchor, &store.read_header(height).unwrap().unwrap().header, &path).unwrap();
+        }
+    }
+}
+
+#[test]
+fn restart_keeps_only_complete_finalizations_and_complete_journal_records() {
+    let fixture = Fixture::new(6);
+    let (store, _) = fixture.open_store(None);
+    let make_signer =
+        |sequence| JournalRecord::Signer { mark: SigningMark { sequence, ..Default::default() }, rounds: None };
+    let block_records = fixture.blocks.iter().map(|(block, witness)| JournalRecord::Block(block.to_stored(*witness)));
+    let records: Vec<_> = block_records.chain((1..=3).map(make_signer)).collect();
+    records.iter().for_each(|record| store.apply_write(&StoreWrite::Journal(record.clone())).unwrap());
+    fixture.finalize_blocks(&store, 1..=2);
+    fixture.finalize_blocks(&store, 3..=5);
+    drop(store);
+    fixture.remove_last_byte("journal");
+    fixture.remove_last_byte("blocks/000000000000");
+    std::fs::remove_file(fixture.directory.path().join("headers")).unwrap();
+
+    let (store, chain) = fixture.open_store(None);
+    assert_eq!(chain.final_blocks.len(), 2);
+    let expected = [&records[2..6], &[make_signer(2)]].concat();
+    assert_eq!(borsh::to_vec(&chain.journal).unwrap(), borsh::to_vec(&expected).unwrap());
+    fixture.finalize_blocks(&store, 3..=6);
+    fixture.assert_history_paths(&store, 6);
+    assert_eq!(fixture.open_store(None).1.final_blocks.len(), 6);
+}
+
+#[test]
+fn pruning_deletes_old_blocks_and_keeps_headers_and_proofs() {
+    let fixture = Fixture::new(140);
+    let (store, _) = fixture.open_store(None);
+    (1..=140).for_each(|height| fixture.finalize_blocks(&store, height..=height));
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(135))).unwrap();
+    assert!(store.read_block(1).unwrap().is_some());
+
+    let (store, chain) = fixture.open_store(Some(8));
+    assert_eq!((chain.snapshot.unwrap().state.height(), chain.final_blocks.len()), (135, 5));
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(138))).unwrap();
+    assert!(store.read_block(127).unwrap().is_none() && store.read_block(130).unwrap().is_some());
+    fixture.assert_history_paths(&store, 140);
+    assert_eq!(
+        store.read_finality_proof(1).unwrap().unwrap().header.height,
+        2 * fixture.genesis.parameters.epoch_length
+    );
+    assert!(store.read_block(u64::MAX).unwrap().is_none() && store.read_header(u64::MAX).unwrap().is_none());
+    assert_eq!(store.read_snapshot_bytes(135, u64::MAX, 10).unwrap(), Some(Vec::new()));
+}
+
+#[test]
+fn installed_snapshot_proves_new_blocks_at_once_and_old_ones_after_backfill() {
+    let fixture = Fixture::new(20);
+    let (store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=2);
+    store.apply_write(&StoreWrite::InstallSnapshot(fixture.build_snapshot(13))).unwrap();
+    // A background write of an older snapshot may finish later.
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(2))).unwrap();
+    fixture.finalize_blocks(&store, 14..=20);
+
+    let (store, chain) = fixture.open_store(None);
+    assert_eq!((chain.snapshot.unwrap().state.height(), chain.final_blocks.len()), (13, 7));
+    assert!(store.build_history_path(14, 20).unwrap().is_some() && store.build_history_path(2, 20).unwrap().is_none());
+    fixture.blocks[2..12]
+        .iter()
+        .rev()
+        .for_each(|(block, _)| store.write_old_header(&block.block.signed_header).unwrap());
+    fixture.assert_history_paths(&store, 20);
+
+    fixture.remove_last_byte("snapshot");
+    let (_, chain) = fixture.open_store(None);
+    assert!(chain.snapshot.is_none() && chain.final_blocks.len() == 2);
+}
+
+#[test]
+fn directory_of_another_network_is_refused() {
+    let mut fixture = Fixture::new(0);
+    fixture.open_store(None);
+    fixture.genesis.timestamp_ms += 1;
+    let error = ChainStore::open(fixture.directory.path(), &fixture.genesis, None).err().unwrap();
+    assert!(error.to_string().contains("holds network"), "{error}");
+}
+
+#[test]
+fn torn_write_leaves_the_previous_value() {
+    let fixture = Fixture::new(0);
+    let path = fixture.directory.path().join("value");
+    let (mut file, value) = ValueFile::<u32>::open(&path).unwrap();
+    assert_eq!(value, None);
+    (1..=4).for_each(|value| file.write_value(&value).unwrap());
+    assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(4));
+    fixture.remove_last_byte("value");
+    assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(3));
+}
