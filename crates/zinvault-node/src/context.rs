@@ -13,10 +13,12 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_net::Network;
 use zinvault_store::StoreError;
 use zinvault_store::chain::ChainStore;
+use zinvault_store::replica::ReplicaStore;
 
 use crate::chain::ChainHandle;
 use crate::config::NodeConfig;
 use crate::metrics::Metrics;
+use crate::query::Catalog;
 use crate::tasks::Supervisor;
 
 /// Built once by [`crate::Node::start`].
@@ -31,6 +33,8 @@ pub struct NodeContext {
     pub chain: ChainHandle,
     /// Has every final block of a view by the time the view is published, except those that a snapshot skipped.
     pub chain_store: Arc<ChainStore>,
+    pub replicas: Arc<ReplicaStore>,
+    pub catalog: Catalog,
     pub metrics: Metrics,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,

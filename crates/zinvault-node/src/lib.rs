@@ -8,6 +8,7 @@ mod context;
 mod http;
 pub mod keys;
 pub mod metrics;
+pub mod query;
 mod services;
 mod tasks;
 pub mod transfer;

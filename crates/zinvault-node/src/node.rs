@@ -14,10 +14,12 @@ use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_store::chain::ChainStore;
 use zinvault_store::durable;
+use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 
 use crate::config::{NodeConfig, Role};
 use crate::http::server::{bind_listener, serve_http};
 use crate::metrics::Metrics;
+use crate::query::Catalog;
 use crate::tasks::Supervisor;
 use crate::{NodeContext, chain, services};
 
@@ -46,6 +48,15 @@ impl Node {
         let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, stored_chain)?;
         let derived_id = OperatorId::from_first_key(&keyring.public_key());
         let operator_id = (config.role == Role::Operator).then(|| config.operator_id.unwrap_or(derived_id));
+        let replicas = Arc::new(ReplicaStore::open(ReplicaStoreConfig {
+            replica_directory: config.replica_directory(),
+            metadata_directory: config.data_dir.join("volumes"),
+            network_id,
+            operator_id: operator_id.unwrap_or(derived_id),
+            seal_rounds: genesis.parameters.seal_rounds(),
+            cache_bytes: DEFAULT_CACHE_BYTES,
+        })?);
+        let catalog = Catalog::open(&config.data_dir.join("index"), replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
             config,
@@ -56,6 +67,8 @@ impl Node {
             network,
             chain,
             chain_store: Arc::new(chain_store),
+            replicas,
+            catalog,
             metrics: Metrics::default(),
             shutdown: shutdown.clone(),
             supervisor: Supervisor::new(shutdown.clone()),

@@ -26,6 +26,8 @@ pub(super) struct NodeStatus {
     pause_reason: Option<String>,
     /// The node neither votes nor witnesses, because its signing mark is missing or stale.
     abstaining: bool,
+    /// The file index has every final deal, so the node answers look-ups.
+    index_complete: bool,
     network_id: NetworkId,
     operator_id: Option<OperatorId>,
     version: &'static str,
@@ -43,6 +45,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         unsynced_reason: view.unsynced_reason.map(|reason| reason.to_string()),
         pause_reason: view.pause_reason.map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
+        index_complete: context.catalog.is_index_complete(),
         network_id: context.network_id,
         operator_id: context.operator_id,
         version: env!("CARGO_PKG_VERSION"),

@@ -13,4 +13,5 @@ pub(crate) mod tests;
 pub use messages::{PeerError, Refusal};
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};
 pub use server::serve_volumes;
+pub(crate) use source::verify_saved_proofs;
 pub use source::{TransferError, VolumeSource};

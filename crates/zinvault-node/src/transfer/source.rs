@@ -194,7 +194,7 @@ impl VolumeSource {
     }
 }
 
-fn verify_saved_proofs(
+pub(crate) fn verify_saved_proofs(
     volume_id: VolumeId,
     proofs: &[SavedProof],
     read_header: impl Fn(Height) -> Option<Header>,

@@ -1,0 +1,190 @@
+//! Finds files: in any volume through the file index, and in this node's own copies. Every call may block.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio::sync::watch;
+use zinvault_client::wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::ids::{FileId, VolumeId};
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
+use zinvault_seal::content::{Subtree, count_segments};
+use zinvault_store::StoreResult;
+use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
+use zinvault_store::replica::{ReplicaStore, StoredVersion};
+
+/// A final state up to which the indexer has processed every block that the node has.
+#[derive(Debug)]
+pub(super) struct IndexedState {
+    pub state: State,
+    /// The volumes of `state` with deals that the index lacks.
+    pub incomplete_volume_ids: Vec<VolumeId>,
+    /// `incomplete_volume_ids` holds while the index has this reset count.
+    reset_count: u64,
+}
+
+/// The file index together with the copies that it points into.
+pub struct Catalog {
+    pub(super) index: FileIndex,
+    pub(super) replicas: Arc<ReplicaStore>,
+    /// Every block up to this height was processed without an error. The index's cursor follows it after a sync.
+    pub(super) processed_height: AtomicU64,
+    indexed: watch::Sender<Option<Arc<IndexedState>>>,
+}
+
+impl Catalog {
+    /// Opens or creates the index in `index_directory`, and indexes the founding deals.
+    pub fn open(index_directory: &Path, replicas: Arc<ReplicaStore>, genesis: &Genesis) -> StoreResult<Self> {
+        let index = FileIndex::open(index_directory)?;
+        for deals in genesis.list_founding_deals() {
+            if !index.list_gaps(deals.volume_id, deals.prefix.deal_count).is_empty() {
+                index.insert(deals.volume_id, 0, &list_keys(&deals.entries))?;
+            }
+        }
+        Ok(Self { processed_height: index.get_height().into(), index, replicas, indexed: watch::Sender::new(None) })
+    }
+
+    /// Makes the stored proofs durable, and then the index with its cursor.
+    pub(super) fn flush(&self) -> StoreResult<()> {
+        let height = self.processed_height.load(Ordering::SeqCst);
+        self.replicas.sync()?;
+        self.index.set_height(height);
+        self.index.flush()
+    }
+
+    /// Returns whether the index has every deal up to the last processed block. It does not block.
+    pub fn is_index_complete(&self) -> bool {
+        self.indexed.borrow().as_deref().is_some_and(|indexed| self.is_complete_for(indexed))
+    }
+
+    /// Returns whether all look-ups since `indexed` was published have seen every deal of its state.
+    pub(super) fn is_complete_for(&self, indexed: &IndexedState) -> bool {
+        indexed.incomplete_volume_ids.is_empty() && indexed.reset_count == self.index.get_reset_count()
+    }
+
+    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Arc<IndexedState>>> {
+        self.indexed.subscribe()
+    }
+
+    /// Compares the index with the final `state`, and hands the result to queries and to the backfill.
+    pub(super) fn publish_state(&self, state: &State) -> Arc<IndexedState> {
+        let reset_count = self.index.get_reset_count();
+        let incomplete_volume_ids =
+            state.list_volumes().filter(|volume| self.has_gaps(volume)).map(|volume| volume.id).collect();
+        let indexed = Arc::new(IndexedState { state: state.clone(), incomplete_volume_ids, reset_count });
+        self.indexed.send_replace(Some(indexed.clone()));
+        indexed
+    }
+
+    pub(super) fn has_gaps(&self, volume: &Volume) -> bool {
+        !self.index.list_gaps(volume.id, volume.prefix.deal_count).is_empty()
+    }
+
+    /// Indexes consecutive final deals.
+    pub(super) fn insert_entries(
+        &self,
+        volume_id: VolumeId,
+        first_deal_index: u32,
+        entries: &[DealEntry],
+    ) -> StoreResult<()> {
+        self.index.insert(volume_id, first_deal_index, &list_keys(entries))
+    }
+
+    /// Indexes those of a volume's first deals, whose keys are `keys`, that the index lacks.
+    pub(super) fn fill_gaps(&self, volume_id: VolumeId, keys: &[FileKey]) -> StoreResult<()> {
+        let mut gaps = self.index.list_gaps(volume_id, keys.len() as u32).into_iter();
+        gaps.try_for_each(|gap| self.index.insert(volume_id, gap.start, &keys[gap.start as usize..gap.end as usize]))
+    }
+
+    /// Finds `file_id` among those of the first `deal_count` deals of `version` that the index lacks.
+    pub(super) fn search_gaps(
+        &self,
+        version: &StoredVersion,
+        deal_count: u32,
+        file_id: &FileId,
+    ) -> impl Iterator<Item = IndexEntry> {
+        let (volume_id, deals) = (version.volume_id(), version.deals());
+        (self.index.list_gaps(volume_id, deal_count).into_iter().flatten())
+            .filter(move |&deal_index| deals.get(deal_index).is_some_and(|entry| entry.file_id == *file_id))
+            .map(move |deal_index| IndexEntry { key: file_id.into(), volume_id, deal_index })
+    }
+
+    /// Finds sealed deals that are not indexed. A holder that is cut off has sealed files whose finality it never saw.
+    pub(super) fn search_unindexed_deals(&self, final_state: &State, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
+        let parameters = final_state.parameters();
+        let may_have_unindexed_deals = |volume: &Volume| {
+            volume.can_append(parameters.max_file_bytes, final_state.height(), parameters) || self.has_gaps(volume)
+        };
+        let mut entries = BTreeSet::new();
+        for volume_id in self.replicas.list_volumes() {
+            if final_state.get_volume(volume_id).is_none_or(may_have_unindexed_deals)
+                && let Some(stored) = self.replicas.get_volume(volume_id)?
+            {
+                for version in stored.versions() {
+                    entries.extend(self.search_gaps(version, version.deals().deal_count(), file_id));
+                }
+            }
+        }
+        Ok(entries.into_iter().collect())
+    }
+
+    /// Reads a segment from the newest of `candidates` that this node has sealed and can read.
+    ///
+    /// The replica store verifies the bytes, and queues a damaged copy for healing.
+    pub(super) fn read_segment(
+        &self,
+        candidates: &[IndexEntry],
+        file_id: &FileId,
+        segment_index: u64,
+    ) -> StoreResult<Option<Segment>> {
+        let mut result = Ok(None);
+        for candidate in candidates.iter().rev() {
+            match self.read_candidate(candidate, file_id, segment_index) {
+                Ok(None) => {}
+                Ok(segment) => return Ok(segment),
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    fn read_candidate(
+        &self,
+        candidate: &IndexEntry,
+        file_id: &FileId,
+        segment_index: u64,
+    ) -> StoreResult<Option<Segment>> {
+        let Some(stored) = self.replicas.get_volume(candidate.volume_id)? else { return Ok(None) };
+        for version in stored.versions().iter().rev() {
+            let Some(entry) = version.deals().get(candidate.deal_index) else { continue };
+            let segment_index = segment_index.min(count_segments(entry.size) - 1);
+            let end_position = entry.first_chunk + Subtree::for_segment(entry.size, segment_index)?.chunk_range().end;
+            if entry.file_id == *file_id && end_position <= version.chunk_count() {
+                let verified = version.read_segment(candidate.deal_index, segment_index)?;
+                return Ok(Some(Segment { file_size: entry.size, path: verified.path, bytes: verified.content }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(super) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) -> Vec<FileKey> {
+    entries.into_iter().map(|entry| (&entry.file_id).into()).collect()
+}
+
+/// Lists the volumes of `entries`, newest first, without expired volumes and voided deals.
+pub(super) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec<VolumeLocation> {
+    let locate_volume = |entries: &[IndexEntry]| {
+        let IndexEntry { volume_id, deal_index, .. } = entries[0];
+        let volume = final_state.get_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;
+        let mut replicas: Vec<_> = volume.replicas.iter().collect();
+        replicas.sort_by_key(|replica| !replica.is_in_good_standing());
+        Some(VolumeLocation { volume_id, operator_ids: replicas.iter().map(|replica| replica.operator_id).collect() })
+    };
+    let entries_by_volume = entries.chunk_by(|left, right| left.volume_id == right.volume_id);
+    entries_by_volume.rev().filter_map(locate_volume).take(MAX_FILE_VOLUMES).collect()
+}

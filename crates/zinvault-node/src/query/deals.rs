@@ -1,0 +1,107 @@
+//! A holder's answer to a batch of deal queries: the per-file and per-volume parts of receipts.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_client::wire::{DealQuery, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
+use zinvault_store::StoreResult;
+use zinvault_store::replica::{StoredVersion, StoredVolume};
+
+use super::Catalog;
+
+/// This node's copy of a volume, matched with the final state.
+struct FinalCopy<'a> {
+    volume: &'a Volume,
+    stored: Arc<StoredVolume>,
+    version: Arc<StoredVersion>,
+    /// This many of the version's first deals are those of the final chain.
+    final_deal_count: u32,
+}
+
+/// Collects each distinct proof once.
+#[derive(Default)]
+struct SavedProofTable {
+    proofs: Vec<SavedProof>,
+    indices: BTreeMap<(VolumeId, u64), u32>,
+}
+
+impl SavedProofTable {
+    fn insert_proof(&mut self, proof: &SavedProof) -> u32 {
+        *self.indices.entry((proof.saved.volume_id, proof.saved.saved_chunk_count)).or_insert_with(|| {
+            self.proofs.push(proof.clone());
+            self.proofs.len() as u32 - 1
+        })
+    }
+}
+
+impl Catalog {
+    /// Answers `queries` as of `final_state`. It reports a deal absent only if it has seen all deals of the volume.
+    pub(super) fn find_deals(&self, final_state: &State, queries: &[DealQuery]) -> StoreResult<DealsResponse> {
+        let reset_count = self.index.get_reset_count();
+        let (mut table, mut results) = (SavedProofTable::default(), Vec::with_capacity(queries.len()));
+        for queries in queries.chunk_by(|left, right| left.volume_id == right.volume_id) {
+            let volume = final_state.get_volume(queries[0].volume_id);
+            let is_removed = volume.is_none() && queries[0].volume_id < final_state.next_volume_id();
+            let copy = volume.map(|volume| self.find_final_copy(volume)).transpose()?.flatten();
+            for query in queries {
+                results.push(match &copy {
+                    Some(copy) => copy.describe_deals(&self.list_matches(copy, query)?, &mut table),
+                    None => is_removed.then(Vec::new),
+                });
+            }
+        }
+        if self.index.get_reset_count() != reset_count {
+            results.fill(None);
+        }
+        Ok(DealsResponse { saved_proofs: table.proofs, results })
+    }
+
+    fn find_final_copy<'a>(&self, volume: &'a Volume) -> StoreResult<Option<FinalCopy<'a>>> {
+        let Some(stored) = self.replicas.get_volume(volume.id)? else { return Ok(None) };
+        let mut prefixes = volume.appends.iter().rev().map(|append| &append.prefix).chain([&volume.saved_prefix]);
+        let longest = prefixes.find_map(|prefix| Some((stored.find_version_with(prefix)?.clone(), prefix.deal_count)));
+        Ok(longest.map(|(version, final_deal_count)| FinalCopy { volume, stored, version, final_deal_count }))
+    }
+
+    /// Lists the deals of `copy` that match `query`, saved ones first, then newer ones first.
+    fn list_matches(&self, copy: &FinalCopy<'_>, query: &DealQuery) -> StoreResult<Vec<(u32, DealEntry)>> {
+        // Gaps are searched first, so that a deal that is indexed in between is found by the look-up.
+        let mut candidates: Vec<_> = self.search_gaps(&copy.version, copy.final_deal_count, &query.file_id).collect();
+        candidates.extend(self.index.look_up(&query.file_id)?);
+        let mut matches: Vec<_> = (candidates.iter().filter(|candidate| candidate.volume_id == query.volume_id))
+            .filter_map(|candidate| Some((candidate.deal_index, *copy.version.deals().get(candidate.deal_index)?)))
+            .filter(|(_, entry)| {
+                entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id)
+            })
+            .collect();
+        matches.sort_by_key(|&(deal_index, _)| Reverse((deal_index < copy.volume.saved_prefix.deal_count, deal_index)));
+        matches.dedup();
+        matches.truncate(MAX_QUERY_DEALS);
+        Ok(matches)
+    }
+}
+
+impl FinalCopy<'_> {
+    fn describe_deals(&self, matches: &[(u32, DealEntry)], table: &mut SavedProofTable) -> Option<Vec<StoredDeal>> {
+        let mut deals = Vec::new();
+        for &(deal_index, entry) in matches {
+            if deal_index < self.volume.saved_prefix.deal_count {
+                // Without the proofs there is no answer, because `Pending` would keep the client from other holders.
+                let saved_proof = self.stored.find_saved_proof(entry.end_chunk())?;
+                let proof = self.version.deals().build_proof(deal_index, saved_proof.saved.prefix.deal_count)?;
+                deals.push(StoredDeal::Saved { proof, saved_proof_index: table.insert_proof(saved_proof) });
+            } else if deal_index < self.final_deal_count {
+                deals.push(StoredDeal::Pending(entry));
+            } else if self.volume.is_truncated && deal_index >= self.volume.prefix.deal_count {
+                deals.push(StoredDeal::Voided(entry));
+            }
+        }
+        (!deals.is_empty() || self.final_deal_count == self.volume.prefix.deal_count).then_some(deals)
+    }
+}

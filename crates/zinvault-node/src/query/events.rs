@@ -1,0 +1,38 @@
+//! What recent blocks did to uploads, which clients follow to show progress and to know when receipts are due.
+
+use std::collections::BTreeSet;
+
+use zinvault_client::wire::{BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent};
+use zinvault_consensus::{ChainBlock, ChainView};
+use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::outcome::Outcome;
+
+pub(super) fn list_events(view: &ChainView, request: EventsRequest) -> Vec<BlockEvents> {
+    let account_ids = request.account_ids.map(BTreeSet::from_iter);
+    let blocks = view.recent_blocks.iter().filter(|block| block.header().height >= request.first_height);
+    blocks.take(MAX_EVENT_BLOCKS).map(|block| describe_block(block, account_ids.as_ref())).collect()
+}
+
+fn describe_block(block: &ChainBlock, account_ids: Option<&BTreeSet<AccountId>>) -> BlockEvents {
+    let mut events =
+        BlockEvents { block: block.to_ref(), parent_hash: block.header().parent_hash, ..Default::default() };
+    for appended in &block.applied.appended {
+        let entries =
+            appended.entries.iter().filter(|entry| account_ids.is_none_or(|ids| ids.contains(&entry.account_id)));
+        events.deals.extend(entries.map(|entry| DealEvent {
+            deal_id: entry.compute_deal_id(),
+            volume_id: appended.volume_id,
+            end_chunk: entry.end_chunk(),
+        }));
+    }
+    for outcome in &block.applied.outcomes {
+        match *outcome {
+            Outcome::Saved(saved) => events.saved.push(saved),
+            Outcome::SealRecorded { volume_id, operator_id, version } => {
+                events.seals.push(SealEvent { volume_id, operator_id, sealed_chunk_count: version.sealed_chunk_count });
+            }
+            _ => {}
+        }
+    }
+    events
+}

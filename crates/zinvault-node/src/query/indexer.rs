@@ -1,0 +1,119 @@
+//! Follows final blocks: indexes their deals, and stores the proofs of their `Saved` outcomes with this node's copies.
+//!
+//! A disk error never stops the node. The cursor stays at the block that failed, which is retried.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zinvault_consensus::ChainView;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::outcome::{AppendedDeals, Outcome};
+use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_store::StoreResult;
+
+use crate::{NodeContext, run_blocking};
+
+/// Bounds the blocks that are processed again after a crash.
+const FLUSH_INTERVAL_BLOCKS: u32 = 30;
+
+pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let entry_count = context.metrics.register_gauge("file_index_entries", "Deals in the file index");
+    let incomplete_count =
+        context.metrics.register_gauge("file_index_incomplete_volumes", "Volumes with deals that the file index lacks");
+    let mut views = context.chain.subscribe();
+    let mut last_position: Option<(Height, u64)> = None;
+    loop {
+        let view = views.borrow_and_update().clone();
+        let position = (view.finalized.block.height, context.catalog.index.get_reset_count());
+        if last_position != Some(position) || !context.catalog.is_index_complete() {
+            let (attempted_height, _) = last_position.replace(position).unwrap_or_default();
+            let shared = context.clone();
+            let indexed = run_blocking(move || {
+                process_new_blocks(&shared, &view, attempted_height);
+                shared.catalog.publish_state(&view.finalized.state)
+            });
+            incomplete_count.set(indexed.await.incomplete_volume_ids.len() as i64);
+            entry_count.set(context.catalog.index.count_entries() as i64);
+        }
+        // The timeout notices backfills and resets while the chain is stalled.
+        if let Ok(Err(_)) = tokio::time::timeout(context.block_interval() / 2, views.changed()).await {
+            return Ok(());
+        }
+    }
+}
+
+/// Advances the cursor as far as it can, then makes one attempt at each later block above `attempted_height`.
+fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height: Height) {
+    let (cursor, final_height) = (&context.catalog.processed_height, view.finalized.block.height);
+    let storage = &context.config.storage;
+    let oldest_height =
+        if storage.archive { 0 } else { final_height.saturating_sub(storage.retained_block_count.get()) };
+    let mut heights = cursor.load(Ordering::SeqCst).max(oldest_height) + 1..=final_height;
+    let result = heights
+        .try_for_each(|height| process_block(context, view, height).map(|()| cursor.store(height, Ordering::SeqCst)));
+    if let Err(error) = result {
+        let retried_heights = heights.filter(|&height| height > attempted_height);
+        let failed_block_count =
+            1 + retried_heights.filter(|&height| process_block(context, view, height).is_err()).count();
+        tracing::warn!(%error, failed_block_count, "cannot index final blocks");
+    }
+}
+
+/// Skips a block that the node does not have. Its deals and proofs then come from peers.
+fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> StoreResult<()> {
+    let process_results = |appended: &[AppendedDeals], outcomes: &[Outcome]| {
+        let stored = store_saved_proofs(context, view, height, outcomes);
+        let insert_deals = |deals: &AppendedDeals| {
+            context.catalog.insert_entries(deals.volume_id, deals.first_deal_index, &deals.entries)
+        };
+        appended.iter().try_for_each(insert_deals).and(stored)
+    };
+    if let Some(block) = view.find_recent_block(height) {
+        return process_results(&block.applied.appended, &block.applied.outcomes);
+    }
+    context.chain_store.read_block(height)?.map_or(Ok(()), |record| process_results(&record.appended, &record.outcomes))
+}
+
+fn store_saved_proofs(
+    context: &NodeContext,
+    view: &ChainView,
+    height: Height,
+    outcomes: &[Outcome],
+) -> StoreResult<()> {
+    let (replicas, Some(operator_id)) = (&context.replicas, &context.operator_id) else { return Ok(()) };
+    let stored_volume_ids = replicas.list_volumes();
+    let mut result = Ok(());
+    for proof in build_saved_proofs(height, outcomes) {
+        let volume_id = proof.saved.volume_id;
+        let is_assigned =
+            view.tip.state.get_volume(volume_id).is_some_and(|volume| volume.find_replica(operator_id).is_some());
+        if is_assigned || stored_volume_ids.binary_search(&volume_id).is_ok() {
+            result = result.and(replicas.add_saved_proofs(volume_id, &[proof]));
+        }
+    }
+    result
+}
+
+pub(super) async fn flush_periodically(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    run_periodically(context, FLUSH_INTERVAL_BLOCKS, |context| context.catalog.flush()).await
+}
+
+pub(super) async fn compact_periodically(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    run_periodically(context, 1, |context| context.catalog.index.compact(|| context.shutdown.is_cancelled())).await
+}
+
+/// Runs `work` every `block_count` block intervals. After a failure, such as a full disk, it waits longer.
+async fn run_periodically(
+    context: Arc<NodeContext>,
+    block_count: u32,
+    work: fn(&NodeContext) -> StoreResult<()>,
+) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(context.block_interval() * block_count).await;
+        let shared = context.clone();
+        if let Err(error) = run_blocking(move || work(&shared)).await {
+            tracing::warn!(%error, "cannot write the file index");
+            tokio::time::sleep(context.block_interval() * FLUSH_INTERVAL_BLOCKS).await;
+        }
+    }
+}

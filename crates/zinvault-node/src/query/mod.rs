@@ -1,0 +1,89 @@
+//! Answers clients' queries about files and the chain, and keeps the file index that they need.
+//!
+//! `routes` is the HTTP side. The answers come from [`catalog`] (files) and [`proofs`] (the chain). `indexer` feeds
+//! the catalog with final blocks, and `backfill` fills what no retained block covers.
+
+mod backfill;
+mod catalog;
+mod deals;
+mod events;
+mod index_copy;
+mod indexer;
+mod peer_protocol;
+mod proof_recovery;
+mod proofs;
+mod routes;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_ledger::ids::Height;
+
+pub use self::catalog::Catalog;
+use self::catalog::IndexedState;
+pub use self::proof_recovery::recover_saved_proofs;
+use self::proofs::TrustPath;
+use crate::{NodeContext, run_blocking};
+
+/// Further queries wait for a permit, so clients cannot take the blocking threads that other services need.
+const MAX_BLOCKING_QUERIES: usize = 32;
+
+/// What the tasks and routes of this module share.
+struct QueryService {
+    context: Arc<NodeContext>,
+    trust_path: Mutex<TrustPath>,
+    blocking_permits: Arc<Semaphore>,
+}
+
+/// Starts the tasks that maintain the file index.
+pub fn spawn(context: &Arc<NodeContext>) {
+    context.spawn_service("indexer", indexer::follow_final_blocks(context.clone()));
+    context.spawn_service("index-flush", indexer::flush_periodically(context.clone()));
+    context.spawn_service("index-compaction", indexer::compact_periodically(context.clone()));
+    context.spawn_service("index-backfill", backfill::fill_gaps(context.clone()));
+    context.spawn_service("index-server", peer_protocol::serve_requests(context.clone()));
+}
+
+/// Builds the routes of all client calls except uploads and record submission.
+pub fn build_router(context: &Arc<NodeContext>) -> axum::Router {
+    routes::build_router().with_state(Arc::new(QueryService {
+        context: context.clone(),
+        trust_path: Mutex::new(TrustPath::new(context.genesis.build_trusted_voters())),
+        blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_QUERIES)),
+    }))
+}
+
+impl QueryService {
+    /// Runs `work`, which reads the disk, on a blocking thread.
+    async fn run_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, WireError> + Send + 'static,
+    ) -> Result<T, WireError> {
+        let (service, permit) = (self.clone(), self.blocking_permits.clone().acquire_owned().await);
+        run_blocking(move || {
+            let _permit = permit;
+            work(&service)
+        })
+        .await
+    }
+
+    /// Waits up to one block interval for the indexer to reach `min_height` and the node's last final block.
+    async fn wait_for_index(&self, min_height: Height) -> Result<Arc<IndexedState>, WireError> {
+        let height = min_height.max(self.context.require_synced()?.finalized.block.height);
+        let indexed = wait_for_state(self.context.catalog.subscribe(), |indexed| indexed.state.height() >= height);
+        let indexed = tokio::time::timeout(self.context.block_interval(), indexed).await;
+        indexed.map_err(|_| WireError::new(ErrorCode::Syncing, format!("final height {height} is not indexed yet")))
+    }
+}
+
+async fn wait_for_state(
+    mut receiver: watch::Receiver<Option<Arc<IndexedState>>>,
+    condition: impl Fn(&IndexedState) -> bool,
+) -> Arc<IndexedState> {
+    let indexed = receiver.wait_for(|indexed| indexed.as_deref().is_some_and(&condition)).await;
+    indexed.ok().and_then(|indexed| indexed.clone()).expect("the caller's context keeps the catalog alive")
+}

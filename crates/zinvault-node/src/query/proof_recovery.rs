@@ -1,0 +1,78 @@
+//! Recovers receipt proofs that no holder stored.
+//!
+//! All three holders may be cut off just before a `Saved` outcome and return through a snapshot. The proof then exists
+//! only in the blocks that other nodes retain.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::state::State;
+use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_store::chain::ChainStore;
+
+use super::peer_protocol::{PeerRequest, draw_peers, send_request};
+use crate::transfer::verify_saved_proofs;
+use crate::{NodeContext, run_blocking};
+
+const PAGE_BLOCK_COUNT: usize = 16;
+/// Bounds one attempt. Each page is stored on arrival, so the next attempt continues after it.
+const TIMEOUT_INTERVALS: u32 = 10;
+
+/// Collects a volume's proofs from one page of blocks. Returns `None` unless the store has the first of them.
+pub(super) fn scan_blocks(store: &ChainStore, volume_id: VolumeId, first_height: Height) -> Option<Vec<SavedProof>> {
+    let read_proofs = |height| Some(build_saved_proofs(height, &store.read_block(height).ok()??.outcomes));
+    let mut blocks = (first_height..=Height::MAX).take(PAGE_BLOCK_COUNT).map_while(read_proofs).peekable();
+    blocks.peek()?;
+    Some(blocks.flatten().filter(|proof| proof.saved.volume_id == volume_id).collect())
+}
+
+/// Makes one attempt to store the proofs that this node's copy of a volume lacks, as of `final_state`.
+pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId) {
+    let try_peers = async {
+        for peer in draw_peers(context, final_state) {
+            match copy_proofs(context, peer, final_state, volume_id).await {
+                Ok(()) => return,
+                Err(error) => tracing::debug!(%error, %peer, volume_id, "cannot recover receipt proofs"),
+            }
+        }
+    };
+    let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.block_interval(), try_peers).await;
+}
+
+async fn copy_proofs(
+    context: &Arc<NodeContext>,
+    peer: PublicKey,
+    final_state: &State,
+    volume_id: VolumeId,
+) -> anyhow::Result<()> {
+    let saved_prefix = final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
+    let replicas = context.replicas.clone();
+    let first_unproven_deal = run_blocking(move || replicas.get_volume(volume_id)).await?.and_then(|stored| {
+        let (_, entry) =
+            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.saved_chunk_count())?;
+        Some(*entry).filter(|entry| entry.first_chunk < saved_prefix.chunk_count)
+    });
+    let Some(deal) = first_unproven_deal else { return Ok(()) };
+
+    for first_height in (deal.height + 1..=final_state.height()).step_by(PAGE_BLOCK_COUNT) {
+        let response = send_request(context, peer, PeerRequest::SavedProofs { volume_id, first_height }).await;
+        let proofs: Vec<SavedProof> =
+            response.with_context(|| format!("no response for first_height {first_height}"))?;
+        let Some(proven_chunk_count) = proofs.last().map(|proof| proof.saved.saved_chunk_count) else { continue };
+        let shared = context.clone();
+        run_blocking(move || store_proofs(&shared, volume_id, &proofs)).await?;
+        if proven_chunk_count >= saved_prefix.chunk_count {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("no proof reaches saved_chunk_count {}", saved_prefix.chunk_count)
+}
+
+fn store_proofs(context: &NodeContext, volume_id: VolumeId, proofs: &[SavedProof]) -> anyhow::Result<()> {
+    verify_saved_proofs(volume_id, proofs, |height| Some(context.chain_store.read_header(height).ok()??.header))?;
+    context.replicas.add_saved_proofs(volume_id, proofs)?;
+    Ok(context.replicas.sync()?)
+}

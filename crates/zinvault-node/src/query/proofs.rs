@@ -1,0 +1,178 @@
+//! Builds the proofs about the chain that light clients verify. Every call may block.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zinvault_client::wire::{
+    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, WireError,
+};
+use zinvault_consensus::{ChainReader, ChainView};
+use zinvault_ledger::header::SignedHeader;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVoters};
+use zinvault_seal::Hash;
+use zinvault_store::chain::ChainStore;
+
+use crate::context::report_store_error;
+
+/// The steps from the founders to the current voters. They only grow, so each is searched for once.
+pub(super) struct TrustPath {
+    steps: Vec<FinalityProof>,
+    /// What a verifier trusts after `steps`.
+    trusted: TrustedVoters,
+    /// The last anchor that `trusted` accepted, so that its signatures are checked only once.
+    accepted_anchor: Option<Arc<FinalityProof>>,
+}
+
+impl TrustPath {
+    pub(super) fn new(founders: TrustedVoters) -> Self {
+        Self { steps: Vec::new(), trusted: founders, accepted_anchor: None }
+    }
+
+    /// Returns steps that lead to `anchor`. `read_proof` gives the last proof of a voter set.
+    pub(super) fn extend_to(
+        &mut self,
+        anchor: &Arc<FinalityProof>,
+        read_proof: impl Fn(u64) -> Result<Option<Arc<FinalityProof>>, WireError>,
+    ) -> Result<Vec<FinalityProof>, WireError> {
+        while self.accepted_anchor.as_ref() != Some(anchor) && self.trusted.verify_finality(anchor).is_err() {
+            // Bisection finds a set that is accepted while the next is not, which keeps the steps few.
+            let (mut set_ids, mut furthest) = (self.trusted.voters.set_id..anchor.voters.set_id, None);
+            while !set_ids.is_empty() {
+                let (set_id, mut advanced) = (set_ids.start.midpoint(set_ids.end), self.trusted.clone());
+                match read_proof(set_id)?.filter(|proof| advanced.advance_to(proof).is_ok()) {
+                    Some(proof) => (set_ids.start, furthest) = (set_id + 1, Some((proof, advanced))),
+                    None => set_ids.end = set_id,
+                }
+            }
+            let (proof, advanced) = furthest.filter(|(_, advanced)| *advanced != self.trusted).ok_or_else(|| {
+                build_missing_error(format_args!("the finality proofs after voter set {}", self.trusted.voters.set_id))
+            })?;
+            self.steps.push(Arc::unwrap_or_clone(proof));
+            self.trusted = advanced;
+        }
+        self.accepted_anchor = Some(anchor.clone());
+        Ok(self.steps.clone())
+    }
+}
+
+/// Proves blocks and state against the last final block of `view`, the anchor.
+pub(super) struct Prover<'a> {
+    store: &'a ChainStore,
+    view: &'a ChainView,
+    anchor: &'a Arc<FinalityProof>,
+}
+
+impl<'a> Prover<'a> {
+    pub(super) fn new(store: &'a ChainStore, view: &'a ChainView) -> Result<Self, WireError> {
+        let anchor = view.finality_proof.as_ref();
+        let anchor =
+            anchor.ok_or_else(|| WireError::new(ErrorCode::Syncing, "no block above the genesis is final yet"))?;
+        Ok(Self { store, view, anchor })
+    }
+
+    pub(super) fn prove_finality(&self, set_id: Option<u64>) -> Result<FinalityProof, WireError> {
+        let Some(set_id) = set_id.filter(|&set_id| set_id != self.anchor.voters.set_id) else {
+            return Ok(self.clone_anchor());
+        };
+        let proof = self.read_finality_proof(set_id)?.map(Arc::unwrap_or_clone);
+        proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, format!("no finality proof of voter set {set_id}")))
+    }
+
+    pub(super) fn prove_headers(&self, heights: &[Height]) -> Result<HeaderProofResponse, WireError> {
+        let headers = heights.iter().map(|&height| self.prove_header(height)).collect::<Result<_, _>>()?;
+        Ok(HeaderProofResponse { anchor: self.clone_anchor(), headers })
+    }
+
+    pub(super) fn prove_chain(
+        &self,
+        request: ChainProofRequest,
+        trust_path: &Mutex<TrustPath>,
+    ) -> Result<ChainProof, WireError> {
+        let ChainProofRequest { seal_height, outcome_height } = request;
+        let (state, anchor, tip_height) = (&self.view.finalized.state, &self.anchor.header, self.view.tip.block.height);
+        self.check_final(seal_height)?;
+        self.check_final(outcome_height)?;
+        let last_height = seal_height + state.parameters().confirmation_depth;
+        if last_height > tip_height {
+            let message = format!("seal_height {seal_height} is not buried at tip height {tip_height}");
+            return Err(WireError::new(ErrorCode::NotFound, message));
+        }
+        let headers =
+            (seal_height..=last_height).map(|height| self.read_header(height)).collect::<Result<Vec<_>, _>>()?;
+        let passes_handover = (headers.last().map(|signed| &signed.header))
+            .is_some_and(|last| last.height > anchor.height && last.voter_set_hash != anchor.voter_set_hash);
+        let trust_steps = trust_path.lock().extend_to(self.anchor, |set_id| self.read_finality_proof(set_id))?;
+        Ok(ChainProof {
+            trust_steps,
+            anchor: self.clone_anchor(),
+            next_voters: state.next_voters().filter(|_| passes_handover).map(|voters| (**voters).clone()),
+            headers,
+            history_path: self.build_history_path(last_height)?,
+            outcome_block: (outcome_height > last_height).then(|| self.prove_header(outcome_height)).transpose()?,
+        })
+    }
+
+    pub(super) fn prove_state(&self, request: StateRequest) -> StateResponse {
+        let state = &self.view.finalized.state;
+        let mut operator_ids = std::collections::BTreeSet::from_iter(request.operator_ids);
+        if request.include_all_operators {
+            operator_ids.extend(state.list_operators().map(|operator| operator.id));
+        }
+        StateResponse {
+            anchor: if request.known_anchor_hash == self.view.finalized.block.hash {
+                StateAnchor::Known(Box::new(self.anchor.header.clone()))
+            } else {
+                StateAnchor::New(Box::new(self.clone_anchor()))
+            },
+            accounts: request.account_ids.iter().map(|id| state.prove_account(id)).collect(),
+            volumes: request.volume_ids.iter().map(|&id| state.prove_volume(id)).collect(),
+            operators: operator_ids.into_iter().map(|id| (id, state.prove_operator(&id))).collect(),
+        }
+    }
+
+    fn prove_header(&self, height: Height) -> Result<HeaderProof, WireError> {
+        self.check_final(height)?;
+        Ok(HeaderProof { header: self.read_header(height)?.header, history_path: self.build_history_path(height)? })
+    }
+
+    fn check_final(&self, height: Height) -> Result<(), WireError> {
+        let final_heights = 1..=self.anchor.header.height;
+        if final_heights.contains(&height) {
+            return Ok(());
+        }
+        Err(WireError::new(
+            ErrorCode::NotFound,
+            format!("height {height} is outside the final heights {final_heights:?}"),
+        ))
+    }
+
+    fn clone_anchor(&self) -> FinalityProof {
+        FinalityProof::clone(self.anchor)
+    }
+
+    fn read_finality_proof(&self, set_id: u64) -> Result<Option<Arc<FinalityProof>>, WireError> {
+        self.store.read_finality_proof(set_id).map_err(report_store_error)
+    }
+
+    fn read_header(&self, height: Height) -> Result<SignedHeader, WireError> {
+        if let Some(block) = self.view.find_recent_block(height) {
+            return Ok(block.block.signed_header.clone());
+        }
+        let header = self.store.read_header(height).map_err(report_store_error)?;
+        header.ok_or_else(|| build_missing_error(format_args!("the header at height {height}")))
+    }
+
+    /// The path is empty for the anchor and for the blocks above it.
+    fn build_history_path(&self, height: Height) -> Result<Vec<Hash>, WireError> {
+        if height >= self.anchor.header.height {
+            return Ok(Vec::new());
+        }
+        let path = self.store.build_history_path(height, self.anchor.header.height).map_err(report_store_error)?;
+        path.ok_or_else(|| build_missing_error(format_args!("the history path of height {height}")))
+    }
+}
+
+fn build_missing_error(subject: std::fmt::Arguments<'_>) -> WireError {
+    WireError::new(ErrorCode::Unavailable, format!("this node does not have {subject}"))
+}

@@ -1,0 +1,135 @@
+//! The HTTP handlers. `zinvault_client::wire` specifies each call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use zinvault_client::wire::server::RouterExt;
+use zinvault_client::wire::*;
+use zinvault_ledger::light::{ChainProof, FinalityProof};
+use zinvault_store::StoreResult;
+
+use super::catalog::list_locations;
+use super::proofs::Prover;
+use super::{QueryService, events};
+use crate::NodeContext;
+use crate::context::report_store_error;
+
+type Service = Arc<QueryService>;
+
+pub(super) fn build_router() -> Router<Service> {
+    Router::new()
+        .route_request(handle_tip)
+        .route_request(handle_events)
+        .route_request(handle_finality)
+        .route_request(handle_header_proof)
+        .route_request(handle_chain_proof)
+        .route_request(handle_state)
+        .route_request(handle_lookup)
+        .route_request(handle_deals)
+        .route_request(handle_segment)
+}
+
+async fn handle_tip(service: Service, request: TipRequest) -> Result<TipResponse, WireError> {
+    let mut views = service.context.chain.subscribe();
+    let change = views.wait_for(|view| {
+        view.tip.block.hash != request.known_tip_hash || view.finalized.block.height != request.known_finalized_height
+    });
+    let _ = tokio::time::timeout(Duration::from_millis(request.wait_ms.min(MAX_TIP_WAIT_MS).into()), change).await;
+    let view = service.context.chain.get_view();
+    Ok(TipResponse { is_synced: view.is_synced(), tip: view.tip.block, finalized_height: view.finalized.block.height })
+}
+
+async fn handle_events(service: Service, request: EventsRequest) -> Result<Vec<BlockEvents>, WireError> {
+    check_batch_length("account_ids", request.account_ids.as_deref().unwrap_or_default())?;
+    let view = service.context.require_synced()?;
+    service.run_query(move |_| Ok(events::list_events(&view, request))).await
+}
+
+async fn handle_finality(service: Service, request: FinalityRequest) -> Result<FinalityProof, WireError> {
+    run_prover(&service, move |prover| prover.prove_finality(request.set_id)).await
+}
+
+async fn handle_header_proof(service: Service, request: HeaderProofRequest) -> Result<HeaderProofResponse, WireError> {
+    check_batch_length("heights", &request.heights)?;
+    run_prover(&service, move |prover| prover.prove_headers(&request.heights)).await
+}
+
+async fn handle_chain_proof(service: Service, request: ChainProofRequest) -> Result<ChainProof, WireError> {
+    run_prover(&service.clone(), move |prover| prover.prove_chain(request, &service.trust_path)).await
+}
+
+async fn handle_state(service: Service, request: StateRequest) -> Result<StateResponse, WireError> {
+    check_batch_length("account_ids", &request.account_ids)?;
+    check_batch_length("volume_ids", &request.volume_ids)?;
+    check_batch_length("operator_ids", &request.operator_ids)?;
+    run_prover(&service, move |prover| Ok(prover.prove_state(request))).await
+}
+
+async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {
+    check_batch_length("file_ids", &request.file_ids)?;
+    let indexed = service.wait_for_index(0).await?;
+    let look_up_files = move |service: &QueryService| {
+        let catalog = &service.context.catalog;
+        let locate_file = |file_id| Ok(list_locations(&catalog.index.look_up(file_id)?, &indexed.state));
+        let files = request.file_ids.iter().map(locate_file).collect::<StoreResult<_>>().map_err(report_store_error)?;
+        if !catalog.is_complete_for(&indexed) {
+            return Err(WireError::new(ErrorCode::Syncing, "the node's file index is incomplete"));
+        }
+        Ok(LookupResponse { indexed_height: indexed.state.height(), files })
+    };
+    service.run_query(look_up_files).await
+}
+
+async fn handle_deals(service: Service, request: DealsRequest) -> Result<DealsResponse, WireError> {
+    check_batch_length("queries", &request.queries)?;
+    let indexed = service.wait_for_index(request.min_height).await?;
+    let find_deals = move |service: &QueryService| {
+        service.context.catalog.find_deals(&indexed.state, &request.queries).map_err(report_store_error)
+    };
+    service.run_query(find_deals).await
+}
+
+async fn handle_segment(service: Service, request: SegmentRequest) -> Result<SegmentResponse, WireError> {
+    let read = move |service: &QueryService| read_own_segment(&service.context, request).map_err(report_store_error);
+    if let Some(segment) = service.run_query(read).await? {
+        return Ok(SegmentResponse::Segment(segment));
+    }
+    let LookupResponse { indexed_height, mut files } =
+        handle_lookup(service, LookupRequest { file_ids: vec![request.file_id] }).await?;
+    Ok(SegmentResponse::NotHeld { indexed_height, volumes: files.pop().unwrap_or_default() })
+}
+
+/// Works whether or not the node is synced, because readers verify the bytes.
+fn read_own_segment(context: &NodeContext, request: SegmentRequest) -> StoreResult<Option<Segment>> {
+    let (catalog, SegmentRequest { file_id, segment_index }) = (&context.catalog, request);
+    if file_id == context.genesis.founding_file.file_id {
+        // The genesis document limits this file to one segment.
+        let bytes = context.genesis.founding_file.content.clone().into_bytes();
+        return Ok(Some(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
+    }
+    let indexed_deals = catalog.index.look_up(&file_id)?;
+    let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index)?;
+    let view = context.chain.get_view();
+    let can_refer_to_holders = !indexed_deals.is_empty() && view.is_synced() && view.pause_reason.is_none();
+    if segment.is_some() || can_refer_to_holders {
+        return Ok(segment);
+    }
+    catalog.read_segment(&catalog.search_unindexed_deals(&view.finalized.state, &file_id)?, &file_id, segment_index)
+}
+
+async fn run_prover<T: Send + 'static>(
+    service: &Service,
+    work: impl FnOnce(Prover<'_>) -> Result<T, WireError> + Send + 'static,
+) -> Result<T, WireError> {
+    let view = service.context.require_synced()?;
+    service.run_query(move |service| work(Prover::new(&service.context.chain_store, &view)?)).await
+}
+
+fn check_batch_length<T>(field: &str, items: &[T]) -> Result<(), WireError> {
+    if items.len() <= MAX_BATCH_LENGTH {
+        return Ok(());
+    }
+    let message = format!("{field} has {} items, above the limit of {MAX_BATCH_LENGTH}", items.len());
+    Err(WireError::new(ErrorCode::BadRequest, message))
+}

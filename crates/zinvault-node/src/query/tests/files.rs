@@ -1,0 +1,153 @@
+//! A holder's answers while its index, copy or proofs lag behind the ledger.
+
+use tempfile::TempDir;
+use zinvault_client::wire::{DealQuery, DealsResponse, StoredDeal};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{AccountId, FileId, VolumeId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::test_utils::{TestChain, derive_account_id};
+use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_seal::content::{SEGMENT_LENGTH, Subtree};
+use zinvault_seal::{Hash, hash_leaves, pad_to_chunks};
+use zinvault_store::replica::DEFAULT_CACHE_BYTES;
+use zinvault_store::replica::test_utils::{SealedFile, open_store};
+
+use crate::query::Catalog;
+use crate::query::catalog::list_locations;
+
+/// One holder of one volume. Tests decide which of the chain's results reach its catalog.
+struct Holder {
+    chain: TestChain,
+    volume_id: VolumeId,
+    catalog: Catalog,
+    _directory: TempDir,
+}
+
+impl Holder {
+    fn new() -> Self {
+        let (chain, directory) = (TestChain::new(Parameters::dev(), 7, 2), tempfile::tempdir().unwrap());
+        let replicas = open_store(directory.path(), DEFAULT_CACHE_BYTES).into();
+        let catalog = Catalog::open(&directory.path().join("index"), replicas, &chain.genesis).unwrap();
+        Self { volume_id: chain.find_writable_volume().unwrap(), chain, catalog, _directory: directory }
+    }
+
+    fn record_deal(&mut self, account_index: usize, content: &[u8]) -> DealEntry {
+        let batch = self.chain.build_upload(derive_account_id(account_index), self.volume_id, content);
+        self.chain.run_block(vec![batch]).applied.appended[0].entries[0]
+    }
+
+    fn settle_deals(&mut self) -> Vec<SavedProof> {
+        let blocks = self.chain.run_until(|state| !state.get_volume(self.volume_id).unwrap().has_waiting_receipts());
+        blocks
+            .iter()
+            .flat_map(|block| build_saved_proofs(block.applied.state.height(), &block.applied.outcomes))
+            .collect()
+    }
+
+    /// Stores a version with `entries`, each of one chunk. Deal queries never read the chunks.
+    fn store_entries(&self, entries: &[DealEntry]) {
+        let (mut writer, chunks) =
+            (self.catalog.replicas.begin_version(self.volume_id, None).unwrap(), pad_to_chunks(&[]));
+        for entry in entries {
+            writer.push_deal(*entry, &[]).unwrap();
+            writer.append_sealed(Hash::ZERO, &chunks, &hash_leaves(&Hash::ZERO, &chunks)).unwrap();
+        }
+        writer.commit().unwrap();
+    }
+
+    fn query_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealsResponse {
+        self.catalog
+            .find_deals(&self.chain.state, &[DealQuery { volume_id: self.volume_id, file_id, account_id }])
+            .unwrap()
+    }
+}
+
+#[test]
+fn absence_is_reported_only_from_all_final_deals() {
+    let mut holder = Holder::new();
+    let entries = [holder.record_deal(0, b"first"), holder.record_deal(0, b"second")];
+    let forked = DealEntry { file_id: Hash([9; 32]), ..entries[1] };
+    assert_eq!(holder.query_deals(entries[0].file_id, None).results, [None]);
+
+    holder.store_entries(&[entries[0], forked]);
+    assert_eq!(holder.query_deals(entries[0].file_id, None).results, [Some(vec![StoredDeal::Pending(entries[0])])]);
+    assert_eq!(holder.query_deals(entries[1].file_id, None).results, [None]);
+    assert_eq!(holder.query_deals(forked.file_id, None).results, [None]);
+
+    holder.store_entries(&entries);
+    assert_eq!(holder.query_deals(forked.file_id, None).results, [Some(vec![])]);
+    assert_eq!(holder.query_deals(entries[1].file_id, Some(derive_account_id(1))).results, [Some(vec![])]);
+}
+
+#[test]
+fn saved_deals_come_with_their_proofs_or_not_at_all() {
+    let mut holder = Holder::new();
+    let entries = [holder.record_deal(0, b"shared"), holder.record_deal(1, b"shared")];
+    holder.store_entries(&entries);
+    holder.catalog.insert_entries(holder.volume_id, 0, &entries[..1]).unwrap();
+    let saved_proofs = holder.settle_deals();
+    assert_eq!(holder.query_deals(entries[0].file_id, None).results, [None]);
+
+    holder.catalog.replicas.add_saved_proofs(holder.volume_id, &saved_proofs).unwrap();
+    let response = holder.query_deals(entries[0].file_id, None);
+    let verify_deal = |deal: &StoredDeal| {
+        let StoredDeal::Saved { proof, saved_proof_index } = deal else { panic!("{deal:?} is not saved") };
+        assert!(proof.verify(&response.saved_proofs[*saved_proof_index as usize].saved.prefix));
+        proof.entry
+    };
+    assert!(response.results[0].iter().flatten().map(verify_deal).eq([entries[1], entries[0]]));
+}
+
+#[test]
+fn voided_deal_has_no_location() {
+    let mut holder = Holder::new();
+    let saved = holder.record_deal(0, b"saved");
+    holder.settle_deals();
+    holder.chain.offline_ids.extend(holder.chain.state.get_volume(holder.volume_id).unwrap().holder_ids());
+    let voided = holder.record_deal(0, b"voided");
+    // These blocks carry no repair, which would save the deal.
+    for _ in 0..2 * holder.chain.genesis.parameters.void_intervals {
+        holder.chain.produce_block(Vec::new());
+    }
+    assert!(holder.chain.state.get_volume(holder.volume_id).unwrap().is_truncated);
+    holder.store_entries(&[saved, voided]);
+    holder.catalog.insert_entries(holder.volume_id, 0, &[saved, voided]).unwrap();
+    let count_locations =
+        |file_id| list_locations(&holder.catalog.index.look_up(file_id).unwrap(), &holder.chain.state).len();
+    assert_eq!((count_locations(&saved.file_id), count_locations(&voided.file_id)), (1, 0));
+    assert_eq!(holder.query_deals(voided.file_id, None).results, [Some(vec![StoredDeal::Voided(voided)])]);
+}
+
+#[test]
+fn index_is_incomplete_until_every_gap_is_filled() {
+    let mut holder = Holder::new();
+    let entries = [holder.record_deal(0, b"skipped"), holder.record_deal(0, b"followed")];
+    holder.catalog.insert_entries(holder.volume_id, 1, &entries[1..]).unwrap();
+    assert_eq!(holder.catalog.publish_state(&holder.chain.state).incomplete_volume_ids, [holder.volume_id]);
+    assert!(!holder.catalog.is_index_complete());
+    holder.catalog.fill_gaps(holder.volume_id, &[(&entries[0].file_id).into()]).unwrap();
+    holder.catalog.publish_state(&holder.chain.state);
+    assert!(holder.catalog.is_index_complete());
+}
+
+#[test]
+fn sealed_file_is_served_although_the_holder_never_saw_its_block() {
+    let holder = Holder::new();
+    let (file, forked_file) = (SealedFile::new(1, SEGMENT_LENGTH + 5, 1), SealedFile::new(2, 10, 2));
+    for file in [&file, &forked_file] {
+        let mut writer = holder.catalog.replicas.begin_version(holder.volume_id, None).unwrap();
+        file.append_to(&mut writer);
+        writer.commit().unwrap();
+    }
+    let file_id = &file.entry.file_id;
+    let candidates = holder.catalog.search_unindexed_deals(&holder.chain.state, file_id).unwrap();
+    for (requested_index, segment_index) in [(0, 0), (1, 1), (u64::MAX, 1)] {
+        let segment = holder.catalog.read_segment(&candidates, file_id, requested_index).unwrap().unwrap();
+        Subtree::for_segment(segment.file_size, segment_index)
+            .unwrap()
+            .verify(file_id, &segment.bytes, &segment.path)
+            .unwrap();
+    }
+    assert_eq!(holder.catalog.read_segment(&candidates, &Hash::ZERO, 0).unwrap(), None);
+}

@@ -1,0 +1,4 @@
+//! Answers to queries, checked with the verifiers that clients use.
+
+mod files;
+mod proofs;

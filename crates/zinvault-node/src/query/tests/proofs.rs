@@ -1,0 +1,113 @@
+//! Chain proofs at every distance from the anchor and from a handover.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zinvault_client::wire::{ChainProofRequest, ErrorCode};
+use zinvault_consensus::{ChainBlock, ChainPoint, ChainView, StoreWrite};
+use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
+use zinvault_ledger::header::Header;
+use zinvault_ledger::light::{FinalityProof, TrustedVoters};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::test_utils::TestChain;
+use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
+use zinvault_store::chain::ChainStore;
+
+use crate::query::proofs::{Prover, TrustPath};
+
+fn certify_header(chain: &TestChain, header: &Header, voters: &VoterSet) -> Arc<FinalityProof> {
+    let target = BlockRef::from(header);
+    let digest = compute_vote_digest(chain.state.network_id(), &header.voter_set_hash, 1, VoteKind::Precommit, &target);
+    let signatures = voters.voters.iter().map(|voter| chain.get_keyring(&voter.signing_key).sign(&digest));
+    let groups = vec![PrecommitGroup { target, signatures: (0..).zip(signatures).collect() }];
+    let certificate = Certificate { set_id: voters.set_id, round: 1, target, groups, ancestry: Vec::new() };
+    Arc::new(FinalityProof { header: header.clone(), voters: voters.clone(), certificate })
+}
+
+/// Builds the view in which only the first of `blocks` is final.
+fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainView {
+    let build_point = |block: &ChainBlock| ChainPoint {
+        block: block.to_ref(),
+        signed_header: Some(block.block.signed_header.clone()),
+        state: block.state().clone(),
+    };
+    ChainView {
+        unsynced_reason: None,
+        pause_reason: None,
+        is_abstaining: false,
+        tip: build_point(&blocks[blocks.len() - 1]),
+        challenge: Hash::ZERO,
+        witness_rank: 0,
+        finalized: build_point(&blocks[0]),
+        finality_proof: Some(proof.clone()),
+        recent_blocks: blocks.to_vec(),
+    }
+}
+
+#[test]
+fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
+    const DEPTH: u64 = 3;
+    let mut chain =
+        TestChain::new(Parameters { confirmation_depth: DEPTH, epoch_length: 5, ..Parameters::dev() }, 4, 1);
+    let produce_block = |_| {
+        let built = chain.run_block(Vec::new());
+        (ChainBlock::new(built.block.into(), built.batches, built.applied), chain.witness_tip(0).unwrap())
+    };
+    let (blocks, witnesses): (Vec<_>, Vec<_>) = (0..11 + DEPTH).map(produce_block).unzip();
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = ChainStore::open(directory.path(), &chain.genesis, None).unwrap();
+    let founders = chain.genesis.build_trusted_voters();
+    let trust_path = Mutex::new(TrustPath::new(founders.clone()));
+
+    for (index, (block, witness)) in blocks.iter().zip(witnesses).take(11).enumerate() {
+        let (final_height, proof) =
+            (block.header().height, certify_header(&chain, block.header(), block.state().voters()));
+        store
+            .apply_write(&StoreWrite::Finalize { blocks: vec![(block.clone(), witness)], proof: proof.clone() })
+            .unwrap();
+        for finality_lag in 0..=DEPTH {
+            let view = build_view(&blocks[index..][..=finality_lag as usize], &proof);
+            for (seal_height, outcome_height) in (1..13).flat_map(|height| [(height, height + 1), (height, height + 4)])
+            {
+                let request = ChainProofRequest { seal_height, outcome_height };
+                let result = Prover::new(&store, &view).unwrap().prove_chain(request, &trust_path);
+                if seal_height + DEPTH > final_height + finality_lag || outcome_height > final_height {
+                    assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
+                    continue;
+                }
+                let verified = result.unwrap().verify(&founders, DEPTH).unwrap();
+                assert_eq!(verified.seal_block().height, seal_height);
+                assert!(verified.find_final_header(outcome_height).is_some());
+            }
+        }
+    }
+}
+
+/// Each set replaces one of four voters, or all of them, so the founders soon have no weight left.
+#[test]
+fn trust_steps_lead_from_the_founders_through_changing_voters() {
+    let chain = TestChain::new(Parameters::dev(), 36, 1);
+    let all_voters = chain.genesis.build_voter_set().voters;
+    for (replaced_count, max_step_count) in [(1, 4), (4, 7)] {
+        let build_set =
+            |set_id: u64| VoterSet { set_id, voters: all_voters[set_id as usize * replaced_count..][..4].to_vec() };
+        let prove_handover = |set_id: u64| {
+            let (voter_set_hash, next_voter_set_hash) =
+                (build_set(set_id).compute_hash(), build_set(set_id + 1).compute_hash());
+            let header = Header { height: 24 * (set_id + 1), voter_set_hash, next_voter_set_hash, ..Header::default() };
+            certify_header(&chain, &header, &build_set(set_id))
+        };
+        let (mut trusted, anchor) =
+            (TrustedVoters::from_genesis(*chain.state.network_id(), build_set(0)), prove_handover(7));
+        let mut trust_path = TrustPath::new(trusted.clone());
+        let without_later_sets =
+            trust_path.extend_to(&anchor, |set_id| Ok((set_id < 2).then(|| prove_handover(set_id))));
+        assert_eq!(without_later_sets.unwrap_err().code, ErrorCode::Unavailable);
+
+        let steps = trust_path.extend_to(&anchor, |set_id| Ok(Some(prove_handover(set_id)))).unwrap();
+        assert!(steps.len() <= max_step_count, "{} steps", steps.len());
+        steps.iter().for_each(|step| trusted.advance_to(step).unwrap());
+        trusted.verify_finality(&anchor).unwrap();
+    }
+}
