@@ -2,6 +2,9 @@
 //!
 //! The library target exists for this crate's own cluster tests. Programs use `zinvault-client`.
 
+pub mod bench;
 pub mod commands;
+pub mod devnet;
 pub mod output;
+mod parameters;
 pub mod process;

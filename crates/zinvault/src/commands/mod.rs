@@ -1,5 +1,6 @@
 //! The list of subcommands. Each module has an `Arguments` type and a `run` function.
 
+mod admin;
 mod client;
 mod gateway;
 
@@ -15,6 +16,10 @@ pub enum Command {
     Client(client::Command),
     /// Run an organization's HTTP gateway.
     Gateway(gateway::Arguments),
+    #[command(flatten)]
+    Admin(admin::Command),
+    Devnet(crate::devnet::Arguments),
+    Bench(crate::bench::Arguments),
 }
 
 impl Command {
@@ -22,6 +27,9 @@ impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Client(command) => command.run(output),
+            Self::Admin(command) => command.run(output),
+            Self::Devnet(arguments) => crate::devnet::run(arguments, output),
+            Self::Bench(arguments) => crate::bench::run(arguments, output),
             Self::Gateway(arguments) => gateway::run(arguments, output),
         }
     }

@@ -1,0 +1,204 @@
+//! `zinvault operator`. Only `describe` reads the node's key; the owner's key signs the rest, on any machine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use zinvault_client::Network;
+use zinvault_client::key_file::read_key_file;
+use zinvault_ledger::crypto::{PublicKey, Signature};
+use zinvault_ledger::genesis::Founder;
+use zinvault_ledger::ids::{AccountId, OperatorId};
+use zinvault_ledger::operator::{Membership, Operator, OperatorProfile};
+use zinvault_ledger::records::{AccountAction, ProvenKeys};
+
+use super::{ConfigArguments, read_json_file, submit_action, write_json_file};
+use crate::output::Output;
+use crate::process::run_async;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a node's public description, for `zinvault genesis`, `register` or `rotate-keys`.
+    Describe(DescribeArguments),
+    /// Join a running network. The configured account pays the bond and owns the operator.
+    Register {
+        /// The file from `describe --genesis`.
+        description: PathBuf,
+        #[command(flatten)]
+        config: ConfigArguments,
+    },
+    /// Show an operator's standing, usage, earnings and audit results.
+    Status(Target),
+    /// Change an operator's addresses, capacity or sealing rate. More capacity raises the bond.
+    Update(UpdateArguments),
+    /// Replace the node's key. The operator keeps its id and its copies.
+    RotateKeys {
+        #[command(flatten)]
+        target: Target,
+        /// The file from `describe --genesis` for the new key.
+        description: PathBuf,
+    },
+    /// Start leaving. Keep the node running until `status` shows `unbonding`.
+    Exit(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    operator_id: OperatorId,
+    #[command(flatten)]
+    config: ConfigArguments,
+}
+
+#[derive(clap::Args)]
+pub struct DescribeArguments {
+    /// The node's key file.
+    #[arg(long, value_name = "FILE")]
+    node_key: PathBuf,
+    /// The first public key of the account that owns the operator and receives its pay.
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    owner_key: PublicKey,
+    /// Where peers connect.
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    p2p_address: String,
+    /// Where clients connect, such as `http://archive.example:9000`.
+    #[arg(long, value_parser = parse_url)]
+    url: String,
+    /// The space for sealed copies, such as `600GB`.
+    #[arg(long)]
+    capacity: ByteSize,
+    /// What the node can fetch and seal each second, such as `40MB`. Deadlines follow from it.
+    #[arg(long)]
+    sealing_rate: ByteSize,
+    /// The genesis file of the network to join. A founder has none yet.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The file to write. It holds no secret.
+    #[arg(long = "output", value_name = "FILE")]
+    output_path: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    target: Target,
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    p2p_address: Option<String>,
+    #[arg(long, value_parser = parse_url)]
+    url: Option<String>,
+    #[arg(long)]
+    capacity: Option<ByteSize>,
+    #[arg(long)]
+    sealing_rate: Option<ByteSize>,
+}
+
+/// The file that `describe` writes.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    pub operator: Founder,
+    /// The node key's consent to its owner on one network.
+    consent: Option<Signature>,
+}
+
+fn parse_address(text: &str) -> Result<String> {
+    let (host, port) = text.rsplit_once(':').context("expected HOST:PORT")?;
+    ensure!(!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok(), "expected HOST:PORT");
+    Ok(text.to_owned())
+}
+
+fn parse_url(text: &str) -> Result<String> {
+    ensure!(reqwest::Url::parse(text)?.scheme() == "http", "expected http://HOST:PORT");
+    Ok(text.trim_end_matches('/').to_owned())
+}
+
+pub fn run(command: Command, output: Output) -> Result<()> {
+    let (action, target) = match command {
+        Command::Describe(arguments) => return write_description(arguments, output),
+        Command::Status(target) => return print_status(&fetch_operator(&target)?, output),
+        Command::Register { description, config } => {
+            let (keys, profile) = read_description(&description)?;
+            let operator_id = OperatorId::from_first_key(&keys.keys.signing_key);
+            (AccountAction::RegisterOperator { keys, profile }, Target { operator_id, config })
+        }
+        Command::Update(UpdateArguments { target, p2p_address, url, capacity, sealing_rate }) => {
+            let current = fetch_operator(&target)?.profile;
+            let profile = OperatorProfile {
+                p2p_address: p2p_address.unwrap_or(current.p2p_address),
+                url: url.unwrap_or(current.url),
+                capacity_bytes: capacity.map_or(current.capacity_bytes, |size| size.0),
+                sealing_rate: sealing_rate.map_or(current.sealing_rate, |size| size.0),
+            };
+            (AccountAction::UpdateOperator { operator_id: target.operator_id, profile }, target)
+        }
+        Command::RotateKeys { target, description } => {
+            let keys = read_description(&description)?.0;
+            (AccountAction::RotateOperatorKeys { operator_id: target.operator_id, keys }, target)
+        }
+        Command::Exit(target) => (AccountAction::ExitOperator { operator_id: target.operator_id }, target),
+    };
+    submit_action(&target.config, action)?;
+    print_status(&fetch_operator(&target)?, output)
+}
+
+fn write_description(arguments: DescribeArguments, output: Output) -> Result<()> {
+    let DescribeArguments { node_key, owner_key, p2p_address, url, capacity, sealing_rate, genesis, output_path } =
+        arguments;
+    let keyring = read_key_file(&node_key)?;
+    let network = genesis.as_deref().map(Network::read_genesis_file).transpose()?;
+    let owner_id = AccountId::from_first_key(&owner_key);
+    let profile = OperatorProfile { p2p_address, url, capacity_bytes: capacity.0, sealing_rate: sealing_rate.0 };
+    let description = Description {
+        operator: Founder { owner_key, keys: (&keyring).into(), profile },
+        consent: network.as_ref().map(|network| ProvenKeys::new(&network.id(), &keyring, &owner_id).signature),
+    };
+    write_json_file(&output_path, &description)?;
+    let operator_id = description.operator.compute_id();
+    let bond = network.map(|network| network.parameters().compute_bond(capacity.0));
+    let bond_text = bond.map(|bond| format!(" The bond is {bond} credits.")).unwrap_or_default();
+    let text = format!("Wrote {} for operator {operator_id}.{bond_text}", output_path.display());
+    output.print_result(&json!({ "operator_id": operator_id, "bond": bond }), text)
+}
+
+fn read_description(path: &Path) -> Result<(ProvenKeys, OperatorProfile)> {
+    let Description { operator, consent } = read_json_file(path)?;
+    let signature = consent.with_context(|| format!("{} was written without --genesis", path.display()))?;
+    Ok((ProvenKeys { keys: operator.keys, signature }, operator.profile))
+}
+
+fn fetch_operator(Target { operator_id, config }: &Target) -> Result<Operator> {
+    let operator = run_async(config.run_with_client(async |client, _| Ok(client.get_operator(*operator_id).await?)))?;
+    operator.with_context(|| format!("operator {operator_id} is not on the ledger"))
+}
+
+fn print_status(operator: &Operator, output: Output) -> Result<()> {
+    let membership = match operator.membership {
+        Membership::Active => "active",
+        Membership::Draining => "draining",
+        Membership::Unbonding { .. } => "unbonding",
+    };
+    let fields = [
+        ("operator_id", json!(operator.id)),
+        ("owner_id", json!(operator.owner_id)),
+        ("signing_key", json!(operator.keys.signing_key)),
+        ("membership", json!(membership)),
+        ("suspended", json!(operator.is_suspended)),
+        ("disk_full", json!(operator.is_disk_full)),
+        ("p2p_address", json!(operator.profile.p2p_address)),
+        ("url", json!(operator.profile.url)),
+        ("sealing_rate", json!(operator.profile.sealing_rate)),
+        ("capacity_bytes", json!(operator.profile.capacity_bytes)),
+        ("active_capacity_bytes", json!(operator.active_capacity_bytes)),
+        ("sealed_bytes", json!(operator.usage.sealed_bytes)),
+        ("backlog_bytes", json!(operator.usage.backlog_bytes)),
+        ("bond", json!(operator.bond)),
+        ("storage_earnings", json!(operator.storage_earnings)),
+        ("block_earnings", json!(operator.block_earnings)),
+        ("passed_audit_count", json!(operator.passed_audit_count)),
+        ("failed_audit_count", json!(operator.failed_audit_count)),
+    ];
+    // Values stay in JSON form, which escapes control characters in the addresses that the operator chose.
+    let text = fields.each_ref().map(|(name, value)| format!("{name:23}{value}")).join("\n");
+    output.print_result(&serde_json::Value::from_iter(fields), text)
+}

@@ -1,0 +1,191 @@
+//! Writes the keys, genesis document and configuration files of a new local network.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file};
+use zinvault_client::config::{ClientConfig, GatewayAccount, GatewayConfig, write_toml_file};
+use zinvault_client::key_file::{generate_key_file, read_key_file};
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_ledger::Hash;
+use zinvault_ledger::codec::FORMAT_VERSION;
+use zinvault_ledger::crypto::{Keyring, PublicKey};
+use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
+use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::operator::OperatorProfile;
+use zinvault_net::faults::FaultConfig;
+use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
+use zinvault_node::keys::generate_node_key;
+
+use super::cluster::{ClientInfo, Cluster, NodeInfo, ProcessInfo};
+use super::settings::{Layout, Settings};
+
+/// What each account can pay for, and what even three operators can hold.
+const FUNDED_BYTES: u64 = 200 << 30;
+const FUNDED_FILE_COUNT: u64 = 100_000_000;
+/// The rate that each operator declares. All of them share one machine.
+const SEALING_RATE: u64 = 4 << 20;
+
+/// Creates the network, and returns its description without pids.
+pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
+    let parameters = crate::parameters::build_parameters(&settings.profile, &settings.set)?;
+    settings.check_port_range()?;
+    let delay_seed = rand::random::<u32>().into();
+    let node_indices = (0..settings.operators + settings.observers).into_par_iter();
+    let (nodes, founders): (Vec<_>, Vec<_>) =
+        node_indices.map(|index| create_node(layout, settings, index, delay_seed)).collect::<Result<_>>()?;
+    let (clients, account_keys): (Vec<_>, Vec<_>) =
+        (0..settings.clients).into_par_iter().map(|index| create_client(layout, index)).collect::<Result<_>>()?;
+    let gateways = (0..settings.gateways).map(|index| create_gateway(layout, settings, index, &clients));
+    let gateways = gateways.collect::<Result<_>>()?;
+
+    let treasury_key = layout.directory().join("treasury.key");
+    let balance = parameters.compute_price(0).saturating_mul(FUNDED_FILE_COUNT);
+    let balance = balance.saturating_add(parameters.compute_price(FUNDED_BYTES));
+    let genesis = Genesis {
+        version: FORMAT_VERSION,
+        timestamp_ms: get_current_time_ms(),
+        parameters,
+        founding_file: FoundingFile::new("This Zinvault network runs on one machine, for development and tests.\n"),
+        treasury: Treasury { keys: vec![create_account_key(&treasury_key)?], threshold: 1 },
+        founders: founders.into_iter().flatten().collect(),
+        accounts: account_keys.into_iter().map(|key| GenesisAccount { key, balance }).collect(),
+    };
+    genesis.validate()?;
+    replace_file(&layout.genesis_file(), genesis.to_json().as_bytes(), DEFAULT_MODE)
+        .context("cannot write the genesis file")?;
+    Ok(Cluster {
+        genesis: layout.genesis_file(),
+        confirmation_depth: genesis.parameters.confirmation_depth,
+        block_interval_ms: genesis.parameters.block_interval_ms(),
+        nodes,
+        gateways,
+        clients,
+        treasury_key,
+    })
+}
+
+/// A key file exists already if an earlier attempt to create the network was interrupted.
+fn read_or_generate_key(path: &Path, generate: impl FnOnce() -> Result<Keyring>) -> Result<Keyring> {
+    if path.exists() { Ok(read_key_file(path)?) } else { generate() }
+}
+
+fn create_account_key(path: &Path) -> Result<PublicKey> {
+    Ok(read_or_generate_key(path, || Ok(generate_key_file(path)?))?.public_key())
+}
+
+/// Writes `NAME.key` and the client configuration `NAME.toml` that uses it.
+fn create_account(layout: &Layout, directory: &Path, name: &str) -> Result<(PathBuf, PublicKey)> {
+    let path = directory.join(name);
+    let public_key = create_account_key(&path.with_extension("key"))?;
+    let config = ClientConfig {
+        genesis: layout.genesis_file(),
+        key_file: Some(path.with_extension("key")),
+        data_dir: Some(directory.join(format!("{name}-data"))),
+        ..ClientConfig::default()
+    };
+    write_toml_file(&path.with_extension("toml"), &config)?;
+    Ok((path.with_extension("toml"), public_key))
+}
+
+fn create_client(layout: &Layout, index: u16) -> Result<(ClientInfo, PublicKey)> {
+    let (config, key) = create_account(layout, &layout.member_directory("client", index), "client")?;
+    let token = Hash(rand::random()).to_string();
+    Ok((ClientInfo { account_id: AccountId::from_first_key(&key), token, config }, key))
+}
+
+fn create_node(
+    layout: &Layout,
+    settings: &Settings,
+    index: u16,
+    delay_seed: u64,
+) -> Result<(NodeInfo, Option<Founder>)> {
+    let directory = layout.member_directory("node", index);
+    let (http_address, p2p_address) = settings.get_node_addresses(index);
+    let config = NodeConfig {
+        genesis: layout.genesis_file(),
+        key_file: directory.join("node.key"),
+        data_dir: directory.join("data"),
+        role: if index < settings.operators { Role::Operator } else { Role::Observer },
+        operator_id: None,
+        http_listen: http_address,
+        p2p: PeerConfig::new(p2p_address),
+        storage: Default::default(),
+        chain: Default::default(),
+        threads: divide_threads(settings.operators),
+        devnet: Some(FaultConfig {
+            node_index: index.into(),
+            seed: delay_seed,
+            min_link_delay_ms: settings.link_delay_ms.min_ms.into(),
+            max_link_delay_ms: settings.link_delay_ms.max_ms.into(),
+            partition_file: layout.partition_file(),
+        }),
+    };
+    let config_path = directory.join("node.toml");
+    write_toml_file(&config_path, &config)?;
+    let keyring = read_or_generate_key(&config.key_file, || generate_node_key(&config.key_file))?;
+    let process = describe_process("node", &config_path, format!("http://{http_address}"))?;
+    let founder = match config.role {
+        Role::Observer => None,
+        Role::Operator => Some(Founder {
+            owner_key: create_account(layout, &directory, "owner")?.1,
+            keys: (&keyring).into(),
+            profile: OperatorProfile {
+                p2p_address: p2p_address.to_string(),
+                url: process.url.clone(),
+                capacity_bytes: FUNDED_BYTES,
+                sealing_rate: SEALING_RATE,
+            },
+        }),
+    };
+    let node = NodeInfo {
+        index: index.into(),
+        role: config.role,
+        operator_id: founder.as_ref().map(Founder::compute_id),
+        process,
+        p2p_port: p2p_address.port(),
+        config: config_path,
+        replica_dir: config.replica_directory(),
+        data_dir: config.data_dir,
+    };
+    Ok((node, founder))
+}
+
+/// Gives each node a third of the cores, at least two: enough for a file's three holders to fill the machine.
+fn divide_threads(operator_count: u16) -> ThreadConfig {
+    const MIN_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+    let defaults = ThreadConfig::default();
+    let divide = |divisor| NonZeroUsize::new(defaults.sealing.get().div_ceil(divisor)).unwrap_or(NonZeroUsize::MIN);
+    ThreadConfig {
+        network: divide(operator_count.into()).max(MIN_THREAD_COUNT),
+        sealing: divide(3).max(MIN_THREAD_COUNT),
+    }
+}
+
+fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<ProcessInfo> {
+    let directory = layout.member_directory("gateway", index);
+    let accounts = clients.iter().zip(0..=u16::MAX).map(|(client, client_index)| GatewayAccount {
+        token: client.token.clone(),
+        key_file: layout.member_directory("client", client_index).join("client.key"),
+        account_id: None,
+    });
+    let config = GatewayConfig {
+        listen: settings.get_gateway_address(index),
+        genesis: layout.genesis_file(),
+        data_dir: directory.join("data"),
+        nodes: Vec::new(),
+        limits: Default::default(),
+        accounts: accounts.collect(),
+    };
+    let config_path = directory.join("gateway.toml");
+    write_toml_file(&config_path, &config)?;
+    describe_process("gateway", &config_path, format!("http://{}", config.listen))
+}
+
+fn describe_process(subcommand: &str, config_path: &Path, url: String) -> Result<ProcessInfo> {
+    let config = config_path.to_str().context("--data-dir is not valid UTF-8")?;
+    let command = ["zinvault", subcommand, "--config", config].map(str::to_owned).into();
+    Ok(ProcessInfo { pid: 0, url, command, log: config_path.with_extension("log") })
+}

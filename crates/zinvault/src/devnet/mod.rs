@@ -1,0 +1,132 @@
+//! `zinvault devnet`: a whole network as processes on one machine.
+
+pub mod cluster;
+mod create;
+mod partition;
+pub mod probe;
+pub mod processes;
+mod settings;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use zinvault_client::atomic_file::{OWNER_ONLY_MODE, lock_directory, replace_file};
+use zinvault_store::durable::{read_optional_file, remove_optional_file};
+
+use self::cluster::Cluster;
+use self::processes::ProcessSet;
+use self::settings::{Layout, Settings};
+use crate::output::Output;
+use crate::process::{listen_for_shutdown, run_async};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Run a network on this machine until SIGINT or SIGTERM. Running it again on the same directory resumes it.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, after_long_help = crate::parameters::format_parameter_help())]
+pub struct Arguments {
+    /// Holds the keys, configuration, data and logs of every process, and cluster.json.
+    #[arg(long, required = true)]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+    #[command(subcommand)]
+    fault: Option<partition::Command>,
+}
+
+/// The content of [`Layout::definition_file`].
+#[derive(Serialize, Deserialize)]
+struct Definition {
+    settings: Settings,
+    cluster: Cluster,
+}
+
+impl Definition {
+    fn read_file(layout: &Layout) -> Result<Option<Self>> {
+        let path = layout.definition_file();
+        let definition = read_optional_file(&path)?.map(|bytes| serde_json::from_slice(&bytes));
+        definition.transpose().with_context(|| format!("invalid file {}", path.display()))
+    }
+
+    fn resume_or_create(layout: &Layout, settings: Settings) -> Result<Self> {
+        if let Some(definition) = Self::read_file(layout)? {
+            settings.check_resumable(&definition.settings)?;
+            return Ok(definition);
+        }
+        let definition = Self { cluster: create::create_network(layout, &settings)?, settings };
+        let path = layout.definition_file();
+        replace_file(&path, &serde_json::to_vec_pretty(&definition)?, OWNER_ONLY_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(definition)
+    }
+}
+
+/// Runs the command.
+pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+    if let Some(command) = arguments.fault {
+        return partition::run(command, output);
+    }
+    let layout = Layout::new(&arguments.data_dir.context("--data-dir is required")?)?;
+    let _lock =
+        lock_directory(layout.directory()).with_context(|| format!("cannot lock {}", layout.directory().display()))?;
+    remove_optional_file(&layout.cluster_file())?;
+    remove_optional_file(&layout.partition_file())?;
+    let cluster = Definition::resume_or_create(&layout, arguments.settings)?.cluster;
+    run_async(async {
+        let shutdown = listen_for_shutdown()?;
+        tokio::select! {
+            () = shutdown => Ok(()),
+            result = run_network(&layout, cluster, output) => result,
+        }
+    })
+}
+
+async fn run_network(layout: &Layout, mut cluster: Cluster, output: Output) -> Result<()> {
+    let program = std::env::current_exe().context("cannot find this program's path")?;
+    let mut processes = ProcessSet::default();
+    for process in cluster.nodes.iter_mut().map(|node| &mut node.process).chain(&mut cluster.gateways) {
+        // The binary may have moved since the network was created.
+        process.command[0] = program.to_str().context("this program's path is not valid UTF-8")?.to_owned();
+        processes.start_process(process)?;
+    }
+    tokio::select! {
+        result = timeout(STARTUP_TIMEOUT, wait_until_ready(&cluster)) => {
+            result.with_context(|| format!("the network is not ready after {STARTUP_TIMEOUT:?}; see its logs"))??;
+        }
+        descriptions = wait_for_exit(&mut processes) => bail!("{}", descriptions.join("\n")),
+    }
+    let cluster_file = layout.cluster_file();
+    cluster.write_file(&cluster_file)?;
+    let text = format!("The network is ready, and {} describes it.", cluster_file.display());
+    output.print_result(&serde_json::json!({ "cluster": cluster_file }), text)?;
+    loop {
+        wait_for_exit(&mut processes).await.iter().for_each(|description| tracing::warn!("{description}"));
+    }
+}
+
+async fn wait_for_exit(processes: &mut ProcessSet) -> Vec<String> {
+    loop {
+        let descriptions = processes.collect_exited();
+        if !descriptions.is_empty() {
+            return descriptions;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits until every process serves this network, and not another one that holds the same ports.
+async fn wait_until_ready(cluster: &Cluster) -> Result<()> {
+    let network_id = zinvault_client::Network::read_genesis_file(&cluster.genesis)?.id().to_string();
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let is_ready = |status: serde_json::Value| status["network_id"] == network_id && status["synced"] != false;
+    for process in cluster.list_processes() {
+        while !probe::get_json(&http, format!("{}/v1/status", process.url)).await.is_ok_and(is_ready) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Starts `zinvault devnet` and injects faults into it.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+use zinvault::devnet::cluster::{Cluster, ProcessInfo};
+use zinvault::devnet::processes::{ProcessSet, signal_if_running};
+
+use super::{build_command, run_command, wait_until};
+
+const PORTS_PER_SLOT: usize = 500;
+
+/// A running network. A failed test keeps its directory, which has the logs.
+pub struct Devnet {
+    pub cluster: Cluster,
+    pub http: reqwest::blocking::Client,
+    /// The first of 100 ports that the test may use for processes of its own.
+    pub spare_port: u16,
+    processes: ProcessSet,
+    directory: TempDir,
+    _slot_lock: File,
+}
+
+/// Networks run in real time, so only one runs for every two cores. Each slot has its own ports.
+fn acquire_slot() -> (usize, File) {
+    let slot_count = std::thread::available_parallelism().unwrap().get().div_ceil(2).min(16);
+    loop {
+        for slot in 0..slot_count {
+            let lock = File::create(std::env::temp_dir().join(format!("zinvault-test-slot-{slot}.lock"))).unwrap();
+            if lock.try_lock().is_ok() {
+                return (20_000 + slot * PORTS_PER_SLOT, lock);
+            }
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+impl Devnet {
+    /// Starts a network with the `zinvault devnet` options in `options`, and waits until it is ready.
+    pub fn start(options: &str) -> Self {
+        let (base_port, slot_lock) = acquire_slot();
+        let directory = tempfile::Builder::new().prefix("zinvault-test-").tempdir().unwrap();
+        let mut processes = ProcessSet::default();
+        let cluster = start_network(&mut processes, &directory, &format!("--base-port {base_port} {options}"));
+        let http = reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(300)).build().unwrap();
+        let spare_port = (base_port + PORTS_PER_SLOT - 100) as u16;
+        Self { cluster, http, spare_port, processes, directory, _slot_lock: slot_lock }
+    }
+
+    /// Stops all processes and runs `zinvault devnet` again on the same directory.
+    pub fn resume_network(&mut self) {
+        self.processes = ProcessSet::default();
+        self.cluster = start_network(&mut self.processes, &self.directory, "");
+    }
+
+    /// Returns a path in the test's directory.
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Returns the length of `count` block intervals.
+    pub fn get_intervals(&self, count: u32) -> Duration {
+        self.cluster.block_interval() * count
+    }
+
+    pub fn signal_node(&self, index: usize, signal: Signal) {
+        signal_if_running(&self.cluster.nodes[index].process, signal).unwrap();
+    }
+
+    /// Sends SIGKILL to all of `indices` at once, and waits until their ports are closed.
+    pub fn kill_nodes(&self, indices: &[usize]) {
+        indices.iter().for_each(|&index| self.signal_node(index, Signal::KILL));
+        indices.iter().for_each(|&index| self.wait_until_closed(&self.cluster.nodes[index].process));
+    }
+
+    /// Runs the commands of killed nodes again.
+    pub fn restart_nodes(&mut self, indices: &[usize]) {
+        for &index in indices {
+            self.processes.start_process(&mut self.cluster.nodes[index].process).unwrap();
+        }
+    }
+
+    /// Sends SIGKILL to the first gateway, runs its command again and waits until it answers.
+    pub fn crash_and_restart_gateway(&mut self) {
+        signal_if_running(&self.cluster.gateways[0], Signal::KILL).unwrap();
+        self.wait_until_closed(&self.cluster.gateways[0]);
+        self.processes.start_process(&mut self.cluster.gateways[0]).unwrap();
+        wait_until("the gateway answers", Duration::from_secs(30), || self.build_get("/v1/status").send().is_ok());
+    }
+
+    fn wait_until_closed(&self, process: &ProcessInfo) {
+        let is_closed = || self.http.get(&process.url).send().is_err_and(|error| error.is_connect());
+        wait_until("the killed process closes its port", Duration::from_secs(30), is_closed);
+    }
+
+    /// Cuts the links between two groups of nodes.
+    pub fn partition_nodes(&self, left: &[usize], right: &[usize]) {
+        let format_group = |group: &[usize]| group.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+        let directory = self.directory.path();
+        run_command(&[&"devnet", &"partition", &"--data-dir", &directory, &format_group(left), &format_group(right)]);
+    }
+
+    pub fn heal_partition(&self) {
+        run_command(&[&"devnet", &"heal", &"--data-dir", &self.directory.path()]);
+    }
+
+    /// Fetches `path` from a node. Returns `None` unless it answers with a success status.
+    pub fn get_node_json(&self, index: usize, path: &str) -> Option<Value> {
+        let request = self.http.get(format!("{}{path}", self.cluster.nodes[index].process.url));
+        request.timeout(Duration::from_secs(5)).send().ok()?.error_for_status().ok()?.json().ok()
+    }
+
+    pub fn get_tip_height(&self, index: usize) -> u64 {
+        self.get_node_json(index, "/v1/status").unwrap()["tip_height"].as_u64().unwrap()
+    }
+
+    /// Lists the node indices of the `replicas` of a receipt or file status.
+    pub fn list_holders(&self, document: &Value) -> Vec<usize> {
+        let find_node = |replica: &Value| {
+            let operator_id = replica["operator_id"].as_str().unwrap().parse().ok();
+            self.cluster.nodes.iter().position(|node| node.operator_id == operator_id).unwrap()
+        };
+        document["replicas"].as_array().unwrap().iter().map(find_node).collect()
+    }
+
+    /// Starts `zinvault bench` with `options`. Pass its output to [`super::parse_success`].
+    pub fn start_bench(&self, options: &str) -> Child {
+        let mut command = build_command(&[&"bench", &"--cluster", &self.get_path("cluster.json")]);
+        command.args(options.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+}
+
+fn start_network(processes: &mut ProcessSet, directory: &TempDir, options: &str) -> Cluster {
+    let cluster_file = directory.path().join("cluster.json");
+    zinvault_store::durable::remove_optional_file(&cluster_file).unwrap();
+    let command = [env!("CARGO_BIN_EXE_zinvault"), "devnet", "--data-dir", directory.path().to_str().unwrap()];
+    let command = command.into_iter().chain(options.split_whitespace()).map(str::to_owned).collect();
+    let log = directory.path().join("devnet.log");
+    processes.start_process(&mut ProcessInfo { pid: 0, url: "devnet".to_owned(), command, log }).unwrap();
+    wait_until("the network is ready", Duration::from_secs(120), || {
+        assert_eq!(processes.collect_exited(), [""; 0]);
+        cluster_file.exists()
+    });
+    Cluster::read_file(&cluster_file).unwrap()
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the network's logs are in {}", self.directory.path().display());
+        }
+    }
+}

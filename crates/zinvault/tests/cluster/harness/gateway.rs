@@ -1,0 +1,83 @@
+//! Calls of the first gateway's HTTP API, as the first client.
+
+use std::time::Duration;
+
+use reqwest::StatusCode;
+use reqwest::blocking::RequestBuilder;
+use serde_json::Value;
+
+use super::{Devnet, compute_file_id, poll_until};
+
+impl Devnet {
+    pub fn build_get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.cluster.gateways[0].url))
+    }
+
+    /// Builds an upload that does not wait for the receipt.
+    pub fn build_upload(&self, token: &str, content: &[u8]) -> RequestBuilder {
+        let url = format!("{}/v1/files?wait=false", self.cluster.gateways[0].url);
+        self.http.post(url).bearer_auth(token).body(content.to_vec())
+    }
+
+    /// Sends `content` until the gateway accepts it, and returns the file id.
+    #[track_caller]
+    pub fn start_upload(&self, content: &[u8]) -> String {
+        let response = poll_until(self.get_intervals(90), || {
+            let response = self.build_upload(&self.cluster.clients[0].token, content).send().unwrap();
+            (!response.headers().contains_key("retry-after") || response.status().is_success()).then_some(response)
+        });
+        let response = response.expect("the gateway refuses the upload");
+        assert!(response.status().is_success(), "{}: {}", response.status(), response.text().unwrap());
+        let file_id = compute_file_id(content);
+        assert_eq!(response.json::<Value>().unwrap()["file_id"], file_id);
+        file_id
+    }
+
+    /// Returns the verified receipt, or `None` if the upload is still pending after `timeout`.
+    #[track_caller]
+    pub fn poll_receipt(&self, file_id: &str, timeout: Duration) -> Option<Value> {
+        let body = poll_until(timeout, || {
+            let response = self.build_get(&format!("/v1/files/{file_id}/receipt?wait_ms=500")).send().unwrap();
+            match response.status() {
+                StatusCode::OK => Some(response.bytes().unwrap()),
+                StatusCode::ACCEPTED | StatusCode::SERVICE_UNAVAILABLE => None,
+                status => panic!("the receipt of {file_id} has status {status}: {}", response.text().unwrap()),
+            }
+        })?;
+        let network = zinvault_client::Network::read_genesis_file(&self.cluster.genesis).unwrap();
+        assert_eq!(network.create_verifier().verify_json(&body).unwrap().entry().file_id.to_string(), file_id);
+        Some(serde_json::from_slice(&body).unwrap())
+    }
+
+    /// Waits for the receipt for as long as the repair deadline, 90 block intervals.
+    #[track_caller]
+    pub fn wait_for_receipt(&self, file_id: &str) -> Value {
+        let receipt = self.poll_receipt(file_id, self.get_intervals(90));
+        assert!(receipt.is_some(), "file {file_id} has no receipt after 90 block intervals");
+        receipt.unwrap()
+    }
+
+    /// Uploads `content` and returns its receipt.
+    #[track_caller]
+    pub fn save_file(&self, content: &[u8]) -> Value {
+        self.wait_for_receipt(&self.start_upload(content))
+    }
+
+    #[track_caller]
+    pub fn assert_readable(&self, content: &[u8]) {
+        let response = self.build_get(&format!("/v1/files/{}", compute_file_id(content))).send().unwrap();
+        assert_eq!(response.status(), StatusCode::OK, "{}", response.text().unwrap());
+        assert!(response.bytes().unwrap() == content, "a read of {} bytes returned other bytes", content.len());
+    }
+
+    /// Lists the node indices that hold a final copy, or none if the gateway cannot tell.
+    pub fn get_holders(&self, file_id: &str) -> Vec<usize> {
+        let response = self.build_get(&format!("/v1/files/{file_id}/status")).send().unwrap();
+        response.error_for_status().map_or(Vec::new(), |response| self.list_holders(&response.json().unwrap()))
+    }
+
+    pub fn get_balance(&self) -> u64 {
+        let response = self.build_get("/v1/account").bearer_auth(&self.cluster.clients[0].token).send().unwrap();
+        response.error_for_status().unwrap().json::<Value>().unwrap()["balance"].as_u64().unwrap()
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests that drive the built program on real processes. Those marked `ignore` are the long runs.
+
+mod bad_input;
+mod founders;
+mod harness;
+mod load;
+mod partition;
+mod restart;
+mod round_trip;

@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Usage: scripts/demo.sh [FILE]
+# Starts ten operators, stores FILE, verifies its receipt, reads it back and stops the network.
+set -euo pipefail
+
+file=$(realpath "${1:-$(dirname "$0")/../README.md}")
+# shellcheck source=scripts/devnet.sh
+source "$(dirname "$0")/devnet.sh"
+start_devnet
+
+config=$directory/clients/0/client.toml
+result=$("$ZINVAULT" put "$file" --config "$config" --receipt-dir "$directory/receipts" --json)
+file_id=$(sed -E 's/.*"file_id":"([^"]*)".*/\1/' <<<"$result")
+receipt=$(sed -E 's/.*"receipt_path":"([^"]*)".*/\1/' <<<"$result")
+"$ZINVAULT" verify "$receipt" --genesis "$directory/genesis.json" --file "$file"
+"$ZINVAULT" get "$file_id" --config "$config" --output "$directory/copy"
+cmp "$file" "$directory/copy"
+echo "The file that was read back is identical to $file."

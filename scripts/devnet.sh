@@ -1,0 +1,20 @@
+# shellcheck shell=bash
+# Shared by the other scripts. ZINVAULT names the binary; by default it is built from this checkout.
+
+if [[ -z ${ZINVAULT:-} ]]; then
+    repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+    cargo build --release --manifest-path "$repository/Cargo.toml" -p zinvault
+    ZINVAULT=${CARGO_TARGET_DIR:-$repository/target}/release/zinvault
+fi
+
+# Starts `zinvault devnet` with the given options in a new $directory, which is removed on exit.
+start_devnet() {
+    directory=$(mktemp -d)
+    "$ZINVAULT" devnet --data-dir "$directory" "$@" >&2 &
+    devnet_pid=$!
+    trap 'kill "$devnet_pid" 2>/dev/null && wait "$devnet_pid"; rm -rf "$directory"' EXIT
+    until [[ -e $directory/cluster.json ]]; do
+        kill -0 "$devnet_pid" 2>/dev/null || exit 1
+        sleep 0.2
+    done
+}
