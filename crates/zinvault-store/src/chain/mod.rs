@@ -150,7 +150,11 @@ impl ChainStore {
             StoreWrite::InstallSnapshot(snapshot) => {
                 self.headers.write_header(&snapshot.anchor.signed_header)?;
                 // With the peaks, the paths of later blocks need none of the skipped headers.
-                snapshot.state.history().list_peak_nodes().try_for_each(|(id, node)| self.headers.write_node(id, node))?;
+                snapshot
+                    .state
+                    .history()
+                    .list_peak_nodes()
+                    .try_for_each(|(id, node)| self.headers.write_node(id, node))?;
                 self.write_handover_proof(&snapshot.anchor.proof)?;
                 self.replace_snapshot(snapshot)?;
                 self.skipped_height.store(snapshot.state.height(), Ordering::Release);

@@ -40,7 +40,7 @@ impl Manifest {
     }
 
     pub(super) fn open_runs(&self, directory: &Path) -> StoreResult<Vec<Arc<Run>>> {
-        self.runs.iter().map(|info| Run::open(directory, *info).map(Arc::new)).collect()
+        self.runs.iter().map(|info| Run::open(directory, info.clone()).map(Arc::new)).collect()
     }
 }
 

@@ -189,12 +189,12 @@ impl FileIndex {
         }
         let merged = self.reset_on_damage(self.merge_runs(&inputs, is_cancelled))?;
         let mut manifest = self.manifest.lock();
-        let input_infos: Vec<_> = inputs.iter().map(|run| run.info).collect();
-        let Some(start) = manifest.runs.windows(inputs.len()).position(|window| window == input_infos) else {
+        let mut runs = self.contents.read().runs.clone();
+        let is_inputs = |window: &[Arc<Run>]| window.iter().zip(&inputs).all(|(run, input)| Arc::ptr_eq(run, input));
+        let Some(start) = runs.windows(inputs.len()).position(is_inputs) else {
             // A reset or another merge has replaced the inputs.
             return remove_optional_file(&merged.path);
         };
-        let mut runs = self.contents.read().runs.clone();
         runs.splice(start..start + inputs.len(), [merged]);
         self.replace_runs(&mut manifest, runs)
     }
@@ -216,10 +216,11 @@ impl FileIndex {
 
     /// Makes `runs` visible, then durable, then removes the files of the runs that they replace.
     fn replace_runs(&self, manifest: &mut Manifest, runs: Vec<Arc<Run>>) -> StoreResult<()> {
-        manifest.runs = runs.iter().map(|run| run.info).collect();
+        manifest.runs = runs.iter().map(|run| run.info.clone()).collect();
         let old_runs = std::mem::replace(&mut self.contents.write().runs, runs);
         manifest.write(&self.directory)?;
-        let mut replaced_runs = old_runs.iter().filter(|run| !manifest.runs.contains(&run.info));
+        let mut replaced_runs =
+            old_runs.iter().filter(|run| manifest.runs.iter().all(|info| info.number != run.info.number));
         replaced_runs.try_for_each(|run| remove_optional_file(&run.path))
     }
 

@@ -1,6 +1,6 @@
 //! A run: an immutable file of sorted, distinct entries in checksummed pages.
 //!
-//! Keys are hashes, so interpolation finds a page in two or three reads, and a run needs no memory per entry.
+//! Keys are hashes, so interpolating in a table of fixed size nearly always finds a key's page in one read.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -20,12 +20,31 @@ const PAGE_ENTRY_COUNT: usize = (PAGE_LENGTH - FRAME_HEADER_LENGTH) / ENTRY_LENG
 const PAGES_PER_SYNC: u64 = 4096;
 /// After this many reads a search bisects, so keys that were ground to cluster cost a logarithmic number of reads.
 const MAX_INTERPOLATION_READS: usize = 5;
+/// The number of equal parts of the key space whose first entries a run's table locates.
+const BUCKET_COUNT: usize = 4096;
 
 /// What the manifest records of a run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunInfo {
     pub(super) number: u64,
     pub(super) entry_count: u64,
+    /// The index of the first entry of each bucket, up to the last bucket that has one.
+    bucket_starts: Arc<[u64]>,
+}
+
+impl RunInfo {
+    /// Estimates the index of the first entry whose key is at least `key`.
+    fn estimate_entry_index(&self, key: FileKey) -> u64 {
+        let (bucket, fraction) = split_key(key);
+        let get_start = |bucket: usize| self.bucket_starts.get(bucket).copied().unwrap_or(self.entry_count);
+        get_start(bucket) + (get_start(bucket + 1) - get_start(bucket)).carrying_mul(fraction, 0).1
+    }
+}
+
+/// Returns the bucket of `key`, and its offset in that bucket as a fraction of 2^64.
+fn split_key(key: FileKey) -> (usize, u64) {
+    let (fraction, bucket) = key.0.carrying_mul(BUCKET_COUNT as u64, 0);
+    (bucket as usize, fraction)
 }
 
 #[derive(Debug)]
@@ -56,9 +75,10 @@ impl Run {
         entries: impl Iterator<Item = StoreResult<IndexEntry>>,
     ) -> StoreResult<Self> {
         let path = build_run_path(directory, number);
-        let entry_count = write_pages(&path, entries).or_else(|error| remove_optional_file(&path).and(Err(error)))?;
+        let (entry_count, bucket_starts) =
+            write_pages(&path, entries).or_else(|error| remove_optional_file(&path).and(Err(error)))?;
         sync_directory(directory)?;
-        Self::open(directory, RunInfo { number, entry_count })
+        Self::open(directory, RunInfo { number, entry_count, bucket_starts: bucket_starts.into() })
     }
 
     pub(super) fn open(directory: &Path, info: RunInfo) -> StoreResult<Self> {
@@ -77,7 +97,9 @@ impl Run {
         let (mut low_key, mut high_key) = (0, u64::MAX);
         let mut read_count = 0;
         while low < high {
-            let offset = if read_count < MAX_INTERPOLATION_READS {
+            let offset = if read_count == 0 {
+                u128::from((self.info.estimate_entry_index(first_key) / PAGE_ENTRY_COUNT as u64).min(high - 1))
+            } else if read_count < MAX_INTERPOLATION_READS {
                 u128::from(first_key.0 - low_key) * u128::from(high - low) / (u128::from(high_key - low_key) + 1)
             } else {
                 u128::from(high - low) / 2
@@ -117,15 +139,17 @@ impl Run {
     }
 }
 
-/// Returns the number of entries written.
-fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry>>) -> StoreResult<u64> {
+/// Returns the number of entries written, and the index at which each bucket starts.
+fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry>>) -> StoreResult<(u64, Vec<u64>)> {
     let mut writer = BufWriter::with_capacity(64 * PAGE_LENGTH, File::create(path).with_path("create", path)?);
     let mut entries = entries.peekable();
     let (mut payload, mut page) = (Vec::new(), Vec::new());
-    let (mut entry_count, mut page_count) = (0, 0);
+    let (mut entry_count, mut page_count, mut bucket_starts) = (0, 0, Vec::new());
     while entries.peek().is_some() {
         for entry in entries.by_ref().take(PAGE_ENTRY_COUNT) {
-            payload.extend_from_slice(&encode_entry(entry?));
+            let entry = entry?;
+            bucket_starts.resize(split_key(entry.key).0 + 1, entry_count);
+            payload.extend_from_slice(&encode_entry(entry));
             entry_count += 1;
         }
         append_frame(&mut page, &payload);
@@ -138,7 +162,7 @@ fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry
             writer.flush().and_then(|()| writer.get_ref().sync_all()).with_path("sync", path)?;
         }
     }
-    Ok(entry_count)
+    Ok((entry_count, bucket_starts))
 }
 
 /// A position in a run.
