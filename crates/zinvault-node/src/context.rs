@@ -14,11 +14,13 @@ use zinvault_net::Network;
 use zinvault_store::StoreError;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::ReplicaStore;
+use zinvault_store::staging::StagingStore;
 
 use crate::chain::ChainHandle;
 use crate::config::NodeConfig;
 use crate::metrics::Metrics;
 use crate::query::Catalog;
+use crate::sealer::SealingStatus;
 use crate::tasks::Supervisor;
 
 /// Built once by [`crate::Node::start`].
@@ -35,6 +37,8 @@ pub struct NodeContext {
     pub chain_store: Arc<ChainStore>,
     pub replicas: Arc<ReplicaStore>,
     pub catalog: Catalog,
+    pub staging: StagingStore,
+    pub sealing: SealingStatus,
     pub metrics: Metrics,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,

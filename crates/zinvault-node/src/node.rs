@@ -15,6 +15,7 @@ use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_store::chain::ChainStore;
 use zinvault_store::durable;
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
+use zinvault_store::staging::StagingStore;
 
 use crate::config::{NodeConfig, Role};
 use crate::http::server::{bind_listener, serve_http};
@@ -59,6 +60,8 @@ impl Node {
         let catalog = Catalog::open(&config.data_dir.join("index"), replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
+            staging: StagingStore::open(&config.data_dir.join("staging"))?,
+            sealing: Default::default(),
             config,
             genesis,
             network_id,

@@ -11,5 +11,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     let router = crate::http::build_router(context);
     crate::query::spawn(context);
     let router = router.merge(crate::query::build_router(context));
+    crate::sealer::start(context)?;
+    let router = router.merge(crate::ingest::start(context));
     Ok(router)
 }

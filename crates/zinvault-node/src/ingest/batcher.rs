@@ -1,0 +1,49 @@
+//! Groups small uploads, so that they share requests, `fdatasync` calls, signatures and one gossip message.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Instant, timeout_at};
+
+use super::Ingest;
+use super::messages::MAX_REQUEST_DEALS;
+use super::replication::{Upload, replicate_uploads};
+
+/// Every node verifies every batch, so their rate is limited. The wait adds 1/80 of a block to the mean latency.
+const BATCHES_PER_BLOCK: u32 = 40;
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A batch is sent early at this size.
+const TARGET_BATCH_BYTES: u64 = 3 << 20;
+
+/// A small upload with its share of the memory limit.
+pub(super) struct QueuedUpload {
+    pub upload: Upload,
+    pub buffer_permit: OwnedSemaphorePermit,
+}
+
+/// Starts the replication of one batch per interval. An upload that finds the node idle does not wait.
+pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<QueuedUpload>) -> anyhow::Result<()> {
+    let batch_interval = (ingest.context.block_interval() / BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL);
+    let mut send_time = Instant::now();
+    while let Some(first) = queue.recv().await {
+        let mut batch_bytes = first.upload.get_size();
+        let mut batch = vec![first];
+        while batch.len() < MAX_REQUEST_DEALS
+            && batch_bytes < TARGET_BATCH_BYTES
+            && let Ok(Some(next)) = timeout_at(send_time, queue.recv()).await
+        {
+            batch_bytes += next.upload.get_size();
+            batch.push(next);
+        }
+        send_time = Instant::now() + batch_interval;
+        let (uploads, buffer_permits): (Vec<_>, Vec<_>) =
+            batch.into_iter().map(|queued| (queued.upload, queued.buffer_permit)).unzip();
+        let ingest = ingest.clone();
+        tokio::spawn(async move {
+            replicate_uploads(&ingest, uploads).await;
+            drop(buffer_permits);
+        });
+    }
+    Ok(())
+}

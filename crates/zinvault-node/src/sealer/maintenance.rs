@@ -1,0 +1,197 @@
+//! Applies the retention rules to the staging store and the replica store, and fills gaps in the receipt proofs.
+//!
+//! A pass visits only the volumes with recent or unfinished changes, so that idle volumes stay out of memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use zinvault_consensus::ChainView;
+use zinvault_consensus::duties::retention::{CopyRetention, compute_min_staged_expiry};
+use zinvault_ledger::ids::{DealId, Height, VolumeId};
+use zinvault_store::StoreResult;
+use zinvault_store::replica::{StoredVersion, StoredVolume};
+
+use super::Sealer;
+use crate::{NodeContext, run_blocking};
+
+const MAX_CONCURRENT_PROOF_FETCHES: usize = 8;
+
+/// A volume that passes visit until nothing about it can change any more.
+#[derive(Default)]
+struct WatchedVolume {
+    last_active_height: Height,
+    /// The staged files that end at or before this position have been removed.
+    released_chunk_count: u64,
+    /// The final saved length at the previous pass. The indexer has had one pass to store the proofs up to it.
+    expected_saved_chunk_count: u64,
+    /// Set while only the passage of blocks can allow further deletions.
+    is_waiting_to_settle: bool,
+}
+
+#[derive(Default)]
+struct Maintenance {
+    watched_volumes: BTreeMap<VolumeId, WatchedVolume>,
+    /// The tip at the first pass. The previous process signed nothing much later.
+    start_height: Option<Height>,
+}
+
+pub(super) async fn run_maintenance(sealer: Arc<Sealer>) -> anyhow::Result<()> {
+    let context = &sealer.context;
+    let staged_gauge = context.metrics.register_gauge("staged_bytes", "Plaintext that waits for its final seal");
+    let mut maintenance = Maintenance::default();
+    loop {
+        tokio::time::sleep(sealer.context.block_interval()).await;
+        let Ok(view) = context.require_synced() else { continue };
+        let proof_gaps;
+        (maintenance, proof_gaps) = {
+            let (sealer, view) = (sealer.clone(), view.clone());
+            run_blocking(move || {
+                let proof_gaps = maintenance.run_pass(&sealer, &view);
+                (maintenance, proof_gaps)
+            })
+            .await
+        };
+        staged_gauge.set(context.staging.get_staged_bytes() as i64);
+        let fill_gap = |(volume_id, min_chunk_count)| copy_saved_proofs(&sealer, &view, volume_id, min_chunk_count);
+        futures::stream::iter(proof_gaps).for_each_concurrent(MAX_CONCURRENT_PROOF_FETCHES, fill_gap).await;
+    }
+}
+
+/// Stores the peers' receipt proofs from `min_chunk_count` on. After a failure, a later pass tries again.
+pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_id: VolumeId, min_chunk_count: u64) {
+    let Some((volume, final_volume)) =
+        view.tip.state.get_volume(volume_id).zip(view.finalized.state.get_volume(volume_id))
+    else {
+        return;
+    };
+    let (chain_store, replicas) = (sealer.context.chain_store.clone(), sealer.context.replicas.clone());
+    let read_header = move |height| Some(chain_store.read_header(height).ok()??.header);
+    let copy_proofs = async {
+        let source = sealer.build_source(&view.tip.state, volume, true);
+        let proofs =
+            source.fetch_saved_proofs(min_chunk_count..=final_volume.saved_prefix.chunk_count, read_header).await?;
+        anyhow::Ok(
+            run_blocking(move || replicas.add_saved_proofs(volume_id, &proofs).and_then(|()| replicas.sync())).await?,
+        )
+    };
+    if let Err(error) = copy_proofs.await {
+        tracing::debug!(volume_id, "cannot copy receipt proofs: {error:#}");
+        crate::query::recover_saved_proofs(&sealer.context, &view.finalized.state, volume_id).await;
+    }
+}
+
+impl Maintenance {
+    /// Returns the volumes that lack receipt proofs, each with the lowest `saved_chunk_count` to fetch.
+    fn run_pass(&mut self, sealer: &Sealer, view: &ChainView) -> Vec<(VolumeId, u64)> {
+        let (context, operator_id) = (&sealer.context, &sealer.operator_id);
+        let (tip, finalized) = (&view.tip.state, &view.finalized.state);
+        self.update_watched_volumes(sealer, view);
+        let mut proof_gaps = Vec::new();
+        self.watched_volumes.retain(|&volume_id, watched| {
+            let last_active_height = watched.last_active_height;
+            let retention = CopyRetention { finalized, tip, operator_id, volume_id, last_active_height };
+            if watched.is_waiting_to_settle && !retention.is_settled() {
+                return true;
+            }
+            maintain_volume(sealer, &retention, watched, &mut proof_gaps).unwrap_or_else(|error| {
+                tracing::warn!(%error, volume_id, "cannot remove obsolete data");
+                true
+            })
+        });
+        context.staging.remove_expired_files(compute_min_staged_expiry(finalized, operator_id));
+        proof_gaps
+    }
+
+    fn update_watched_volumes(&mut self, sealer: &Sealer, view: &ChainView) {
+        let is_first_pass = self.start_height.is_none();
+        let max_signed_height = view.tip.block.height + sealer.parameters().confirmation_depth;
+        let start_height = *self.start_height.get_or_insert(max_signed_height);
+        let create_entry = || WatchedVolume { last_active_height: start_height, ..WatchedVolume::default() };
+        for (volume_id, height) in std::mem::take(&mut *sealer.active_heights.lock()) {
+            let watched = self.watched_volumes.entry(volume_id).or_insert_with(create_entry);
+            (watched.last_active_height, watched.is_waiting_to_settle) =
+                (watched.last_active_height.max(height), false);
+        }
+        let operator = view.tip.state.get_operator(&sealer.operator_id);
+        let refresh_volume_id = operator.and_then(|operator| Some(operator.refresh?.volume_id));
+        for volume_id in sealer.context.replicas.list_volumes() {
+            let volume = view.finalized.state.get_volume(volume_id);
+            let is_assigned = volume.is_some_and(|volume| volume.find_replica(&sealer.operator_id).is_some());
+            if is_first_pass || !is_assigned || Some(volume_id) == refresh_volume_id {
+                self.watched_volumes.entry(volume_id).or_insert_with(create_entry);
+            }
+        }
+    }
+}
+
+/// Returns whether later passes have to visit the volume again.
+fn maintain_volume(
+    sealer: &Sealer,
+    retention: &CopyRetention<'_>,
+    watched: &mut WatchedVolume,
+    proof_gaps: &mut Vec<(VolumeId, u64)>,
+) -> StoreResult<bool> {
+    let (replicas, volume_id) = (&sealer.context.replicas, retention.volume_id);
+    let final_volume = retention.finalized.get_volume(volume_id);
+    let (Some(volume), Some(replica)) = (final_volume, retention.find_final_replica()) else {
+        // The ledger notices a dead holder only after a deadline, so the holders must also be reachable now.
+        let mut holder_ids = final_volume.into_iter().flat_map(|volume| volume.holder_ids());
+        let should_remove = retention.may_remove_copy()
+            && holder_ids.all(|id| sealer.probe_operator(retention.tip, &id))
+            && !sealer.active_heights.lock().contains_key(&volume_id);
+        if should_remove {
+            replicas.remove_volume(volume_id)?;
+            tracing::info!(volume_id, "removed a copy that the ledger no longer assigns");
+        }
+        return Ok(!should_remove);
+    };
+    let Some(stored) = replicas.get_volume(volume_id)? else { return Ok(!retention.is_settled()) };
+
+    let saved_chunk_count = volume.saved_prefix.chunk_count;
+    if stored.saved_chunk_count() < std::mem::replace(&mut watched.expected_saved_chunk_count, saved_chunk_count) {
+        proof_gaps.push((volume_id, stored.saved_chunk_count() + 1));
+    }
+    // Without the recorded version, the others are what a rebuild starts from.
+    let Some(final_version) = stored.find_version(&replica.version) else { return Ok(true) };
+    release_staged_files(&sealer.context, final_version, watched);
+    let is_complete = replica.version.sealed_chunk_count >= volume.prefix.chunk_count;
+    // A settled version that is longer than a complete copy belongs to a dead fork or to voided deals.
+    let max_chunk_count = if is_complete && retention.is_settled() { final_version.chunk_count() } else { u64::MAX };
+    let newest_number = stored.versions().last().map_or(0, |version| version.number());
+    replicas.retain_versions(volume_id, |version| {
+        let is_orphaned =
+            version.chunk_count() > max_chunk_count && !sealer.active_heights.lock().contains_key(&volume_id);
+        version.number() > newest_number
+            || (!is_orphaned && retention.must_keep_version(&version.root(), version.chunk_count()))
+    })?;
+    let has_refresh = retain_refresh_copy(sealer, retention, &stored)?;
+
+    let has_open_work = volume.has_waiting_receipts() || stored.saved_chunk_count() < saved_chunk_count || !is_complete;
+    let is_recent = retention.finalized.height() <= watched.last_active_height + sealer.parameters().confirmation_depth;
+    watched.is_waiting_to_settle = !has_open_work && !is_recent;
+    Ok(has_open_work || has_refresh || !retention.is_settled() || stored.versions().len() > 1)
+}
+
+/// Removes the plaintext of the files that `final_version` covers.
+fn release_staged_files(context: &NodeContext, final_version: &StoredVersion, watched: &mut WatchedVolume) {
+    let entries = final_version.deals().iter_from(0).rev().map(|(_, entry)| entry);
+    let deal_ids: Vec<DealId> = (entries.take_while(|entry| entry.end_chunk() > watched.released_chunk_count))
+        .filter(|entry| entry.end_chunk() <= final_version.chunk_count())
+        .map(|entry| entry.compute_deal_id())
+        .collect();
+    context.staging.remove_files(&deal_ids);
+    watched.released_chunk_count = final_version.chunk_count();
+}
+
+/// Discards the windows of a refresh job that ended unfinished, and returns whether any remain.
+fn retain_refresh_copy(sealer: &Sealer, retention: &CopyRetention<'_>, stored: &StoredVolume) -> StoreResult<bool> {
+    let has_job = [retention.finalized, retention.tip].iter().any(|state| {
+        let job = state.get_operator(&sealer.operator_id).and_then(|operator| operator.refresh);
+        job.is_some_and(|job| job.volume_id == retention.volume_id)
+    });
+    if stored.has_refresh() && !has_job && retention.is_settled() {
+        return sealer.context.replicas.discard_refresh(retention.volume_id).map(|()| false);
+    }
+    Ok(stored.has_refresh())
+}

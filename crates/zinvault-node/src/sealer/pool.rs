@@ -1,0 +1,143 @@
+//! The sealing threads. They run below the priority of the network and consensus threads.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+/// Gives a sealing thread a third of a normal thread's CPU share, so that a flood of requests cannot starve it.
+const NICENESS_INCREMENT: i32 = 5;
+
+/// A queue of the pool.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum WorkClass {
+    /// Uploads whose seal records are due in the next block.
+    Upload,
+    /// Uploads with a bulk file, and the missed windows of a refresh.
+    Bulk,
+    Repair,
+}
+
+/// The order in which busy queues are served. Uploads keep half of the pool during a repair.
+const SERVICE_CYCLE: [WorkClass; 10] = {
+    use WorkClass::{Bulk, Repair, Upload};
+    [Upload, Repair, Upload, Repair, Upload, Repair, Upload, Repair, Upload, Bulk]
+};
+
+type Work = Box<dyn FnOnce() + Send>;
+
+/// Each job limits its own outstanding work, which bounds the queues.
+#[derive(Default)]
+struct Queues {
+    by_class: [VecDeque<Work>; 3],
+    cycle_index: usize,
+    is_closed: bool,
+}
+
+impl Queues {
+    fn pop_work(&mut self) -> Option<Work> {
+        (0..SERVICE_CYCLE.len()).find_map(|_| {
+            self.cycle_index = (self.cycle_index + 1) % SERVICE_CYCLE.len();
+            self.by_class[SERVICE_CYCLE[self.cycle_index] as usize].pop_front()
+        })
+    }
+}
+
+#[derive(Default)]
+struct SharedQueues {
+    queues: Mutex<Queues>,
+    work_added: Condvar,
+}
+
+/// The threads stop when the pool is dropped.
+pub(super) struct SealingPool {
+    shared: Arc<SharedQueues>,
+    thread_count: usize,
+}
+
+impl SealingPool {
+    pub fn start(thread_count: usize) -> std::io::Result<Self> {
+        let pool = Self { shared: Arc::default(), thread_count };
+        for _ in 0..thread_count {
+            let shared = pool.shared.clone();
+            std::thread::Builder::new().name("sealing".to_owned()).spawn(move || run_worker(&shared))?;
+        }
+        Ok(pool)
+    }
+
+    pub fn thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    /// Queues `work` at once. It is skipped if the future is dropped first, and its panic resumes in the caller.
+    pub fn submit_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        class: WorkClass,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.queues.lock().by_class[class as usize].push_back(Box::new(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
+            }
+        }));
+        self.shared.work_added.notify_one();
+        async move {
+            match receiver.await {
+                Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+                // The node is shutting down and is about to drop the caller.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+}
+
+impl Drop for SealingPool {
+    fn drop(&mut self) {
+        self.shared.queues.lock().is_closed = true;
+        self.shared.work_added.notify_all();
+    }
+}
+
+fn run_worker(shared: &SharedQueues) {
+    // Only Linux applies the niceness to the calling thread alone.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(NICENESS_INCREMENT)
+    {
+        tracing::debug!(%error, "cannot lower the priority of a sealing thread");
+    }
+    let mut queues = shared.queues.lock();
+    while !queues.is_closed {
+        match queues.pop_work() {
+            Some(work) => parking_lot::MutexGuard::unlocked(&mut queues, work),
+            None => shared.work_added.wait(&mut queues),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn uploads_get_half_of_a_pool_that_has_a_backlog() {
+        let pool = SealingPool::start(1).unwrap();
+        let barrier = Arc::new(std::sync::Barrier::new(2));
+        let worker_barrier = barrier.clone();
+        let _blocker = pool.submit_work(WorkClass::Bulk, move || [worker_barrier.wait(), worker_barrier.wait()]);
+        barrier.wait();
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let submit_work = |class| {
+            let order = order.clone();
+            pool.submit_work(class, move || order.lock().push(class))
+        };
+        let classes = [[WorkClass::Repair; 20], [WorkClass::Bulk; 20], [WorkClass::Upload; 20]];
+        let results: Vec<_> = classes.into_iter().flatten().map(submit_work).collect();
+        barrier.wait();
+        futures::future::join_all(results).await;
+        let count_class = |class| order.lock()[..20].iter().filter(|served| **served == class).count();
+        assert_eq!([WorkClass::Upload, WorkClass::Repair, WorkClass::Bulk].map(count_class), [10, 8, 2]);
+    }
+}
