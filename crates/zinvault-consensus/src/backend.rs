@@ -58,6 +58,16 @@ pub trait Backend {
         lottery::verify_witness(network_id, voters, height, block_hash, witness)
     }
 
+    /// See [`Batch::compute_hash`].
+    fn hash_batch(&self, batch: &Arc<Batch>) -> Hash {
+        batch.compute_hash()
+    }
+
+    /// See [`VerifiedBatch::assume_verified`]. `batch` comes from the node's own store.
+    fn restore_batch(&self, batch: &Arc<Batch>) -> VerifiedBatch {
+        VerifiedBatch::assume_verified(batch.clone())
+    }
+
     /// See [`Batch::verify`].
     fn verify_batch(&self, network_id: &NetworkId, batch: &Arc<Batch>) -> Result<VerifiedBatch, FormatError> {
         Batch::clone(batch).verify(network_id)

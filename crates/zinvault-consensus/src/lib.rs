@@ -1,10 +1,11 @@
 //! Zinvault's lottery, witnesses, fork choice, finality and sync, without I/O.
 
-pub mod duties;
 mod action;
 mod backend;
 mod chain_block;
 mod config;
+pub mod duties;
+mod engine;
 pub mod finality;
 mod message;
 mod storage;
@@ -14,6 +15,7 @@ pub use self::action::{Action, PeerId};
 pub use self::backend::{Backend, RealBackend};
 pub use self::chain_block::{ChainBlock, StoredBlock};
 pub use self::config::{EngineConfig, LocalTicket, Restart};
+pub use self::engine::{Engine, PoolUsage, RestoreError};
 pub use self::finality::Delivery;
 pub use self::message::{
     MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status, Topic, Verdict,

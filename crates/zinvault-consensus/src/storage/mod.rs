@@ -11,6 +11,7 @@ use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
 
 pub use self::memory::MemoryStore;
 pub use self::serve::{ChainReader, serve_request};
@@ -28,12 +29,16 @@ pub struct SigningMark {
     pub witness_height: Height,
     /// The node is not synced before its last final block is at least this high.
     pub finalized_height: Height,
+    /// Up to this height the node may have witnessed blocks that its chain store has lost, so it witnesses none.
+    pub lost_witness_height: Height,
+    /// The hash of the voter set of the last restart after a lost quorum, or zero.
+    pub restart_voters_hash: Hash,
 }
 
 /// State that is not final yet.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum JournalRecord {
-    /// Obsolete once a block of its height is final. A block may be recorded again with another witness.
+    /// Obsolete once a block of its height is final.
     Block(StoredBlock),
     /// Replaces the previous record of this kind.
     Signer { mark: SigningMark, rounds: Option<Arc<RoundSnapshot>> },

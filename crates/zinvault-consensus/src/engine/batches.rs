@@ -1,0 +1,147 @@
+//! Admits batches to the pool, and keeps the pool in step with the best chain.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::error::{BatchError, Rejection};
+
+use super::Engine;
+use super::pool::Quota;
+use crate::action::Action;
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::finality::Delivery;
+use crate::message::{Message, MessageError, Verdict};
+
+/// The number of peers that get a repeated batch directly, because gossip may drop it as a duplicate.
+const RESEND_PEER_COUNT: usize = 2;
+/// The most bytes of its own batches that the node repeats after one block.
+const MAX_RESEND_BYTES: usize = 1 << 20;
+
+impl<B: Backend> Engine<B> {
+    /// Handles a gossiped [`Message::Batch`] that the host has verified.
+    pub fn handle_gossiped_batch(&mut self, now_ms: u64, batch: VerifiedBatch) -> Verdict {
+        self.handle_input(now_ms, |engine| engine.admit_batch(&batch).unwrap_or_else(Verdict::Reject))
+    }
+
+    /// Pools and gossips one of the node's own batches, and repeats it while it applies and no block includes it.
+    ///
+    /// A batch that does not apply yet is kept for `2 * confirmation_depth` blocks. One that is applied already or
+    /// outdated is an error, and so is a full pool ([`BatchError::BlockFull`]).
+    pub fn submit_batch(&mut self, now_ms: u64, batch: VerifiedBatch) -> Result<(), BatchError> {
+        self.handle_input(now_ms, |engine| engine.admit_local_batch(&batch))
+    }
+
+    pub(super) fn admit_local_batch(&mut self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        if self.pool.get(&batch.hash()).is_none() {
+            self.offer_batch(batch);
+            // Records of accounts come from outside the node, so they must apply now and stay within their quota.
+            let state = self.tip_node().state();
+            let is_external = matches!(batch.batch(), Batch::Account(_) | Batch::Deposit(_));
+            if let Err(error) = self.chain.backend.check_batch(state, batch)
+                && (is_external || error.classify_rejection() != Rejection::NotYet)
+            {
+                return Err(error);
+            }
+            let quota = Quota::find_for_batch(state, batch.batch()).filter(|_| is_external).unwrap_or(Quota::Local);
+            if !self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota) {
+                return Err(BatchError::BlockFull);
+            }
+        }
+        if self.pool.try_mark_sent(self.now_ms, &batch.hash(), u64::MAX) {
+            self.actions.push_back(Action::Publish(Message::Batch(batch.to_shared())));
+        }
+        Ok(())
+    }
+
+    pub(super) fn verify_batch(&self, batch: &Arc<Batch>) -> Result<VerifiedBatch, MessageError> {
+        Ok(self.chain.backend.verify_batch(self.chain.network_id(), batch).map_err(BatchError::Format)?)
+    }
+
+    pub(super) fn receive_batch(&mut self, delivery: Delivery, batch: &Arc<Batch>) -> Result<Verdict, MessageError> {
+        let verified = self.verify_batch(batch)?;
+        let is_new = self.pool.get(&verified.hash()).is_none();
+        let verdict = self.admit_batch(&verified)?;
+        if delivery == Delivery::Direct && is_new && verdict == Verdict::Accept {
+            self.actions.push_back(Action::Publish(Message::Batch(batch.clone())));
+        }
+        Ok(verdict)
+    }
+
+    /// A batch that does not apply yet is forwarded too: it may have overtaken the block or batch that it follows.
+    fn admit_batch(&mut self, batch: &VerifiedBatch) -> Result<Verdict, MessageError> {
+        if self.pool.get(&batch.hash()).is_some() {
+            return Ok(Verdict::Accept);
+        }
+        self.offer_batch(batch);
+        let state = self.tip_node().state();
+        let Some(quota) = Quota::find_for_batch(state, batch.batch()) else { return Ok(Verdict::Ignore) };
+        if let Err(error) = self.chain.backend.check_batch(state, batch) {
+            match error.classify_rejection() {
+                Rejection::NeverValid => return Err(error.into()),
+                Rejection::Obsolete => return Ok(Verdict::Ignore),
+                Rejection::NotYet => {}
+            }
+        }
+        let is_pooled = self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota);
+        Ok(if is_pooled { Verdict::Accept } else { Verdict::Ignore })
+    }
+
+    /// Gives `batch` to the pending blocks that lack it, and returns whether any did.
+    pub(super) fn offer_batch(&mut self, batch: &VerifiedBatch) -> bool {
+        let (mut was_missing, mut completes_block) = (false, false);
+        for pending in self.pending_blocks.values_mut() {
+            if pending.offer_batch(batch) {
+                was_missing = true;
+                completes_block |= pending.is_complete();
+            }
+        }
+        if completes_block {
+            self.wake_now();
+        }
+        was_missing
+    }
+
+    /// Returns the batches of the blocks that have left the best chain to the pool, and sets aside those of new blocks.
+    pub(super) fn move_pool_to_tip(&mut self) {
+        let branch: Vec<_> = self.chain.tree.list_branch(&self.tip).into_iter().map(|(block, _)| block).collect();
+        let previous_branch = std::mem::replace(&mut self.best_branch, branch);
+        for batch in list_exclusive_batches(&previous_branch, &self.best_branch) {
+            self.pool.mark_waiting(self.tip.height, &batch.hash());
+        }
+        for batch in list_exclusive_batches(&self.best_branch, &previous_branch) {
+            self.pool.mark_included(self.now_ms, batch);
+        }
+        let state = self.tip_node().state().clone();
+        let min_height = self.tip.height.saturating_sub(2 * self.chain.parameters().confirmation_depth);
+        let backend = &self.chain.backend;
+        let applicable = self.pool.remove_inapplicable(min_height, |batch| backend.check_batch(&state, batch));
+        if self.chain.is_synced {
+            self.resend_local_batches(applicable);
+        }
+    }
+
+    fn resend_local_batches(&mut self, batches: Vec<VerifiedBatch>) {
+        let interval_ms = self.timing.block_interval_ms + self.timing.round_trip_ms;
+        let mut sent_bytes = 0;
+        for batch in batches {
+            if sent_bytes < MAX_RESEND_BYTES && self.pool.try_mark_sent(self.now_ms, &batch.hash(), interval_ms) {
+                sent_bytes += batch.encoded_length();
+                let message = Message::Batch(batch.to_shared());
+                for peer in self.peers.sample_peers(RESEND_PEER_COUNT, |_, _| true) {
+                    self.send_message(peer, message.clone());
+                }
+                self.actions.push_back(Action::Publish(message));
+            }
+        }
+    }
+}
+
+/// Lists the batches of those blocks of `branch` that are not in `other_branch`.
+fn list_exclusive_batches<'a>(
+    branch: &'a [Arc<ChainBlock>],
+    other_branch: &'a [Arc<ChainBlock>],
+) -> impl Iterator<Item = &'a VerifiedBatch> {
+    let exclusive_blocks = branch.iter().filter(|block| other_branch.iter().all(|other| other.hash != block.hash));
+    exclusive_blocks.flat_map(|block| &block.batches)
+}

@@ -1,0 +1,99 @@
+//! The part of the engine that the finality component reads.
+
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate};
+use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
+use zinvault_ledger::header::Header;
+use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::voters::{VoterSet, get_set_id};
+use zinvault_seal::Hash;
+
+use super::tree::BlockTree;
+use crate::backend::Backend;
+use crate::config::EngineConfig;
+use crate::finality::{Finality, FinalityConfig, FinalityHost, FinalityStart, RoundSnapshot, VoteMark};
+
+pub(super) struct Chain<B> {
+    pub config: EngineConfig,
+    pub backend: B,
+    pub tree: BlockTree,
+    pub is_synced: bool,
+    pub now_ms: u64,
+}
+
+impl<B: Backend> Chain<B> {
+    pub fn network_id(&self) -> &NetworkId {
+        self.config.genesis_state.network_id()
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.config.genesis.parameters
+    }
+
+    pub fn get_set_id(&self, height: Height) -> u64 {
+        get_set_id(height, self.parameters().epoch_length)
+    }
+
+    pub fn find_keyring(&self, signing_key: &PublicKey) -> Option<&Keyring> {
+        self.config.keyrings.iter().find(|keyring| keyring.public_key() == *signing_key)
+    }
+
+    /// Finds the voter set `set_id` if the last final block determines it, which it does for all heights up to the cap.
+    pub fn find_voter_set(&self, set_id: u64) -> Option<&Arc<VoterSet>> {
+        let state = self.tree.root().state();
+        std::iter::once(state.voters()).chain(state.next_voters()).find(|voters| voters.set_id == set_id)
+    }
+
+    /// Starts a finality component at the tree's root.
+    pub fn start_finality(
+        &self,
+        certificate: Option<Arc<Certificate>>,
+        mark: Option<VoteMark>,
+        snapshot: Option<RoundSnapshot>,
+    ) -> Finality {
+        let &Parameters { epoch_length, confirmation_depth, delay_bound_ms, .. } = self.parameters();
+        let signing_keys = self.config.keyrings.iter().map(Keyring::public_key).collect();
+        let network_id = *self.network_id();
+        let config = FinalityConfig { network_id, epoch_length, confirmation_depth, delay_bound_ms, signing_keys };
+        let root = self.tree.root();
+        let voters = root.state().child_voters().clone();
+        Finality::new(
+            config,
+            self.now_ms,
+            self,
+            FinalityStart { finalized: root.block(), certificate, voters, mark, snapshot },
+        )
+    }
+}
+
+impl<B: Backend> FinalityHost for Chain<B> {
+    fn get_header(&self, hash: &Hash) -> Option<&Header> {
+        self.tree.find_by_hash(hash).filter(|node| node.block() != self.tree.root().block())?.header()
+    }
+
+    fn find_best_descendant(&self, base: &BlockRef) -> BlockRef {
+        self.tree.choose_tip(self.now_ms, base).tip
+    }
+
+    fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>> {
+        Some(self.tree.get(block)?.state().child_voters().clone())
+    }
+
+    fn is_synced(&self) -> bool {
+        self.is_synced
+    }
+
+    fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature {
+        self.backend.sign_vote(self.find_keyring(key).expect("finality signs only with the configured keys"), digest)
+    }
+
+    fn verify_signatures(&self, checks: &[SignatureCheck]) -> bool {
+        self.backend.verify_votes(checks)
+    }
+
+    fn verify_certificate(&self, certificate: &Certificate, voters: &VoterSet) -> bool {
+        self.backend.verify_certificate(self.network_id(), certificate, voters)
+    }
+}

@@ -1,0 +1,144 @@
+//! Performs the finality component's actions, and moves the last final block.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::Certificate;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::light::FinalityProof;
+
+use super::Engine;
+use super::tree::{BlockTree, TreeNode};
+use crate::action::{Action, PeerId};
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::finality::{self, Delivery, FinalityAction, FinalityMessage};
+use crate::message::{Message, MessageError, SnapshotAnchor, Verdict};
+use crate::storage::{JournalRecord, Snapshot, StoreWrite};
+
+pub(super) fn build_finality_proof(block: &ChainBlock, certificate: &Certificate) -> Arc<FinalityProof> {
+    let voters = block.state().voters().as_ref().clone();
+    Arc::new(FinalityProof { header: block.header().clone(), voters, certificate: certificate.clone() })
+}
+
+/// Appends `block`, and keeps the last `2 * confirmation_depth`.
+pub(super) fn push_recent_block(
+    recent_blocks: &mut VecDeque<(Arc<ChainBlock>, WitnessProof)>,
+    block: (Arc<ChainBlock>, WitnessProof),
+) {
+    if recent_blocks.len() as u64 == 2 * block.0.state().parameters().confirmation_depth {
+        recent_blocks.pop_front();
+    }
+    recent_blocks.push_back(block);
+}
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn receive_finality_message(
+        &mut self,
+        peer: PeerId,
+        delivery: Delivery,
+        message: &FinalityMessage,
+    ) -> Result<Verdict, MessageError> {
+        match self.finality.handle_message(self.now_ms, &self.chain, peer, delivery, message) {
+            finality::Verdict::Accept => Ok(Verdict::Accept),
+            finality::Verdict::Ignore => Ok(Verdict::Ignore),
+            finality::Verdict::Reject => Err(MessageError::Finality),
+        }
+    }
+
+    pub(super) fn drain_finality_actions(&mut self) {
+        while let Some(action) = self.finality.poll_action() {
+            match action {
+                // Every block of the tree is in the journal already.
+                FinalityAction::Persist { block: _, mark, snapshot } => {
+                    self.mark.vote = mark;
+                    self.stored_rounds = Some(Arc::new(snapshot));
+                    self.persist_mark();
+                }
+                FinalityAction::Publish(message) => self.actions.push_back(Action::Publish(Message::Finality(message))),
+                FinalityAction::Send { peer, message } => self.send_message(peer, Message::Finality(message)),
+                FinalityAction::SendToAnyPeer(message) => {
+                    if let Some(peer) = self.sample_voter_peer() {
+                        self.send_message(peer, Message::Finality(message));
+                    }
+                }
+                FinalityAction::FetchBlock { block, peer } => {
+                    if let Some(peer) = peer.or_else(|| self.sample_voter_peer()) {
+                        self.request_voted_block(peer, block.hash);
+                    }
+                }
+                FinalityAction::Finalize(certificate) => self.finalize_block(&certificate),
+                FinalityAction::Equivocation(votes) => self.actions.push_back(Action::ReportEquivocation(votes)),
+                FinalityAction::Halt(conflict) => {
+                    self.is_halted = true;
+                    self.actions.push_back(Action::Halt(conflict));
+                }
+            }
+        }
+        if self.fork_choice_base != self.finality.get_fork_choice_base() && !self.is_halted {
+            self.wake_now();
+        }
+    }
+
+    /// Makes the journal and the mark durable before any later action.
+    pub(super) fn persist_mark(&mut self) {
+        self.mark.sequence += 1;
+        self.mark.finalized_height = self.mark.finalized_height.max(self.finalized_height());
+        let record = JournalRecord::Signer { mark: self.mark.clone(), rounds: self.stored_rounds.clone() };
+        self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
+        self.actions.push_back(Action::PersistMark(self.mark.clone()));
+    }
+
+    /// Draws a peer, and prefers one that votes.
+    fn sample_voter_peer(&mut self) -> Option<PeerId> {
+        let voter_weights = self.collect_voter_weights_by_peer();
+        let voter = self.peers.sample_peers(1, |peer, _| voter_weights.contains_key(peer)).pop();
+        voter.or_else(|| self.peers.sample_peers(1, |_, _| true).pop())
+    }
+
+    /// Finalizes the target of a verified `certificate`, if it is in the tree.
+    pub(super) fn finalize_block(&mut self, certificate: &Arc<Certificate>) {
+        let blocks = self.chain.tree.list_branch(&certificate.target);
+        let Some((target, witness)) = blocks.last().cloned() else { return };
+        let proof = build_finality_proof(&target, certificate);
+        for block in &blocks {
+            block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_batch(hash));
+            push_recent_block(&mut self.recent_final_blocks, block.clone());
+        }
+        self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));
+        if certificate.target.height >= self.snapshot_height.saturating_add(self.chain.config.snapshot_interval) {
+            self.snapshot_height = certificate.target.height;
+            let anchor =
+                SnapshotAnchor { signed_header: target.block.signed_header.clone(), witness, proof: proof.clone() };
+            let snapshot = Arc::new(Snapshot { anchor, state: target.state().clone() });
+            self.actions.push_back(Action::Persist(StoreWrite::Snapshot(snapshot)));
+        }
+        self.chain.tree.advance_root(self.now_ms, certificate.target);
+        self.adopt_root(proof, certificate.clone());
+    }
+
+    /// Continues from a verified snapshot above the last final block.
+    pub(super) fn install_snapshot(&mut self, snapshot: Snapshot) {
+        let proof = snapshot.anchor.proof.clone();
+        self.snapshot_height = proof.header.height;
+        self.recent_final_blocks.clear();
+        // The dropped tree may have had blocks above the snapshot.
+        self.mark.lost_witness_height = self.mark.witness_height;
+        self.chain.tree = BlockTree::new(self.now_ms, TreeNode::from_snapshot(&snapshot), self.chain.parameters());
+        self.actions.push_back(Action::Persist(StoreWrite::InstallSnapshot(Arc::new(snapshot))));
+        self.adopt_root(proof.clone(), Arc::new(proof.certificate.clone()));
+    }
+
+    fn adopt_root(&mut self, proof: Arc<FinalityProof>, certificate: Arc<Certificate>) {
+        self.finalized = self.chain.tree.root().point.clone();
+        self.finality_proof = Some(proof);
+        // This changes nothing if the certificate came from the finality component.
+        self.finality.skip_to(self.now_ms, &self.chain, certificate, self.finalized.state.child_voters().clone());
+        self.apply_reached_restart();
+        self.update_tip();
+        let finalized_height = self.finalized_height();
+        self.best_branch.retain(|block| block.header().height > finalized_height);
+        self.pending_blocks.retain(|block, _| block.height > finalized_height);
+        self.wake_now();
+    }
+}

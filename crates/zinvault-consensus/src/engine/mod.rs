@@ -1,0 +1,288 @@
+//! The consensus state machine of one node. See `docs/protocol.md`.
+
+mod batches;
+mod chain;
+mod finalize;
+mod import;
+mod peers;
+mod pending;
+mod pool;
+mod produce;
+mod pull;
+mod restart;
+mod restore;
+mod sync;
+#[cfg(test)]
+mod tests;
+mod timing;
+mod tree;
+mod witness;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::FinalityProof;
+use zinvault_seal::Hash;
+
+use self::chain::Chain;
+use self::peers::Peers;
+use self::pending::PendingBlock;
+use self::pool::Pool;
+pub use self::pool::PoolUsage;
+use self::produce::Production;
+pub use self::restore::RestoreError;
+use self::sync::SyncState;
+use self::timing::Timing;
+use self::tree::TreeNode;
+use crate::action::{Action, PeerId};
+use crate::backend::{Backend, RealBackend};
+use crate::chain_block::ChainBlock;
+use crate::finality::{Delivery, Finality, FinalityStatus, RoundSnapshot};
+use crate::message::{Message, MessageError, Verdict};
+use crate::storage::SigningMark;
+use crate::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};
+
+/// The parts of a [`ChainView`] that determine the rest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct ViewKey {
+    tip: BlockRef,
+    witness: Option<WitnessProof>,
+    finalized: BlockRef,
+    unsynced_reason: Option<UnsyncedReason>,
+    pause_reason: Option<PauseReason>,
+    is_abstaining: bool,
+}
+
+/// One node's lottery, witnessing, fork choice, finality and sync.
+///
+/// Every input takes `now_ms`, the node's clock in milliseconds since the Unix epoch. After an input, the host drains
+/// [`Engine::poll_action`], and then reads [`Engine::poll_view`] and [`Engine::poll_timeout`].
+pub struct Engine<B: Backend = RealBackend> {
+    chain: Chain<B>,
+    timing: Timing,
+    finality: Finality,
+    /// The last final block with the state that its header commits to, also at the base of a restart.
+    finalized: ChainPoint,
+    finality_proof: Option<Arc<FinalityProof>>,
+    /// The latest final blocks, lowest first.
+    recent_final_blocks: VecDeque<(Arc<ChainBlock>, WitnessProof)>,
+    snapshot_height: Height,
+    fork_choice_base: BlockRef,
+    tip: BlockRef,
+    tip_since_ms: u64,
+    /// The blocks whose batches the pool counts as included.
+    best_branch: Vec<Arc<ChainBlock>>,
+    pending_blocks: BTreeMap<BlockRef, PendingBlock>,
+    /// The latest blocks that did not apply, so that they are not downloaded and applied again.
+    invalid_hashes: VecDeque<Hash>,
+    /// The latest blocks that the finality component asked for.
+    requested_hashes: VecDeque<Hash>,
+    pool: Pool,
+    production: Option<Production>,
+    mark: SigningMark,
+    stored_rounds: Option<Arc<RoundSnapshot>>,
+    peers: Peers,
+    sync: SyncState,
+    is_halted: bool,
+    now_ms: u64,
+    /// When [`Engine::advance`] has work to do without a further input.
+    wake_ms: u64,
+    actions: VecDeque<Action>,
+    polled_view: Option<ViewKey>,
+}
+
+impl<B: Backend> Engine<B> {
+    /// Handles a message from `peer`. The engine does not recognize repeated gossip; the transport must drop it.
+    pub fn handle_message(&mut self, now_ms: u64, peer: PeerId, delivery: Delivery, message: &Message) -> Verdict {
+        if delivery == Delivery::Gossip && message.get_topic().is_none() {
+            return Verdict::Reject(MessageError::NotGossip);
+        }
+        // A halted node still hands out the conflicting certificates.
+        if self.is_halted && !matches!(message, Message::Finality(_)) {
+            return Verdict::Ignore;
+        }
+        self.handle_input(now_ms, |engine| {
+            engine.dispatch_message(peer, delivery, message).unwrap_or_else(Verdict::Reject)
+        })
+    }
+
+    /// Handles a new connection.
+    pub fn handle_peer_connected(&mut self, now_ms: u64, peer: PeerId) {
+        self.handle_input(now_ms, |engine| {
+            engine.peers.by_id.entry(peer).or_default();
+            engine.send_status(peer, true);
+        });
+    }
+
+    /// Handles the loss of the last connection to `peer`.
+    pub fn handle_peer_disconnected(&mut self, now_ms: u64, peer: PeerId) {
+        self.handle_input(now_ms, |engine| {
+            engine.peers.by_id.remove(&peer);
+            engine.wake_now();
+        });
+    }
+
+    /// Call this at [`Engine::poll_timeout`]. An early call is harmless.
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.handle_input(now_ms, Self::wake_now);
+    }
+
+    /// Returns when [`Engine::handle_timeout`] must be called next.
+    pub fn poll_timeout(&self) -> u64 {
+        self.wake_ms.min(self.finality.poll_timeout().unwrap_or(u64::MAX))
+    }
+
+    /// Takes the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the view if it has changed since the last call.
+    pub fn poll_view(&mut self) -> Option<Arc<ChainView>> {
+        let key = self.get_view_key();
+        (self.polled_view.replace(key) != Some(key)).then(|| self.build_view())
+    }
+
+    /// Builds the current view.
+    pub fn build_view(&self) -> Arc<ChainView> {
+        let ViewKey { unsynced_reason, pause_reason, is_abstaining, .. } = self.get_view_key();
+        let tip = self.tip_node();
+        let final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block);
+        Arc::new(ChainView {
+            unsynced_reason,
+            pause_reason,
+            is_abstaining,
+            tip: tip.point.clone(),
+            challenge: tip.compute_challenge(),
+            witness_rank: tip.witness_rank(),
+            finalized: self.finalized.clone(),
+            finality_proof: self.finality_proof.clone(),
+            recent_blocks: final_blocks.chain(&self.best_branch).cloned().collect(),
+        })
+    }
+
+    /// Returns the size of the batches that wait for a block.
+    pub fn get_pool_usage(&self) -> PoolUsage {
+        self.pool.get_usage()
+    }
+
+    /// Summarizes the current finality round.
+    pub fn get_finality_status(&self) -> FinalityStatus {
+        self.finality.get_status()
+    }
+
+    fn dispatch_message(
+        &mut self,
+        peer: PeerId,
+        delivery: Delivery,
+        message: &Message,
+    ) -> Result<Verdict, MessageError> {
+        match message {
+            Message::Batch(batch) => return self.receive_batch(delivery, batch),
+            Message::Candidate { block, batches } => return self.receive_candidate(peer, block, batches),
+            Message::Block { block, witness } => return self.receive_block(peer, block, witness),
+            Message::Finality(message) => return self.receive_finality_message(peer, delivery, message),
+            Message::Status { status, expects_reply } => self.receive_status(peer, *status, *expects_reply),
+            Message::GetBlocks { hash, above_height } => self.serve_blocks(peer, *hash, *above_height),
+            Message::GetBatches { block_hash, indices } => self.serve_batches(peer, *block_hash, indices),
+            Message::Batches { block_hash, batches } => self.receive_pulled_batches(peer, block_hash, batches)?,
+            Message::Request(request) => self.actions.push_back(Action::Serve { peer, request: *request }),
+            Message::Response { request, response } => self.receive_response(peer, *request, response)?,
+        }
+        Ok(Verdict::Accept)
+    }
+
+    fn handle_input<T>(&mut self, now_ms: u64, handle: impl FnOnce(&mut Self) -> T) -> T {
+        if now_ms < self.now_ms {
+            self.chain.tree.rewind_clock(now_ms);
+            self.wake_now();
+        }
+        self.now_ms = now_ms;
+        self.chain.now_ms = now_ms;
+        let result = handle(self);
+        self.drain_finality_actions();
+        while self.wake_ms <= now_ms {
+            self.advance();
+        }
+        result
+    }
+
+    /// Does all work that is due. Each step names its next deadline, or asks for another pass if it changed something.
+    fn advance(&mut self) {
+        self.wake_ms = self.now_ms + self.timing.status_interval_ms;
+        self.import_pending_blocks();
+        self.finality.advance(self.now_ms, &self.chain);
+        self.drain_finality_actions();
+        if self.is_halted {
+            return;
+        }
+        self.update_tip();
+        self.advance_sync();
+        self.produce_candidate();
+        self.witness_candidate();
+        self.pull_witnessed_blocks();
+    }
+
+    fn wake_now(&mut self) {
+        self.wake_ms = 0;
+    }
+
+    /// Returns whether `time_ms` has come, and otherwise arranges a pass at that time.
+    fn poll_deadline(&mut self, time_ms: u64) -> bool {
+        if time_ms > self.now_ms {
+            self.wake_ms = self.wake_ms.min(time_ms);
+        }
+        time_ms <= self.now_ms
+    }
+
+    /// Does [`Engine::poll_deadline`] for `duration_ms` after `start_ms`. A clock that was set back ends the wait.
+    fn poll_elapsed(&mut self, start_ms: u64, duration_ms: u64) -> bool {
+        self.now_ms < start_ms || self.poll_deadline(start_ms + duration_ms)
+    }
+
+    fn send_message(&mut self, peer: PeerId, message: Message) {
+        self.actions.push_back(Action::Send { peer, message });
+    }
+
+    fn tip_node(&self) -> &TreeNode {
+        self.chain.tree.get(&self.tip).expect("the tip is chosen again whenever the tree's root moves")
+    }
+
+    fn finalized_height(&self) -> Height {
+        self.finalized.block.height
+    }
+
+    fn update_tip(&mut self) {
+        self.fork_choice_base = self.finality.get_fork_choice_base();
+        let base = self.chain.tree.get(&self.fork_choice_base).map_or(self.finalized.block, TreeNode::block);
+        let choice = self.chain.tree.choose_tip(self.now_ms, &base);
+        self.poll_deadline(choice.next_release_ms.unwrap_or(u64::MAX));
+        if choice.tip != self.tip {
+            self.tip = choice.tip;
+            self.tip_since_ms = self.now_ms;
+            self.move_pool_to_tip();
+        }
+    }
+
+    fn get_view_key(&self) -> ViewKey {
+        let finalized_height = self.finalized_height();
+        let tip_age_ms = self.now_ms.saturating_sub(self.tip_since_ms);
+        let pause_reason = if self.tip.height == self.chain.tree.cap_height() {
+            (tip_age_ms >= self.timing.block_interval_ms).then_some(PauseReason::NoQuorum { finalized_height })
+        } else {
+            (tip_age_ms >= 2 * self.timing.idle_interval_ms)
+                .then_some(PauseReason::NoBlocks { tip_height: self.tip.height })
+        };
+        ViewKey {
+            tip: self.tip,
+            witness: self.tip_node().witness,
+            finalized: self.finalized.block,
+            unsynced_reason: self.get_unsynced_reason(),
+            pause_reason,
+            is_abstaining: !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining(),
+        }
+    }
+}

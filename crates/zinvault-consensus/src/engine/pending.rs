@@ -1,0 +1,101 @@
+//! Blocks that are not in the tree yet, because they lack a witness, their parent or batches, or lie above the cap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::block::Block;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_seal::Hash;
+
+use super::pool::Pool;
+use super::tree::get_parent_ref;
+use crate::action::PeerId;
+use crate::chain_block::ChainBlock;
+
+#[derive(Debug)]
+pub(crate) struct PendingBlock {
+    pub block: Arc<Block>,
+    /// A verified proof, or `None` for a candidate.
+    pub witness: Option<WitnessProof>,
+    /// The peer to ask first for what is missing.
+    pub source: Option<PeerId>,
+    /// Whether the header and the ticket have been checked against the parent's state.
+    pub is_verified: bool,
+    /// Whether this node will not witness the candidate.
+    pub is_refused: bool,
+    pub arrival_ms: u64,
+    pub last_pull_ms: Option<u64>,
+    pub pull_count: u32,
+    /// The result of applying the block, once it is known.
+    pub applied: Option<Arc<ChainBlock>>,
+    collected: BTreeMap<Hash, VerifiedBatch>,
+    missing: BTreeSet<Hash>,
+}
+
+impl PendingBlock {
+    /// Starts with the batches that `pool` has.
+    pub fn new(now_ms: u64, block: Arc<Block>, pool: &Pool) -> Self {
+        let mut pending = Self {
+            block: block.clone(),
+            witness: None,
+            source: None,
+            is_verified: false,
+            is_refused: false,
+            arrival_ms: now_ms,
+            last_pull_ms: None,
+            pull_count: 0,
+            applied: None,
+            collected: BTreeMap::new(),
+            missing: block.batch_hashes.iter().copied().collect(),
+        };
+        for batch in block.batch_hashes.iter().filter_map(|hash| pool.get(hash)) {
+            pending.offer_batch(batch);
+        }
+        pending
+    }
+
+    pub fn lacks_batch(&self, hash: &Hash) -> bool {
+        self.missing.contains(hash)
+    }
+
+    pub fn parent(&self) -> BlockRef {
+        get_parent_ref(self.block.header())
+    }
+
+    pub fn timestamp_ms(&self) -> u64 {
+        self.block.header().timestamp_ms
+    }
+
+    pub fn is_candidate_on(&self, parent: &BlockRef) -> bool {
+        self.witness.is_none() && self.parent() == *parent
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty() || self.applied.is_some()
+    }
+
+    /// Takes `batch` if the block lacks it, and returns whether it did.
+    pub fn offer_batch(&mut self, batch: &VerifiedBatch) -> bool {
+        let was_missing = self.missing.remove(&batch.hash());
+        if was_missing {
+            self.collected.insert(batch.hash(), batch.clone());
+        }
+        was_missing
+    }
+
+    pub fn get_batch(&self, index: usize) -> Option<&VerifiedBatch> {
+        self.collected.get(self.block.batch_hashes.get(index)?)
+    }
+
+    /// Lists the batches that have arrived, in the block's order.
+    pub fn list_batches(&self) -> Vec<VerifiedBatch> {
+        self.block.batch_hashes.iter().filter_map(|hash| self.collected.get(hash)).cloned().collect()
+    }
+
+    pub fn list_missing_indices(&self) -> impl Iterator<Item = u16> {
+        let indexed_hashes = (0..=u16::MAX).zip(&self.block.batch_hashes);
+        indexed_hashes.filter(|(_, hash)| self.missing.contains(hash)).map(|(index, _)| index)
+    }
+}

@@ -1,0 +1,206 @@
+//! The batches that are known and not final.
+//!
+//! A batch stays in the pool while a block that is not final includes it, so a reorg only has to clear a flag.
+
+use std::collections::BTreeMap;
+
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::error::{BatchError, Rejection};
+use zinvault_ledger::ids::{Height, OperatorId};
+use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
+
+/// The limit on all waiting batches. At the limit only the node's own batches are admitted.
+const MAX_WAITING_BYTES: usize = 128 << 20;
+/// The part of that limit that deals may fill, so that uploads cannot displace seal records and audit answers.
+const MAX_DEAL_BYTES: usize = 96 << 20;
+const MAX_OPERATOR_BYTES: usize = 16 << 20;
+const MAX_ACCOUNT_BYTES: usize = 32 << 10;
+
+/// The party whose share of the pool a batch uses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Quota {
+    /// The node's own batches.
+    Local,
+    /// Batches that arrived as part of a block.
+    Block,
+    Treasury,
+    Deals(OperatorId),
+    Operator(OperatorId),
+    Account(PublicKey),
+}
+
+impl Quota {
+    /// Finds the quota of a gossiped batch, or returns `None` if `state` does not know its signer.
+    pub fn find_for_batch(state: &State, batch: &Batch) -> Option<Self> {
+        let check_operator = |operator_id: OperatorId, key: PublicKey| {
+            let is_voter_key =
+                || state.voters().find_voter(&operator_id).is_some_and(|(_, voter)| voter.signing_key == key);
+            (state.get_operator(&operator_id)?.keys.signing_key == key || is_voter_key()).then_some(operator_id)
+        };
+        match batch {
+            Batch::Deals(deals) => {
+                let mut holders = deals.acknowledgements.iter();
+                holders.find_map(|holder| check_operator(holder.operator_id, holder.signer.key)).map(Self::Deals)
+            }
+            Batch::Seals(signed) => check_operator(signed.body.operator_id, signed.signer.key).map(Self::Operator),
+            Batch::Operator(signed) => check_operator(signed.body.operator_id, signed.signer.key).map(Self::Operator),
+            Batch::Account(signed) => {
+                let key = signed.signer.key;
+                (state.get_account(&signed.body.account_id)?.key == key).then_some(Self::Account(key))
+            }
+            Batch::Deposit(_) => Some(Self::Treasury),
+        }
+    }
+
+    /// Returns the limits on this quota's bytes and on the bytes of the whole pool.
+    fn get_limits(self) -> (usize, usize) {
+        match self {
+            Self::Local | Self::Block => (MAX_WAITING_BYTES, usize::MAX),
+            Self::Deals(_) => (MAX_OPERATOR_BYTES, MAX_DEAL_BYTES),
+            Self::Operator(_) | Self::Treasury => (MAX_OPERATOR_BYTES, MAX_WAITING_BYTES),
+            Self::Account(_) => (MAX_ACCOUNT_BYTES, MAX_DEAL_BYTES),
+        }
+    }
+}
+
+/// The size of the batches that wait for a block.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PoolUsage {
+    pub batch_count: usize,
+    pub byte_count: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct PoolEntry {
+    pub batch: VerifiedBatch,
+    pub arrival_ms: u64,
+    /// When the node last sent the batch, if it is one of its own.
+    pub last_sent_ms: Option<u64>,
+    quota: Quota,
+    sequence: u64,
+    /// The tip's height when the batch began to wait.
+    waiting_since_height: Height,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pool {
+    entries: BTreeMap<Hash, PoolEntry>,
+    /// The batches that the best chain does not include, in order of arrival.
+    waiting: BTreeMap<u64, Hash>,
+    waiting_bytes: usize,
+    bytes_by_quota: BTreeMap<Quota, usize>,
+    next_sequence: u64,
+}
+
+impl Pool {
+    pub fn get(&self, hash: &Hash) -> Option<&VerifiedBatch> {
+        self.entries.get(hash).map(|entry| &entry.batch)
+    }
+
+    pub fn get_usage(&self) -> PoolUsage {
+        PoolUsage { batch_count: self.waiting.len(), byte_count: self.waiting_bytes }
+    }
+
+    /// Lists the batches that the best chain does not include, in order of arrival.
+    pub fn list_waiting(&self) -> impl Iterator<Item = &PoolEntry> {
+        self.waiting.values().map(|hash| &self.entries[hash])
+    }
+
+    /// Adds `batch` unless that exceeds a limit, and returns whether the pool holds it.
+    pub fn insert_batch(&mut self, now_ms: u64, tip_height: Height, batch: &VerifiedBatch, quota: Quota) -> bool {
+        if self.entries.contains_key(&batch.hash()) {
+            return true;
+        }
+        let (max_quota_bytes, max_total_bytes) = quota.get_limits();
+        let quota_bytes = self.bytes_by_quota.get(&quota).copied().unwrap_or(0);
+        let length = batch.encoded_length();
+        if quota_bytes + length > max_quota_bytes || self.waiting_bytes + length > max_total_bytes {
+            return false;
+        }
+        self.create_entry(now_ms, batch, quota);
+        self.mark_waiting(tip_height, &batch.hash());
+        true
+    }
+
+    /// Notes that the node sends its own batch now, unless it last did so within `interval_ms`.
+    pub fn try_mark_sent(&mut self, now_ms: u64, hash: &Hash, interval_ms: u64) -> bool {
+        let Some(entry) = self.entries.get_mut(hash) else { return false };
+        let is_due = entry.last_sent_ms.is_none_or(|sent_ms| now_ms.abs_diff(sent_ms) >= interval_ms);
+        if is_due {
+            entry.last_sent_ms = Some(now_ms);
+        }
+        is_due
+    }
+
+    /// Notes that the best chain includes `batch`.
+    pub fn mark_included(&mut self, now_ms: u64, batch: &VerifiedBatch) {
+        self.create_entry(now_ms, batch, Quota::Block);
+        self.stop_waiting(&batch.hash());
+    }
+
+    /// Notes that the best chain does not include the batch.
+    pub fn mark_waiting(&mut self, tip_height: Height, hash: &Hash) {
+        if let Some(entry) = self.entries.get_mut(hash)
+            && self.waiting.insert(entry.sequence, *hash).is_none()
+        {
+            entry.waiting_since_height = tip_height;
+            self.waiting_bytes += entry.batch.encoded_length();
+            *self.bytes_by_quota.entry(entry.quota).or_default() += entry.batch.encoded_length();
+        }
+    }
+
+    pub fn remove_batch(&mut self, hash: &Hash) {
+        self.stop_waiting(hash);
+        self.entries.remove(hash);
+    }
+
+    /// Removes the waiting batches that cannot apply any more, and those that do not apply yet and have waited since
+    /// before `min_height`. Returns the node's own batches that apply.
+    pub fn remove_inapplicable(
+        &mut self,
+        min_height: Height,
+        check_batch: impl Fn(&VerifiedBatch) -> Result<(), BatchError>,
+    ) -> Vec<VerifiedBatch> {
+        let (mut local_batches, mut removed_hashes) = (Vec::new(), Vec::new());
+        for entry in self.list_waiting() {
+            match check_batch(&entry.batch).map_err(|error| error.classify_rejection()) {
+                Ok(()) => local_batches.extend(entry.last_sent_ms.map(|_| entry.batch.clone())),
+                Err(Rejection::NotYet) if entry.waiting_since_height >= min_height => {}
+                Err(_) => removed_hashes.push(entry.batch.hash()),
+            }
+        }
+        removed_hashes.iter().for_each(|hash| self.remove_batch(hash));
+        local_batches
+    }
+
+    pub fn has_arrived_since(&self, batch: &VerifiedBatch, since_ms: u64) -> bool {
+        self.entries.get(&batch.hash()).is_none_or(|entry| entry.arrival_ms >= since_ms)
+    }
+
+    fn create_entry(&mut self, now_ms: u64, batch: &VerifiedBatch, quota: Quota) {
+        self.next_sequence += 1;
+        self.entries.entry(batch.hash()).or_insert_with(|| PoolEntry {
+            batch: batch.clone(),
+            arrival_ms: now_ms,
+            last_sent_ms: None,
+            quota,
+            sequence: self.next_sequence,
+            waiting_since_height: 0,
+        });
+    }
+
+    fn stop_waiting(&mut self, hash: &Hash) {
+        if let Some(entry) = self.entries.get(hash)
+            && self.waiting.remove(&entry.sequence).is_some()
+        {
+            self.waiting_bytes -= entry.batch.encoded_length();
+            let quota_bytes = self.bytes_by_quota.entry(entry.quota).or_default();
+            *quota_bytes -= entry.batch.encoded_length();
+            if *quota_bytes == 0 {
+                self.bytes_by_quota.remove(&entry.quota);
+            }
+        }
+    }
+}

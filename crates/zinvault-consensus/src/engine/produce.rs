@@ -1,0 +1,172 @@
+//! Turns the node's best ticket into a candidate when it is due.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::transition::BlockTemplate;
+use zinvault_ledger::voters::Voter;
+
+use super::Engine;
+use super::pending::PendingBlock;
+use super::pull::take_message_batches;
+use crate::action::{Action, PeerId};
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::config::LocalTicket;
+use crate::message::Message;
+
+/// The number of ranks that get a candidate or a witness proof directly, beside gossip.
+pub(super) const DIRECT_RANK_COUNT: usize = 3;
+/// A producer dials the witnesses if its ticket is due within this many lottery means, so about this many do.
+const DIAL_LOTTERY_MEANS: u64 = 6;
+
+/// The ticket that the node plays.
+#[derive(Debug)]
+pub(super) struct Production {
+    ticket: LocalTicket,
+    parent: BlockRef,
+    parent_witness: Option<WitnessProof>,
+    producer: Voter,
+    due_ms: u64,
+    last_issue_ms: Option<u64>,
+}
+
+impl<B: Backend> Engine<B> {
+    /// Plays `ticket`, unless it is not for the current tip and challenge or an earlier one is due sooner.
+    pub fn submit_ticket(&mut self, now_ms: u64, ticket: LocalTicket) {
+        self.handle_input(now_ms, |engine| {
+            if let Some(seal_batch) = &ticket.seal_batch
+                && let Err(error) = engine.admit_local_batch(seal_batch)
+            {
+                tracing::debug!(%error, "the seal batch of a ticket does not apply");
+            }
+            let Some(production) = engine.plan_production(ticket) else { return };
+            let is_better = |known: &Production| known.parent != production.parent || production.due_ms <= known.due_ms;
+            if engine.production.as_ref().is_none_or(is_better) {
+                engine.dial_witnesses(production.due_ms);
+                let known = engine.production.take().filter(|known| known.parent == production.parent);
+                engine.production =
+                    Some(Production { last_issue_ms: known.and_then(|known| known.last_issue_ms), ..production });
+                engine.wake_now();
+            }
+        });
+    }
+
+    fn plan_production(&self, ticket: LocalTicket) -> Option<Production> {
+        let tip = self.tip_node();
+        if (ticket.parent_hash, ticket.challenge) != (self.tip.hash, tip.compute_challenge()) {
+            return None;
+        }
+        let voters = &tip.state().child_voters().voters;
+        let producer = *voters.iter().find(|voter| self.chain.find_keyring(&voter.signing_key).is_some())?;
+        let due_ms =
+            tip.state().compute_due_ms(&producer.operator_id, &ticket.proof.compute_ticket(), tip.witness_rank())?;
+        Some(Production {
+            ticket,
+            parent: self.tip,
+            parent_witness: tip.witness,
+            producer,
+            due_ms,
+            last_issue_ms: None,
+        })
+    }
+
+    fn dial_witnesses(&mut self, due_ms: u64) {
+        let tip = self.tip_node();
+        let rank_delay_ms = u64::from(tip.witness_rank()) * self.timing.witness_timeout_ms;
+        let lottery_start_ms = tip.state().timestamp_ms() + tip.state().min_delay_ms() + rank_delay_ms;
+        if due_ms <= lottery_start_ms + DIAL_LOTTERY_MEANS * self.chain.parameters().lottery_mean_ms {
+            let peers = self.list_witness_peers(0).into_iter().flatten();
+            self.actions.extend(peers.filter(|peer| !self.peers.by_id.contains_key(peer)).map(Action::Connect));
+        }
+    }
+
+    /// Lists the witnesses of the tip's child from `first_rank` on that get direct messages. This node is `None`.
+    pub(super) fn list_witness_peers(&self, first_rank: usize) -> Vec<Option<PeerId>> {
+        let state = self.tip_node().state();
+        let find_peer = |voter: &Voter| {
+            let operator = state.get_operator(&voter.operator_id)?;
+            self.chain.find_keyring(&voter.signing_key).is_none().then_some(operator.keys.transport_key)
+        };
+        let witnesses = list_witnesses(self.chain.network_id(), state.child_voters(), self.tip.height + 1);
+        witnesses.skip(first_rank).take(DIRECT_RANK_COUNT).map(find_peer).collect()
+    }
+
+    pub(super) fn produce_candidate(&mut self) {
+        let Some(&Production { parent, due_ms, last_issue_ms, .. }) = self.production.as_ref() else { return };
+        if parent != self.tip || !self.can_extend_tip() || !self.poll_deadline(due_ms) {
+            return;
+        }
+        if last_issue_ms.is_some_and(|issue_ms| !self.poll_elapsed(issue_ms, self.timing.reissue_interval_ms)) {
+            return;
+        }
+        if let Some(deferral_end_ms) = self.find_deferral_end_ms()
+            && !self.poll_deadline(deferral_end_ms)
+        {
+            return;
+        }
+        let Some(production) = self.production.take() else { return };
+        if let Some(body) = self.build_candidate(&production) {
+            self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
+            self.send_candidate(&body);
+            let mut candidate = PendingBlock::new(self.now_ms, body.block.clone(), &self.pool);
+            candidate.applied = Some(body.clone());
+            self.insert_candidate(body.to_ref(), candidate);
+        }
+    }
+
+    /// Returns whether the node may produce or witness a child of the tip.
+    pub(super) fn can_extend_tip(&self) -> bool {
+        self.chain.is_synced && self.tip.height < self.chain.tree.cap_height()
+    }
+
+    /// A producer yields to a recent, complete candidate of another, so that missing witnesses do not cause a flood.
+    /// It does so for a bounded time per tip, because witnesses may be refusing that candidate.
+    fn find_deferral_end_ms(&self) -> Option<u64> {
+        let rivals = self
+            .list_candidates(self.tip)
+            .filter(|(_, pending)| pending.is_complete() && pending.timestamp_ms() <= self.now_ms);
+        let rival_count = rivals.count() as u64;
+        Some(self.tip_node().first_candidate_ms? + rival_count * self.timing.witness_timeout_ms)
+    }
+
+    fn build_candidate(&self, production: &Production) -> Option<Arc<ChainBlock>> {
+        let Production { ticket, parent_witness, producer, .. } = production;
+        let template = BlockTemplate {
+            parent_witness: *parent_witness,
+            timestamp_ms: self.now_ms,
+            producer_id: producer.operator_id,
+            ticket: ticket.proof.clone(),
+        };
+        // Of two seal records that replace the same root only the first applies, and the newer one covers more.
+        let waiting = self.pool.list_waiting().map(|entry| &entry.batch);
+        let (seals, others): (Vec<_>, Vec<_>) = waiting.partition(|batch| matches!(batch.batch(), Batch::Seals(_)));
+        let batches = ticket.seal_batch.iter().chain(seals.into_iter().rev()).chain(others).cloned().collect();
+        let state = self.tip_node().state();
+        let result =
+            self.chain.backend.build_block(state, template, batches, self.chain.find_keyring(&producer.signing_key)?);
+        let result = result.and_then(|body| self.chain.backend.verify_candidate(state, &body.block).map(|()| body));
+        result
+            .inspect_err(
+                |error| tracing::warn!(%error, height = self.tip.height + 1, "the node's ticket makes no valid block"),
+            )
+            .ok()
+    }
+
+    /// The first witness also gets the batches that gossip may not have brought it yet.
+    fn send_candidate(&mut self, body: &ChainBlock) {
+        let recent_since_ms = self.now_ms.saturating_sub(self.timing.round_trip_ms);
+        let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
+        let mut batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
+        for peer in self.list_witness_peers(0) {
+            let batches = std::mem::take(&mut batches);
+            if let Some(peer) = peer {
+                self.send_message(peer, Message::Candidate { block: body.block.clone(), batches });
+            }
+        }
+        self.actions.push_back(Action::Publish(Message::Candidate { block: body.block.clone(), batches: Vec::new() }));
+    }
+}

@@ -1,0 +1,146 @@
+//! The fallback for pushed blocks and batches that did not arrive: asking a peer, and answering such requests.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::Height;
+use zinvault_seal::Hash;
+
+use super::Engine;
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::message::{Message, MessageError, TARGET_MESSAGE_LENGTH};
+
+/// After this many attempts a block is dropped. A peer's status or a vote brings it back if it matters.
+const MAX_PULL_COUNT: u32 = 16;
+const MAX_REQUESTED_HASH_COUNT: usize = 64;
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn request_blocks(&mut self, peer: PeerId, hash: Hash) {
+        self.send_message(peer, Message::GetBlocks { hash, above_height: self.finalized_height() });
+    }
+
+    /// Asks for a block that a vote or a certificate names.
+    pub(super) fn request_voted_block(&mut self, peer: PeerId, hash: Hash) {
+        self.requested_hashes.truncate(MAX_REQUESTED_HASH_COUNT);
+        self.requested_hashes.push_front(hash);
+        self.request_blocks(peer, hash);
+    }
+
+    pub(super) fn pull_witnessed_blocks(&mut self) {
+        let witnessed = self.pending_blocks.iter().filter(|(_, pending)| pending.witness.is_some());
+        for key in witnessed.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.pull_block(&key);
+        }
+    }
+
+    /// Asks for what a pending block lacks, once per round trip: from its source, and on a retry from others too.
+    pub(super) fn pull_block(&mut self, key: &BlockRef) {
+        let Some(pending) = self.pending_blocks.get(key) else { return };
+        let (parent, last_pull_ms) = (pending.parent(), pending.last_pull_ms);
+        let lacks_parent = self.chain.tree.get(&parent).is_none()
+            && self.pending_blocks.get(&parent).is_none_or(|parent| parent.witness.is_none());
+        if (pending.is_complete() && !lacks_parent)
+            || last_pull_ms.is_some_and(|pull_ms| !self.poll_elapsed(pull_ms, self.timing.round_trip_ms))
+        {
+            return;
+        }
+        let is_on_dead_fork = lacks_parent && parent.height <= self.finalized_height();
+        let Some(pending) =
+            self.pending_blocks.get_mut(key).filter(|pending| pending.pull_count < MAX_PULL_COUNT && !is_on_dead_fork)
+        else {
+            self.pending_blocks.remove(key);
+            return;
+        };
+        let other_count = if pending.pull_count == 0 { 0 } else { 2 };
+        let mut peers = self.peers.sample_peers(other_count, |peer, _| Some(*peer) != pending.source);
+        peers.extend(pending.source);
+        pending.pull_count += 1;
+        pending.last_pull_ms = Some(self.now_ms);
+        let indices: Vec<_> = pending.list_missing_indices().collect();
+        for peer in peers {
+            if lacks_parent {
+                self.request_blocks(peer, parent.hash);
+            }
+            if !indices.is_empty() {
+                self.send_message(peer, Message::GetBatches { block_hash: key.hash, indices: indices.clone() });
+            }
+        }
+        self.poll_deadline(self.now_ms + self.timing.round_trip_ms);
+    }
+
+    pub(super) fn receive_pulled_batches(
+        &mut self,
+        peer: PeerId,
+        block_hash: &Hash,
+        batches: &[Arc<Batch>],
+    ) -> Result<(), MessageError> {
+        let Some(&key) = self.pending_blocks.keys().find(|key| key.hash == *block_hash) else { return Ok(()) };
+        if self.collect_batches(&key, batches)?
+            && let Some(pending) = self.pending_blocks.get_mut(&key)
+        {
+            // The peer may have more than fit into one message.
+            (pending.source, pending.last_pull_ms, pending.pull_count) = (Some(peer), None, 0);
+            self.wake_now();
+        }
+        Ok(())
+    }
+
+    /// Verifies those of `batches` that the pending block `key` lacks, and returns whether there were any.
+    pub(super) fn collect_batches(&mut self, key: &BlockRef, batches: &[Arc<Batch>]) -> Result<bool, MessageError> {
+        let mut has_progress = false;
+        for batch in batches {
+            let Some(pending) = self.pending_blocks.get(key).filter(|pending| !pending.is_complete()) else { break };
+            if pending.lacks_batch(&self.chain.backend.hash_batch(batch)) {
+                let verified = self.verify_batch(batch)?;
+                has_progress |= self.offer_batch(&verified);
+            }
+        }
+        Ok(has_progress)
+    }
+
+    fn find_witnessed_block(&self, hash: &Hash) -> Option<(Arc<ChainBlock>, WitnessProof)> {
+        let final_block = self.recent_final_blocks.iter().find(|(block, _)| block.hash == *hash).cloned();
+        final_block.or_else(|| self.chain.tree.find_by_hash(hash)?.to_witnessed_body())
+    }
+
+    pub(super) fn serve_blocks(&mut self, peer: PeerId, hash: Hash, above_height: Height) {
+        let peer_cap_height = above_height.saturating_add(self.chain.parameters().confirmation_depth);
+        let find_parent = |(block, _): &(Arc<ChainBlock>, _)| self.find_witnessed_block(&block.header().parent_hash);
+        let blocks: Vec<_> = std::iter::successors(self.find_witnessed_block(&hash), find_parent)
+            .skip_while(|(block, _)| block.header().height - 1 > peer_cap_height)
+            .take_while(|(block, _)| block.header().height > above_height)
+            .collect();
+        for (body, witness) in blocks.into_iter().rev() {
+            self.send_message(peer, Message::Block { block: body.block.clone(), witness });
+        }
+    }
+
+    pub(super) fn serve_batches(&mut self, peer: PeerId, block_hash: Hash, indices: &[u16]) {
+        let body = self.find_witnessed_block(&block_hash);
+        let pending = self.pending_blocks.iter().find(|(key, _)| key.hash == block_hash);
+        let find_batch = |&index: &u16| match &body {
+            Some((body, _)) => body.batches.get(usize::from(index)),
+            None => pending?.1.get_batch(index.into()),
+        };
+        let batches = take_message_batches(indices.iter().filter_map(find_batch));
+        if !batches.is_empty() {
+            self.send_message(peer, Message::Batches { block_hash, batches });
+        }
+    }
+}
+
+/// Takes as many of `batches` as one message carries.
+pub(super) fn take_message_batches<'a>(batches: impl Iterator<Item = &'a VerifiedBatch>) -> Vec<Arc<Batch>> {
+    let mut length = 0;
+    batches
+        .take_while(|batch| {
+            length += batch.encoded_length();
+            length <= TARGET_MESSAGE_LENGTH
+        })
+        .map(|batch| batch.to_shared())
+        .collect()
+}

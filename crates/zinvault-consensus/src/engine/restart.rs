@@ -1,0 +1,66 @@
+//! Continues from a final block without the operators whose permanent loss has ended the quorum.
+
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::state::State;
+use zinvault_ledger::transition::RestartError;
+
+use super::Engine;
+use super::chain::Chain;
+use super::tree::{BlockTree, TreeNode};
+use crate::backend::Backend;
+use crate::storage::SigningMark;
+use crate::view::ChainPoint;
+
+impl<B: Backend> Chain<B> {
+    /// If the root is the base of a configured restart, removes the lost operators from its state, drops all other
+    /// blocks and returns `true`.
+    pub(super) fn apply_restart(&mut self) -> Result<bool, RestartError> {
+        let root = self.tree.root();
+        let base = root.block();
+        let Some(restart) = self.config.restarts.iter().rfind(|restart| restart.base == base) else { return Ok(false) };
+        let state = root.state().remove_lost_operators(&restart.lost_operators)?;
+        // The ranks have changed, so the old witness proof is void. Each survivor witnesses the base for itself, and its
+        // rank delays its tickets as usual.
+        let own_rank = self.find_witness_rank(state.voters(), base.height, usize::MAX).filter(|_| base.height > 0);
+        let witness: Option<WitnessProof> =
+            own_rank.map(|(rank, keyring)| self.prove_witness(keyring, rank, &base.hash));
+        let root = TreeNode::new(ChainPoint { state, ..root.point.clone() }, witness);
+        self.tree = BlockTree::new(self.now_ms, root, self.parameters());
+        Ok(true)
+    }
+}
+
+impl SigningMark {
+    /// Forgets the signatures made before the restart that gave `state`, unless that is done already, and returns
+    /// whether it did. Votes sign the hash of their set, so the old ones contradict no new one.
+    pub(super) fn reset_for_restart(&mut self, state: &State) -> bool {
+        let restart_voters_hash = state.child_voters().compute_hash();
+        let is_new = self.restart_voters_hash != restart_voters_hash && self.finalized_height <= state.height();
+        if is_new {
+            let Self { sequence, finalized_height, .. } = *self;
+            *self = Self { sequence, finalized_height, restart_voters_hash, ..Self::default() };
+        }
+        is_new
+    }
+}
+
+impl<B: Backend> Engine<B> {
+    /// Applies the restart, if any, whose base has just become final on a running node.
+    pub(super) fn apply_reached_restart(&mut self) {
+        match self.chain.apply_restart() {
+            Ok(false) => {}
+            Ok(true) => {
+                self.mark.reset_for_restart(self.chain.tree.root().state());
+                let vote_mark = (!self.finality.is_abstaining()).then(|| self.mark.vote.clone());
+                self.finality = self.chain.start_finality(None, vote_mark, None);
+                self.stored_rounds = None;
+                self.pending_blocks.clear();
+                self.invalid_hashes.clear();
+                self.production = None;
+            }
+            Err(error) => {
+                tracing::error!(%error, height = self.finalized_height(), "the configured restart is invalid")
+            }
+        }
+    }
+}

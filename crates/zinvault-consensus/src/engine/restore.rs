@@ -1,0 +1,158 @@
+//! Starts an engine from what its host has stored.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::codec::hash_value;
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::error::BlockError;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::FinalityProof;
+use zinvault_ledger::state::State;
+use zinvault_ledger::transition::RestartError;
+
+use super::Engine;
+use super::chain::Chain;
+use super::finalize::{build_finality_proof, push_recent_block};
+use super::peers::Peers;
+use super::pool::Pool;
+use super::sync::SyncState;
+use super::timing::Timing;
+use super::tree::{BlockTree, TreeNode, get_parent_ref};
+use crate::backend::Backend;
+use crate::chain_block::{ChainBlock, StoredBlock};
+use crate::config::EngineConfig;
+use crate::storage::{JournalRecord, SigningMark, StoredChain};
+use crate::view::ChainPoint;
+
+/// Why an engine cannot start. Apart from [`RestoreError::Restart`], emptying the chain store mends it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the stored final block at height {height} does not apply: {cause}")]
+    InvalidBlock { height: Height, cause: BlockError },
+    #[error("the configured restart at height {height} is invalid: {cause}")]
+    Restart { height: Height, cause: RestartError },
+}
+
+impl<B: Backend> Engine<B> {
+    /// Replays `stored`. `mark` is the signing mark beside the keys, or `None` if that is missing.
+    pub fn new(
+        now_ms: u64,
+        config: EngineConfig,
+        backend: B,
+        stored: StoredChain,
+        mark: Option<SigningMark>,
+    ) -> Result<Self, RestoreError> {
+        let StoredChain { snapshot, mut final_blocks, journal } = stored;
+        let mut root = snapshot.as_deref().map_or_else(|| build_genesis_node(&config), TreeNode::from_snapshot);
+        let snapshot_height = root.block().height;
+        let mut finality_proof: Option<Arc<FinalityProof>> = snapshot.map(|snapshot| snapshot.anchor.proof.clone());
+
+        // A crash may have cut the last write of final blocks before its certificate.
+        let certified_count =
+            final_blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |index| index + 1);
+        let mut unfinalized_blocks: Vec<_> = final_blocks.drain(certified_count..).map(|block| block.stored).collect();
+        let mut recent_final_blocks = VecDeque::new();
+        for block in final_blocks {
+            let height = block.stored.block.header().height;
+            let body = replay_block(&backend, root.state(), &block.stored)
+                .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
+            finality_proof = block.certificate.map(|certificate| build_finality_proof(&body, &certificate));
+            root = TreeNode::from_block(body.clone(), block.stored.witness);
+            push_recent_block(&mut recent_final_blocks, (body, block.stored.witness));
+        }
+
+        let mut stored_signer = None;
+        for record in journal {
+            match record {
+                JournalRecord::Block(block) => unfinalized_blocks.push(block),
+                JournalRecord::Signer { mark, rounds } => stored_signer = Some((mark, rounds)),
+            }
+        }
+        // The store is written before the mark, so an intact store is never behind it.
+        let has_mark = mark.is_some();
+        let mark = mark.unwrap_or_default();
+        let (lost_witness_height, mark, stored_rounds) = match stored_signer {
+            Some((stored_mark, rounds)) if stored_mark.sequence >= mark.sequence => {
+                (stored_mark.lost_witness_height, stored_mark, rounds)
+            }
+            _ => (mark.witness_height, mark, None),
+        };
+        let mut mark = SigningMark { lost_witness_height, ..mark };
+
+        let finalized = root.point.clone();
+        let tree = BlockTree::new(now_ms, root, &config.genesis.parameters);
+        let mut chain = Chain { config, backend, tree, is_synced: false, now_ms };
+        let is_restarted =
+            chain.apply_restart().map_err(|cause| RestoreError::Restart { height: finalized.block.height, cause })?;
+        let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
+        let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
+        chain.restore_blocks(unfinalized_blocks);
+        let certificate =
+            finality_proof.as_ref().filter(|_| !is_restarted).map(|proof| Arc::new(proof.certificate.clone()));
+        let finality =
+            chain.start_finality(certificate, has_mark.then(|| mark.vote.clone()), stored_rounds.as_deref().cloned());
+
+        let signing_keys: Vec<_> = chain.config.keyrings.iter().map(Keyring::public_key).collect();
+        let mut engine = Self {
+            timing: Timing::new(chain.parameters()),
+            sync: SyncState::new(chain.config.checkpoint.clone()),
+            chain,
+            finality,
+            fork_choice_base: finalized.block,
+            tip: finalized.block,
+            finalized,
+            finality_proof,
+            recent_final_blocks,
+            snapshot_height,
+            tip_since_ms: now_ms,
+            best_branch: Vec::new(),
+            pending_blocks: BTreeMap::new(),
+            invalid_hashes: VecDeque::new(),
+            requested_hashes: VecDeque::new(),
+            pool: Pool::default(),
+            production: None,
+            mark,
+            stored_rounds,
+            peers: Peers::new(hash_value("peer-seed", &(now_ms, signing_keys))),
+            is_halted: false,
+            now_ms,
+            wake_ms: now_ms,
+            actions: VecDeque::new(),
+            polled_view: None,
+        };
+        engine.handle_timeout(now_ms);
+        Ok(engine)
+    }
+}
+
+impl<B: Backend> Chain<B> {
+    /// Adds those of `blocks` that descend from the root. None of them is held back for its rank again.
+    fn restore_blocks(&mut self, mut blocks: Vec<StoredBlock>) {
+        blocks.sort_by_key(|stored| (stored.block.header().height, stored.witness.rank));
+        for stored in blocks {
+            let header = stored.block.header();
+            if self.tree.get(&header.into()).is_none()
+                && let Some(parent) = self.tree.get_mut(&get_parent_ref(header))
+                && parent.extendable_since_ms.is_some()
+                && let Ok(body) = replay_block(&self.backend, parent.state(), &stored)
+            {
+                parent.has_signed_child = true;
+                parent.extendable_since_ms = Some(0);
+                self.tree.insert_node(self.now_ms, TreeNode::from_block(body, stored.witness));
+            }
+        }
+    }
+}
+
+fn build_genesis_node(config: &EngineConfig) -> TreeNode {
+    let state = config.genesis_state.clone();
+    let block = BlockRef { height: 0, hash: state.tip_hash() };
+    TreeNode::new(ChainPoint { block, signed_header: None, state }, None)
+}
+
+fn replay_block(backend: &impl Backend, parent: &State, stored: &StoredBlock) -> Result<Arc<ChainBlock>, BlockError> {
+    let batches = stored.batches.iter().map(|batch| backend.restore_batch(batch)).collect();
+    backend.apply_candidate(parent, &stored.block, batches)
+}

@@ -1,0 +1,221 @@
+//! Downloads final blocks, or a snapshot, from one peer at a time.
+
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate};
+use zinvault_ledger::ids::Height;
+
+use super::snapshot::SnapshotDownload;
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::engine::Engine;
+use crate::engine::peers::Peer;
+use crate::finality::{Delivery, FinalityMessage};
+use crate::message::{Message, MessageError, Request, Response};
+use crate::storage::FinalBlock;
+
+/// A node that is this many snapshot intervals behind takes a snapshot although peers have the blocks.
+const SNAPSHOT_GAP_INTERVALS: u64 = 16;
+/// The number of peers that must lack the next block before the node gives up on blocks, unless it keeps an archive.
+const MAX_PRUNED_PEER_COUNT: usize = 4;
+/// The timeout doubles this many times at most.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
+
+#[derive(Debug)]
+pub(super) struct Download {
+    peer: PeerId,
+    /// When the request was sent or the peer last delivered something.
+    active_ms: u64,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+pub(super) enum Stage {
+    Requested(Request),
+    Snapshot(Box<SnapshotDownload>),
+}
+
+/// What a response leaves of a download.
+pub(super) enum Progress {
+    Continuing(Stage),
+    Finished,
+    /// The peer has nothing useful, and is not asked again for a while.
+    Failed,
+}
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn advance_download(&mut self) {
+        if let Some(&Download { peer, active_ms, .. }) = self.sync.download.as_ref() {
+            let timeout_ms = self.timing.download_timeout_ms << self.sync.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
+            let is_ahead =
+                self.peers.by_id.get(&peer).is_some_and(|peer| peer.claimed_height() > self.finalized_height());
+            if is_ahead {
+                if !self.poll_elapsed(active_ms, timeout_ms) {
+                    return;
+                }
+                self.sync.timeout_count += 1;
+                self.record_failure(peer);
+            }
+            self.sync.download = None;
+        }
+        if self
+            .sync
+            .last_idle_download_ms
+            .is_none_or(|idle_ms| self.poll_elapsed(idle_ms, self.timing.block_interval_ms))
+            && let Some((peer, request)) = self.plan_download()
+        {
+            self.sync.download = Some(Download { peer, active_ms: self.now_ms, stage: Stage::Requested(request) });
+            self.send_message(peer, Message::Request(request));
+        }
+    }
+
+    fn plan_download(&mut self) -> Option<(PeerId, Request)> {
+        let (now_ms, timing, is_synced) = (self.now_ms, self.timing, self.chain.is_synced);
+        let (height, first_batch_index) = self.find_download_position();
+        // A synced node is often a moment behind a peer, and then gossip closes the gap.
+        let is_source = |peer: &Peer| {
+            peer.claimed_height() >= height
+                && (!is_synced || now_ms.abs_diff(peer.ahead_since_ms) >= timing.block_interval_ms)
+                && peer.failure_ms.is_none_or(|failure_ms| now_ms.abs_diff(failure_ms) >= timing.download_timeout_ms)
+        };
+        let has_blocks = |peer: &Peer| is_source(peer) && peer.pruned_height != Some(height);
+        let source_count = self.peers.by_id.values().filter(|peer| is_source(peer)).count();
+        let pruned_count = source_count - self.peers.by_id.values().filter(|peer| has_blocks(peer)).count();
+        let config = &self.chain.config;
+        let is_far_behind =
+            self.sync.proven_height().saturating_sub(height) / SNAPSHOT_GAP_INTERVALS >= config.snapshot_interval;
+        let prefers_snapshot = !config.is_archive && (is_far_behind || pruned_count >= MAX_PRUNED_PEER_COUNT);
+        if !is_synced
+            && (prefers_snapshot || pruned_count == source_count)
+            && let Some(peer) =
+                self.peers.choose_source(|peer| is_source(peer) && !(peer.lacks_snapshot && has_blocks(peer)))
+        {
+            return Some((peer, Request::SnapshotInfo));
+        }
+        Some((self.peers.choose_source(has_blocks)?, Request::FinalBlocks { height, first_batch_index }))
+    }
+
+    /// Returns the height and the batch index at which the download of blocks continues.
+    fn find_download_position(&self) -> (Height, u16) {
+        let finalized_height = self.finalized_height();
+        let position = self.sync.last_downloaded.filter(|block| block.height > finalized_height).and_then(|block| {
+            if self.chain.tree.get(&block).is_some() {
+                return (block.height < self.chain.tree.cap_height()).then_some((block.height + 1, 0));
+            }
+            let pending = self.pending_blocks.get(&block)?;
+            self.chain.tree.get(&pending.parent())?;
+            Some((block.height, pending.list_missing_indices().next()?))
+        });
+        let is_claimed =
+            |&(height, _): &(Height, u16)| self.peers.by_id.values().any(|peer| peer.claimed_height() >= height);
+        position.filter(is_claimed).unwrap_or((finalized_height + 1, 0))
+    }
+
+    fn record_failure(&mut self, peer: PeerId) {
+        self.sync.last_downloaded = None;
+        if let Some(peer) = self.peers.by_id.get_mut(&peer) {
+            peer.failure_ms = Some(self.now_ms);
+        }
+    }
+
+    pub(super) fn receive_download(
+        &mut self,
+        peer: PeerId,
+        request: Request,
+        response: &Response,
+    ) -> Result<(), MessageError> {
+        let is_awaited = |download: &mut Download| match &download.stage {
+            _ if download.peer != peer => false,
+            Stage::Requested(awaited) => *awaited == request,
+            Stage::Snapshot(snapshot) => snapshot.is_awaited(&request),
+        };
+        let Some(Download { stage, .. }) = self.sync.download.take_if(is_awaited) else { return Ok(()) };
+        self.wake_now();
+        let entry = self.peers.by_id.entry(peer).or_default();
+        let result = match (request, response, stage) {
+            (Request::FinalBlocks { height, .. }, Response::Unavailable, _) => {
+                entry.pruned_height = Some(height);
+                return Ok(());
+            }
+            (Request::FinalBlocks { height, .. }, Response::FinalBlocks(blocks), _)
+                if (height..).zip(blocks).all(|(height, block)| block.stored.block.header().height == height) =>
+            {
+                self.import_final_blocks(peer, blocks)
+            }
+            (Request::SnapshotInfo, Response::SnapshotInfo(info), _) => self.start_snapshot_download(peer, info),
+            (Request::SnapshotBytes { offset, .. }, Response::SnapshotBytes(bytes), Stage::Snapshot(snapshot)) => {
+                self.continue_snapshot_download(peer, snapshot, offset, bytes)
+            }
+            (_, Response::Unavailable, _) => Ok(Progress::Failed),
+            _ => Err(MessageError::WrongResponse { request }),
+        };
+        match result {
+            Ok(Progress::Continuing(stage)) => {
+                self.sync.download = Some(Download { peer, active_ms: self.now_ms, stage })
+            }
+            Ok(Progress::Finished) => {
+                self.sync.timeout_count = 0;
+                self.send_status(peer, true);
+            }
+            Ok(Progress::Failed) | Err(_) => {
+                self.peers.by_id.entry(peer).or_default().lacks_snapshot =
+                    !matches!(request, Request::FinalBlocks { .. });
+                self.record_failure(peer);
+                return result.map(drop);
+            }
+        }
+        Ok(())
+    }
+
+    /// Validates `blocks` like any others. Their certificates are at most `confirmation_depth` apart, so the cap holds.
+    fn import_final_blocks(&mut self, peer: PeerId, blocks: &[FinalBlock]) -> Result<Progress, MessageError> {
+        let start_height = self.finalized_height();
+        let mut has_progress = false;
+        for FinalBlock { stored, certificate } in blocks {
+            let key = BlockRef::from(stored.block.header());
+            if key.height <= self.finalized_height() {
+                has_progress = true;
+                continue;
+            }
+            self.receive_block(peer, &stored.block, &stored.witness)?;
+            has_progress |= self.collect_batches(&key, &stored.batches)?;
+            self.import_pending_blocks();
+            if let Some(pending) = self.pending_blocks.get_mut(&key) {
+                (pending.last_pull_ms, pending.pull_count) = (Some(self.now_ms), 0);
+            }
+            self.sync.last_downloaded = Some(key);
+            if self.chain.tree.get(&key).is_none() {
+                break;
+            }
+            has_progress = true;
+            if let Some(certificate) = certificate {
+                self.import_certificate(peer, key, certificate)?;
+            }
+        }
+        let awaits_certificate = self.chain.is_synced && self.finalized_height() == start_height;
+        self.sync.last_idle_download_ms = awaits_certificate.then_some(self.now_ms);
+        Ok(if has_progress { Progress::Finished } else { Progress::Failed })
+    }
+
+    /// A synced node relays a certificate and waits before it counts. For a node that is behind, that time has passed.
+    fn import_certificate(
+        &mut self,
+        peer: PeerId,
+        block: BlockRef,
+        certificate: &Arc<Certificate>,
+    ) -> Result<(), MessageError> {
+        if certificate.target != block {
+            return Err(MessageError::Finality);
+        }
+        if self.chain.is_synced || block.height <= self.finality.get_status().certified.height {
+            self.receive_finality_message(peer, Delivery::Direct, &FinalityMessage::Certificate(certificate.clone()))?;
+        } else if let Some(node) = self.chain.tree.get(&block) {
+            if !self.chain.backend.verify_certificate(self.chain.network_id(), certificate, node.state().voters()) {
+                return Err(MessageError::Finality);
+            }
+            self.finalize_block(certificate);
+        }
+        self.drain_finality_actions();
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Compares the node's chain with its peers' and decides whether it is synced.
+//!
+//! A peer's claim only makes the node ask. Nothing but a verified certificate ends the synced state, and an unproven
+//! claim delays its start by a bounded time.
+
+mod download;
+mod proofs;
+mod snapshot;
+
+use std::collections::BTreeMap;
+
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::TrustedVoters;
+
+use self::download::Download;
+use super::Engine;
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::message::{Message, MessageError, Request, Response, Status};
+use crate::view::UnsyncedReason;
+
+/// The number of peers with which a synced node exchanges its status in each interval.
+const STATUS_PEER_COUNT: usize = 2;
+const UNSYNCED_STATUS_PEER_COUNT: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct SyncState {
+    /// The highest block that a verified certificate or the configured checkpoint shows to be final.
+    proven: Option<TrustedVoters>,
+    /// When an unsynced node first heard from a peer, or last learned that it is far behind.
+    listening_since_ms: Option<u64>,
+    last_status_ms: Option<u64>,
+    download: Option<Download>,
+    /// The last block of the last response. A response may end before the next certificate, or within a block.
+    last_downloaded: Option<BlockRef>,
+    /// When the last download ended without finalizing a block.
+    last_idle_download_ms: Option<u64>,
+    /// The number of downloads in a row that timed out.
+    timeout_count: u32,
+}
+
+impl SyncState {
+    pub fn new(checkpoint: Option<TrustedVoters>) -> Self {
+        Self { proven: checkpoint, ..Self::default() }
+    }
+
+    fn proven_height(&self) -> Height {
+        self.proven.as_ref().map_or(0, |proven| proven.block.height)
+    }
+}
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn send_status(&mut self, peer: PeerId, expects_reply: bool) {
+        let status =
+            Status { finalized: self.finalized.block, tip: self.tip, tip_witness_rank: self.tip_node().witness_rank() };
+        self.send_message(peer, Message::Status { status, expects_reply });
+    }
+
+    pub(super) fn receive_status(&mut self, peer: PeerId, status: Status, expects_reply: bool) {
+        if expects_reply {
+            self.send_status(peer, false);
+        }
+        let finalized_height = self.finalized_height();
+        let entry = self.peers.by_id.entry(peer).or_default();
+        if entry.claimed_height() <= finalized_height {
+            entry.ahead_since_ms = self.now_ms;
+        }
+        if entry
+            .pruned_height
+            .is_some_and(|height| height + self.chain.parameters().confirmation_depth > status.finalized.height)
+        {
+            // No peer prunes a block that recent, so it had not written it yet.
+            entry.pruned_height = None;
+        }
+        entry.status = Some(status);
+        self.request_proof_of_claim(peer, status.finalized);
+
+        let is_tip_new = match self.chain.tree.get(&status.tip) {
+            Some(known) => status.tip_witness_rank < known.witness_rank(),
+            None => self.pending_blocks.get(&status.tip).is_none_or(|pending| pending.witness.is_none()),
+        };
+        let is_near = status.finalized.height <= self.chain.tree.cap_height();
+        if is_tip_new && is_near && status.tip.height >= self.tip.height.max(finalized_height + 1) {
+            self.request_blocks(peer, status.tip.hash);
+        }
+        if !self.chain.is_synced || status.finalized.height > finalized_height {
+            self.wake_now();
+        }
+    }
+
+    pub(super) fn receive_response(
+        &mut self,
+        peer: PeerId,
+        request: Request,
+        response: &Response,
+    ) -> Result<(), MessageError> {
+        match request {
+            Request::FinalityProof { set_id } => self.receive_proof(peer, set_id, response),
+            _ => self.receive_download(peer, request, response),
+        }
+    }
+
+    pub(super) fn advance_sync(&mut self) {
+        if self.sync.last_status_ms.is_none_or(|status_ms| self.poll_elapsed(status_ms, self.timing.status_interval_ms))
+        {
+            self.sync.last_status_ms = Some(self.now_ms);
+            let peer_count = if self.chain.is_synced { STATUS_PEER_COUNT } else { UNSYNCED_STATUS_PEER_COUNT };
+            for peer in self.peers.sample_peers(peer_count, |_, _| true) {
+                self.send_status(peer, true);
+            }
+        }
+        self.advance_download();
+        if !self.chain.is_synced && self.poll_caught_up() {
+            tracing::info!(finalized_height = self.finalized_height(), "the node is synced");
+            self.chain.is_synced = true;
+            self.wake_now();
+        }
+    }
+
+    /// The node has caught up when it has all that is proven final, and either a quorum reports nothing more or it has
+    /// listened long enough to at least one peer.
+    fn poll_caught_up(&mut self) -> bool {
+        let claimed_height =
+            self.peers.by_id.values().filter_map(|peer| peer.status).map(|status| status.finalized.height).max();
+        if claimed_height.is_none() {
+            self.sync.listening_since_ms = None;
+        } else {
+            self.sync.listening_since_ms.get_or_insert(self.now_ms);
+        }
+        if self.finalized_height() < self.get_sync_target() {
+            return false;
+        }
+        // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
+        let is_peer_ahead = claimed_height.is_some_and(|height| height > self.finalized_height() + 1);
+        if !is_peer_ahead && self.has_heard_quorum() {
+            return true;
+        }
+        let wait_ms = if is_peer_ahead { 2 * self.timing.download_timeout_ms } else { self.timing.download_timeout_ms };
+        self.sync.listening_since_ms.is_some_and(|since_ms| self.poll_elapsed(since_ms, wait_ms))
+    }
+
+    fn get_sync_target(&self) -> Height {
+        self.sync.proven_height().max(self.mark.finalized_height)
+    }
+
+    fn has_heard_quorum(&self) -> bool {
+        let voters = self.chain.tree.root().state().child_voters();
+        let own_voters = voters.voters.iter().filter(|voter| self.chain.find_keyring(&voter.signing_key).is_some());
+        let has_status = |peer: &PeerId| self.peers.by_id.get(peer).is_some_and(|peer| peer.status.is_some());
+        let peer_weights = self.collect_voter_weights_by_peer().into_iter().filter(|(peer, _)| has_status(peer));
+        let weight: u64 = peer_weights.map(|(_, weight)| weight).chain(own_voters.map(|voter| voter.weight)).sum();
+        weight >= voters.compute_quorum_weight()
+    }
+
+    /// Maps the transport key of each other voter to its weight.
+    pub(super) fn collect_voter_weights_by_peer(&self) -> BTreeMap<PeerId, u64> {
+        let state = self.chain.tree.root().state();
+        (state.child_voters().voters.iter())
+            .filter(|voter| self.chain.find_keyring(&voter.signing_key).is_none())
+            .filter_map(|voter| Some((state.get_operator(&voter.operator_id)?.keys.transport_key, voter.weight)))
+            .collect()
+    }
+
+    pub(super) fn get_unsynced_reason(&self) -> Option<UnsyncedReason> {
+        let target_height = self.get_sync_target();
+        match (self.is_halted, self.chain.is_synced) {
+            (true, _) => Some(UnsyncedReason::Halted),
+            (false, true) => None,
+            (false, false) if target_height > self.finalized_height() => {
+                Some(UnsyncedReason::CatchingUp { target_height })
+            }
+            (false, false) => Some(UnsyncedReason::WaitingForPeers),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Downloads a state snapshot and verifies it against a finality certificate.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zinvault_ledger::error::BlockError;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::ChainProofError;
+use zinvault_ledger::state::State;
+
+use super::download::{Progress, Stage};
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::engine::Engine;
+use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
+use crate::storage::Snapshot;
+
+const MAX_SNAPSHOT_LENGTH: u64 = 1 << 30;
+/// The number of parts that are requested at a time.
+const MAX_AWAITED_PART_COUNT: usize = 4;
+const PART_LENGTH: u64 = TARGET_MESSAGE_LENGTH as u64;
+
+#[derive(Debug)]
+pub(super) struct SnapshotDownload {
+    info: SnapshotInfo,
+    parts_by_offset: BTreeMap<u64, Vec<u8>>,
+    awaited_requests: BTreeSet<Request>,
+    next_offset: u64,
+}
+
+impl SnapshotDownload {
+    pub fn is_awaited(&self, request: &Request) -> bool {
+        self.awaited_requests.contains(request)
+    }
+
+    fn height(&self) -> Height {
+        self.info.anchor.proof.header.height
+    }
+}
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn start_snapshot_download(
+        &mut self,
+        peer: PeerId,
+        info: &SnapshotInfo,
+    ) -> Result<Progress, MessageError> {
+        let SnapshotAnchor { signed_header, witness, proof } = &info.anchor;
+        let target = proof.certificate.target;
+        if target.height <= self.finalized_height() || !(1..=MAX_SNAPSHOT_LENGTH).contains(&info.length) {
+            return Ok(Progress::Failed);
+        }
+        match self.verify_anchor_proof(proof) {
+            Err(ChainProofError::UntrustedVoters { .. }) => return Ok(Progress::Failed),
+            result => result?,
+        }
+        let network_id = self.chain.network_id();
+        let check = signed_header.to_signature_check(network_id);
+        if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
+            return Err(BlockError::BadSignature.into());
+        }
+        self.chain.backend.verify_witness(network_id, &proof.voters, target.height, &target.hash, witness)?;
+        let download = SnapshotDownload {
+            info: info.clone(),
+            parts_by_offset: BTreeMap::new(),
+            awaited_requests: BTreeSet::new(),
+            next_offset: 0,
+        };
+        Ok(self.request_snapshot_parts(peer, Box::new(download)))
+    }
+
+    fn request_snapshot_parts(&mut self, peer: PeerId, mut download: Box<SnapshotDownload>) -> Progress {
+        while download.awaited_requests.len() < MAX_AWAITED_PART_COUNT && download.next_offset < download.info.length {
+            let request = Request::SnapshotBytes { height: download.height(), offset: download.next_offset };
+            download.awaited_requests.insert(request);
+            download.next_offset += PART_LENGTH;
+            self.send_message(peer, Message::Request(request));
+        }
+        Progress::Continuing(Stage::Snapshot(download))
+    }
+
+    pub(super) fn continue_snapshot_download(
+        &mut self,
+        peer: PeerId,
+        mut download: Box<SnapshotDownload>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<Progress, MessageError> {
+        let (height, length) = (download.height(), download.info.length);
+        let request = Request::SnapshotBytes { height, offset };
+        if bytes.len() as u64 != PART_LENGTH.min(length - offset) {
+            return Err(MessageError::WrongResponse { request });
+        }
+        download.awaited_requests.remove(&request);
+        download.parts_by_offset.insert(offset, bytes.to_vec());
+        if (download.parts_by_offset.len() as u64) < length.div_ceil(PART_LENGTH) {
+            return Ok(self.request_snapshot_parts(peer, download));
+        }
+        let anchor = download.info.anchor;
+        let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
+        let state = State::from_snapshot(&self.chain.config.genesis, &anchor.proof.header, &encoded)
+            .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
+        if height > self.finalized_height() && !self.chain.is_synced {
+            tracing::info!(height, length, "installed a peer's state snapshot");
+            self.install_snapshot(Snapshot { anchor, state });
+        }
+        Ok(Progress::Finished)
+    }
+}

@@ -1,0 +1,218 @@
+//! The valid, witnessed blocks from the last final block up, and the choice among their forks.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::{Header, WitnessProof};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
+
+use crate::chain_block::ChainBlock;
+use crate::storage::Snapshot;
+use crate::view::ChainPoint;
+
+/// One block of the tree.
+#[derive(Debug)]
+pub(crate) struct TreeNode {
+    pub point: ChainPoint,
+    /// `None` only in a root that is genesis or comes from a snapshot.
+    pub body: Option<Arc<ChainBlock>>,
+    /// The known proof of the lowest rank. `None` only at genesis.
+    pub witness: Option<WitnessProof>,
+    /// The local time from which the block was both known and below the cap. `None` while it is at the cap.
+    pub extendable_since_ms: Option<u64>,
+    /// The local time from which a candidate child was both known and due.
+    pub first_candidate_ms: Option<u64>,
+    /// Whether this node may have witnessed a child.
+    pub has_signed_child: bool,
+}
+
+impl TreeNode {
+    pub fn new(point: ChainPoint, witness: Option<WitnessProof>) -> Self {
+        Self {
+            point,
+            body: None,
+            witness,
+            extendable_since_ms: None,
+            first_candidate_ms: None,
+            has_signed_child: false,
+        }
+    }
+
+    pub fn from_block(body: Arc<ChainBlock>, witness: WitnessProof) -> Self {
+        let signed_header = Some(body.block.signed_header.clone());
+        let point = ChainPoint { block: body.to_ref(), signed_header, state: body.state().clone() };
+        Self { body: Some(body), ..Self::new(point, Some(witness)) }
+    }
+
+    pub fn from_snapshot(snapshot: &Snapshot) -> Self {
+        let Snapshot { anchor, state } = snapshot.clone();
+        let block = anchor.proof.certificate.target;
+        Self::new(ChainPoint { block, signed_header: Some(anchor.signed_header), state }, Some(anchor.witness))
+    }
+
+    pub fn block(&self) -> BlockRef {
+        self.point.block
+    }
+
+    pub fn header(&self) -> Option<&Header> {
+        self.point.signed_header.as_ref().map(|signed| &signed.header)
+    }
+
+    pub fn state(&self) -> &State {
+        &self.point.state
+    }
+
+    pub fn witness_rank(&self) -> u16 {
+        self.witness.map_or(0, |witness| witness.rank)
+    }
+
+    /// Computes the salt of the tickets for a child.
+    pub fn compute_challenge(&self) -> Hash {
+        self.witness.map_or(self.block().hash, |witness| witness.compute_challenge())
+    }
+
+    pub fn to_witnessed_body(&self) -> Option<(Arc<ChainBlock>, WitnessProof)> {
+        self.body.clone().zip(self.witness)
+    }
+}
+
+/// The result of fork choice.
+pub(crate) struct ForkChoice {
+    pub tip: BlockRef,
+    /// When the first block that is held back becomes eligible.
+    pub next_release_ms: Option<u64>,
+}
+
+/// The last final block and its descendants, none of which is more than `confirmation_depth` above it.
+#[derive(Debug)]
+pub(crate) struct BlockTree {
+    root: BlockRef,
+    /// Ordered by height, so a parent precedes its children.
+    nodes: BTreeMap<BlockRef, TreeNode>,
+    confirmation_depth: u64,
+    witness_timeout_ms: u64,
+}
+
+/// Names the parent of `header`.
+pub(crate) fn get_parent_ref(header: &Header) -> BlockRef {
+    BlockRef { height: header.height.saturating_sub(1), hash: header.parent_hash }
+}
+
+impl BlockTree {
+    pub fn new(now_ms: u64, root: TreeNode, parameters: &Parameters) -> Self {
+        let mut tree = Self {
+            root: root.block(),
+            nodes: BTreeMap::new(),
+            confirmation_depth: parameters.confirmation_depth,
+            witness_timeout_ms: parameters.witness_timeout_ms,
+        };
+        tree.insert_node(now_ms, root);
+        tree
+    }
+
+    pub fn root(&self) -> &TreeNode {
+        &self.nodes[&self.root]
+    }
+
+    /// Returns the greatest height that the tree may hold.
+    pub fn cap_height(&self) -> u64 {
+        self.root.height + self.confirmation_depth
+    }
+
+    pub fn get(&self, block: &BlockRef) -> Option<&TreeNode> {
+        self.nodes.get(block)
+    }
+
+    pub fn get_mut(&mut self, block: &BlockRef) -> Option<&mut TreeNode> {
+        self.nodes.get_mut(block)
+    }
+
+    pub fn find_by_hash(&self, hash: &Hash) -> Option<&TreeNode> {
+        self.nodes.iter().find(|(block, _)| block.hash == *hash).map(|(_, node)| node)
+    }
+
+    /// Counts the blocks at `height` whose best witness has `rank`.
+    pub fn count_witnessed(&self, height: u64, rank: u16) -> usize {
+        self.nodes.values().filter(|node| node.block().height == height && node.witness_rank() == rank).count()
+    }
+
+    /// Adds a node whose parent is in the tree.
+    pub fn insert_node(&mut self, now_ms: u64, mut node: TreeNode) {
+        let (height, cap_height) = (node.block().height, self.cap_height());
+        assert!(height <= cap_height, "block height {height} is above the cap {cap_height}");
+        node.extendable_since_ms = (height < cap_height).then_some(now_ms);
+        self.nodes.insert(node.block(), node);
+    }
+
+    /// Lists `block` and its ancestors down to the root.
+    pub fn list_ancestors<'a>(&'a self, block: &BlockRef) -> impl Iterator<Item = &'a TreeNode> + use<'a> {
+        std::iter::successors(self.get(block), |node| self.get(&get_parent_ref(node.header()?)))
+    }
+
+    /// Lists the blocks above the root up to `block`, lowest first.
+    pub fn list_branch(&self, block: &BlockRef) -> Vec<(Arc<ChainBlock>, WitnessProof)> {
+        let ancestors = self.list_ancestors(block).filter(|node| node.block() != self.root);
+        let mut branch: Vec<_> = ancestors.filter_map(TreeNode::to_witnessed_body).collect();
+        branch.reverse();
+        branch
+    }
+
+    /// Makes `block` the root, and drops every block that does not descend from it.
+    pub fn advance_root(&mut self, now_ms: u64, block: BlockRef) {
+        self.root = block;
+        for (key, mut node) in std::mem::take(&mut self.nodes) {
+            if key == block || node.header().is_some_and(|header| self.nodes.contains_key(&get_parent_ref(header))) {
+                node.extendable_since_ms.get_or_insert(now_ms);
+                self.nodes.insert(key, node);
+            }
+        }
+    }
+
+    /// Moves arrival times that lie ahead of `now_ms` back to it.
+    pub fn rewind_clock(&mut self, now_ms: u64) {
+        for node in self.nodes.values_mut() {
+            for time_ms in [&mut node.extendable_since_ms, &mut node.first_candidate_ms].into_iter().flatten() {
+                *time_ms = now_ms.min(*time_ms);
+            }
+        }
+    }
+
+    /// Chooses the highest descendant of `base` that is not held back. The lower witness rank breaks a tie, then the
+    /// lower challenge.
+    pub fn choose_tip(&self, now_ms: u64, base: &BlockRef) -> ForkChoice {
+        let mut choice = ForkChoice { tip: *base, next_release_ms: None };
+        let Some(mut best) = self.get(base) else { return choice };
+        let get_priority =
+            |node: &TreeNode| (node.block().height, Reverse(node.witness_rank()), Reverse(node.compute_challenge()));
+        // For each eligible block, the time from which the rank timers of its children count.
+        let mut start_times_ms = BTreeMap::from([(*base, best.extendable_since_ms.unwrap_or(now_ms))]);
+        for (block, node) in self.nodes.range(base..) {
+            let Some(header) = node.header() else { continue };
+            let parent = get_parent_ref(header);
+            let Some(&start_ms) = start_times_ms.get(&parent) else { continue };
+            let release_ms = self.compute_release_ms(start_ms, &self.nodes[&parent], header, node.witness_rank());
+            if release_ms > now_ms {
+                choice.next_release_ms = Some(release_ms.min(choice.next_release_ms.unwrap_or(u64::MAX)));
+                continue;
+            }
+            start_times_ms.insert(*block, release_ms.max(node.extendable_since_ms.unwrap_or(now_ms)));
+            if block.height > best.block().height || get_priority(node) > get_priority(best) {
+                best = node;
+            }
+        }
+        ForkChoice { tip: best.block(), ..choice }
+    }
+
+    /// A block is held back for as long as honest witnesses of its rank would have waited here, and while its
+    /// timestamp is ahead of the local clock. Skipping the parent's best witness counts as further ranks.
+    fn compute_release_ms(&self, start_ms: u64, parent: &TreeNode, header: &Header, rank: u16) -> u64 {
+        let skipped_rank_count =
+            header.parent_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
+        let wait_ms = (u64::from(rank) + u64::from(skipped_rank_count)) * self.witness_timeout_ms;
+        (start_ms + wait_ms).max(header.timestamp_ms.saturating_sub(self.witness_timeout_ms))
+    }
+}

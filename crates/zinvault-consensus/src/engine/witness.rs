@@ -1,0 +1,192 @@
+//! Collects candidates, and signs one when the node's rank is due.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::block::Block;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
+
+use super::Engine;
+use super::chain::Chain;
+use super::pending::PendingBlock;
+use super::tree::get_parent_ref;
+use crate::action::{Action, PeerId};
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::message::{Message, MessageError, Verdict};
+
+/// The most candidates kept for one parent. Each producer has one, and a further producer displaces the oldest.
+const MAX_CANDIDATES_PER_PARENT: usize = 32;
+
+impl<B: Backend> Chain<B> {
+    /// Finds the node among the first `rank_count` witnesses of `height`.
+    pub(super) fn find_witness_rank(
+        &self,
+        voters: &VoterSet,
+        height: Height,
+        rank_count: usize,
+    ) -> Option<(u16, &Keyring)> {
+        let mut ranked_witnesses =
+            (0..=u16::MAX).zip(list_witnesses(self.network_id(), voters, height)).take(rank_count);
+        ranked_witnesses.find_map(|(rank, voter)| Some((rank, self.find_keyring(&voter.signing_key)?)))
+    }
+
+    pub(super) fn prove_witness(&self, keyring: &Keyring, rank: u16, block_hash: &Hash) -> WitnessProof {
+        let digest = WitnessProof::compute_digest(self.network_id(), block_hash);
+        WitnessProof { rank, vrf: self.backend.prove_vrf(keyring, &digest) }
+    }
+}
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn receive_candidate(
+        &mut self,
+        peer: PeerId,
+        block: &Arc<Block>,
+        batches: &[Arc<Batch>],
+    ) -> Result<Verdict, MessageError> {
+        let header = block.header();
+        let key = BlockRef::from(header);
+        let Some(parent) = self.chain.tree.get(&get_parent_ref(header)) else {
+            if (self.tip.height + 1..=self.chain.tree.cap_height() + 1).contains(&key.height) {
+                self.request_blocks(peer, header.parent_hash);
+            }
+            return Ok(Verdict::Ignore);
+        };
+        self.chain.backend.verify_candidate(parent.state(), block)?;
+        if !self.pending_blocks.contains_key(&key) {
+            let is_reissued_early = self.list_candidates(parent.block()).any(|(_, known)| {
+                known.block.header().producer_id == header.producer_id
+                    && header.timestamp_ms < known.timestamp_ms() + self.timing.witness_timeout_ms
+            });
+            if is_reissued_early
+                || key.height <= self.tip.height
+                || self.now_ms.abs_diff(header.timestamp_ms) > self.timing.clock_tolerance_ms
+                || self.chain.tree.get(&key).is_some()
+                || self.invalid_hashes.contains(&key.hash)
+            {
+                return Ok(Verdict::Ignore);
+            }
+            let mut pending = PendingBlock::new(self.now_ms, block.clone(), &self.pool);
+            (pending.is_verified, pending.source) = (true, Some(peer));
+            self.insert_candidate(key, pending);
+        }
+        self.collect_batches(&key, batches)?;
+        Ok(Verdict::Accept)
+    }
+
+    pub(super) fn list_candidates(&self, parent: BlockRef) -> impl Iterator<Item = (&BlockRef, &PendingBlock)> + Clone {
+        self.pending_blocks.iter().filter(move |(_, pending)| pending.is_candidate_on(&parent))
+    }
+
+    pub(super) fn insert_candidate(&mut self, key: BlockRef, candidate: PendingBlock) {
+        let rivals = self.list_candidates(candidate.parent());
+        let producer_id = candidate.block.header().producer_id;
+        let previous = rivals.clone().find(|(_, rival)| rival.block.header().producer_id == producer_id);
+        let is_full = rivals.clone().count() >= MAX_CANDIDATES_PER_PARENT;
+        let oldest = rivals.min_by_key(|(_, rival)| rival.arrival_ms).filter(|_| is_full);
+        if let Some((&displaced, _)) = previous.or(oldest) {
+            self.pending_blocks.remove(&displaced);
+        }
+        // A candidate counts only from its timestamp on, or sending it early would win the lottery.
+        let start_ms = self.now_ms.max(candidate.timestamp_ms());
+        if let Some(parent) = self.chain.tree.get_mut(&candidate.parent()) {
+            parent.first_candidate_ms = Some(start_ms.min(parent.first_candidate_ms.unwrap_or(u64::MAX)));
+        }
+        self.pending_blocks.insert(key, candidate);
+        self.wake_now();
+    }
+
+    pub(super) fn witness_candidate(&mut self) {
+        let Some((rank, keyring, sign_ms)) = self.poll_own_rank() else { return };
+        let max_age_ms = self.timing.clock_tolerance_ms + self.timing.reissue_interval_ms;
+        let mut candidates: Vec<_> = (self.list_candidates(self.tip))
+            .filter(|(_, candidate)| !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= self.now_ms)
+            .map(|(key, candidate)| (candidate.timestamp_ms(), *key, candidate.is_complete()))
+            .collect();
+        candidates.sort_unstable();
+        for (timestamp_ms, key, is_complete) in candidates {
+            if !is_complete {
+                self.pull_block(&key);
+            } else if self.poll_deadline(sign_ms.max(timestamp_ms))
+                && let Some(body) = self.apply_pending_block(&key)
+                && !self.refuse_if_censoring(&body)
+            {
+                let witness = self.chain.prove_witness(&keyring, rank, &key.hash);
+                return self.publish_witness(&body, witness);
+            }
+        }
+    }
+
+    /// Returns the node's rank for the tip's child, its keys and its time to sign, if that is at most one timeout away.
+    fn poll_own_rank(&mut self) -> Option<(u16, Keyring, u64)> {
+        let (tip, height) = (self.tip_node(), self.tip.height + 1);
+        let may_have_signed =
+            tip.has_signed_child || height <= self.mark.lost_witness_height || self.finality.is_abstaining();
+        if may_have_signed || !self.can_extend_tip() {
+            return None;
+        }
+        let timeout_ms = self.timing.witness_timeout_ms;
+        let start_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
+        let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
+        let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, next_rank as usize + 1);
+        let own_rank = own_rank.map(|(rank, keyring)| (rank, keyring.clone(), start_ms + u64::from(rank) * timeout_ms));
+        self.poll_deadline(start_ms + next_rank * timeout_ms);
+        own_rank
+    }
+
+    /// Refuses `candidate` if it leaves an obligation open whose deadline is near and whose answer has long been
+    /// gossiped. The producer is sent those answers, in case it lacks them.
+    fn refuse_if_censoring(&mut self, candidate: &ChainBlock) -> bool {
+        let (parent, state) = (self.tip_node().state(), candidate.state());
+        let near_deadlines_ms = parent.ledger_time_ms()..=state.ledger_time_ms() + 2 * self.timing.idle_interval_ms;
+        let omitted_answers: Vec<VerifiedBatch> = (self.pool.list_waiting())
+            .filter(|entry| entry.arrival_ms + self.timing.clock_tolerance_ms <= self.now_ms)
+            .map(|entry| &entry.batch)
+            .filter(|batch| {
+                state
+                    .find_answer_deadline_ms(batch.batch())
+                    .is_some_and(|deadline_ms| near_deadlines_ms.contains(&deadline_ms))
+            })
+            .filter(|batch| self.chain.backend.check_batch(parent, batch).is_ok())
+            .cloned()
+            .collect();
+        let Some(pending) = self.pending_blocks.get_mut(&candidate.to_ref()).filter(|_| !omitted_answers.is_empty())
+        else {
+            return false;
+        };
+        pending.is_refused = true;
+        let producer_id = candidate.header().producer_id;
+        tracing::warn!(%producer_id, answer_count = omitted_answers.len(), "refused a candidate that omits audit answers");
+        if let Some(producer) = state.get_operator(&producer_id) {
+            for answer in omitted_answers {
+                self.send_message(producer.keys.transport_key, Message::Batch(answer.to_shared()));
+            }
+        }
+        true
+    }
+
+    /// The block and the mark are durable before the proof leaves.
+    fn publish_witness(&mut self, body: &ChainBlock, witness: WitnessProof) {
+        if let (Some(pending), Some(parent)) =
+            (self.pending_blocks.get_mut(&body.to_ref()), self.chain.tree.get_mut(&self.tip))
+        {
+            pending.witness = Some(witness);
+            parent.has_signed_child = true;
+        }
+        self.import_pending_blocks();
+        self.mark.witness_height = self.mark.witness_height.max(body.header().height);
+        self.persist_mark();
+        let message = Message::Block { block: body.block.clone(), witness };
+        for peer in self.list_witness_peers(usize::from(witness.rank) + 1).into_iter().flatten() {
+            self.send_message(peer, message.clone());
+        }
+        self.actions.push_back(Action::Publish(message));
+        self.wake_now();
+    }
+}
