@@ -9,6 +9,7 @@ mod http;
 mod ingest;
 pub mod keys;
 pub mod metrics;
+mod node;
 pub mod query;
 mod sealer;
 mod services;
@@ -16,4 +17,5 @@ mod tasks;
 pub mod transfer;
 
 pub use context::{NodeContext, report_store_error};
+pub use node::Node;
 pub use tasks::run_blocking;

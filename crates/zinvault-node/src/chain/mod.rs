@@ -1,6 +1,101 @@
-//! Runs the consensus engine.
+//! Runs the consensus engine against the network, the clock and the chain store.
+//!
+//! ```text
+//! network -> verifier (batch signatures) -> driver (engine) -> executor (disk, then sends) -> network, views
+//! ```
+//!
+//! The driver and the executor each have a thread, so that a slow disk does not delay the relaying of gossip.
 
+mod backfill;
+mod driver;
+mod executor;
 mod handle;
+mod monitor;
+mod peers;
+mod serve;
+mod verifier;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tokio::sync::{mpsc, watch};
+use zinvault_client::key_file::read_key_file;
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_consensus::{Engine, EngineConfig, RealBackend, SigningMark, StoredChain};
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::state::State;
+use zinvault_store::chain::ValueFile;
 
 pub use handle::{ChainHandle, SubmitError};
 pub use zinvault_consensus::ChainView;
+
+use crate::NodeContext;
+use crate::config::{NodeConfig, Role};
+use crate::keys::open_signing_mark;
+use driver::Driver;
+use executor::Executor;
+use handle::LocalInput;
+
+/// Local batches and tickets that wait for the engine.
+const LOCAL_INPUT_QUEUE_LENGTH: usize = 4096;
+/// The file in `data_dir` that holds two conflicting certificates. The node does not start while it exists.
+const CONFLICT_FILE_NAME: &str = "conflict-evidence";
+
+/// An engine that has its stored chain and does not run yet.
+pub(crate) struct RestoredChain {
+    engine: Engine,
+    mark_file: ValueFile<SigningMark>,
+    local_inputs: mpsc::Receiver<LocalInput>,
+}
+
+/// Builds the engine from what the chain store and the signing mark hold.
+pub(crate) fn restore_chain(
+    config: &NodeConfig,
+    genesis: &Arc<Genesis>,
+    keyring: &Keyring,
+    stored_chain: StoredChain,
+) -> Result<(ChainHandle, RestoredChain)> {
+    let conflict_path = config.data_dir.join(CONFLICT_FILE_NAME);
+    ensure!(
+        !conflict_path.exists(),
+        "the node halted on two conflicting certificates; move {} away once the operators agree on one chain",
+        conflict_path.display()
+    );
+    let previous_key_path = config.chain.previous_key_file.as_deref();
+    let (mark_file, mark) = open_signing_mark(&config.key_file, previous_key_path)?;
+    let mut keyrings = Vec::new();
+    if config.role == Role::Operator {
+        keyrings.push(keyring.clone());
+        keyrings.extend(previous_key_path.map(read_key_file).transpose()?);
+    }
+    let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
+    if let Some(path) = &config.chain.checkpoint {
+        let network = zinvault_client::Network::read_genesis_file(&config.genesis)?;
+        engine_config.checkpoint = Some(zinvault_client::read_checkpoint(path, &network)?);
+    }
+    engine_config.restarts.clone_from(&config.chain.restarts);
+    engine_config.is_archive = config.storage.archive;
+    let engine = Engine::new(get_current_time_ms(), engine_config, RealBackend, stored_chain, mark)
+        .with_context(|| format!("cannot restore the chain in {}", config.chain_directory().display()))?;
+    let (inputs, local_inputs) = mpsc::channel(LOCAL_INPUT_QUEUE_LENGTH);
+    let handle = ChainHandle { views: watch::Sender::new(engine.build_view()), inputs };
+    Ok((handle, RestoredChain { engine, mark_file, local_inputs }))
+}
+
+impl RestoredChain {
+    /// Starts the engine and the tasks around it.
+    pub fn start(self, context: &Arc<NodeContext>) -> Result<()> {
+        if let Some(proof) = context.chain.get_view().finality_proof.clone() {
+            context.chain_store.set_latest_proof(proof);
+        }
+        let outputs = Executor::spawn(context, self.mark_file)?;
+        let driver = Driver::new(context, self.engine, self.local_inputs, verifier::spawn(context), outputs);
+        let runtime = tokio::runtime::Handle::current();
+        context.spawn_thread("chain-driver", move || runtime.block_on(driver.run()))?;
+        context.spawn_service("peer-selection", peers::follow_ledger(context.clone()));
+        context.spawn_service("chain-monitor", monitor::report_progress(context.clone()));
+        backfill::spawn(context);
+        Ok(())
+    }
+}

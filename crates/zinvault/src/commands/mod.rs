@@ -3,6 +3,7 @@
 mod admin;
 mod client;
 mod gateway;
+mod node;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -20,6 +21,8 @@ pub enum Command {
     Admin(admin::Command),
     Devnet(crate::devnet::Arguments),
     Bench(crate::bench::Arguments),
+    /// Run an operator's or an observer's node.
+    Node(node::Arguments),
 }
 
 impl Command {
@@ -31,6 +34,7 @@ impl Command {
             Self::Devnet(arguments) => crate::devnet::run(arguments, output),
             Self::Bench(arguments) => crate::bench::run(arguments, output),
             Self::Gateway(arguments) => gateway::run(arguments, output),
+            Self::Node(arguments) => node::run(arguments),
         }
     }
 }
