@@ -2,6 +2,7 @@
 //!
 //! [`Node::start`] builds one [`NodeContext`] and hands it to each service in `services.rs`.
 
+mod audit;
 pub mod chain;
 pub mod config;
 mod context;

@@ -12,6 +12,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     crate::query::spawn(context);
     let router = router.merge(crate::query::build_router(context));
     crate::sealer::start(context)?;
+    crate::audit::spawn(context);
     let router = router.merge(crate::ingest::start(context));
     Ok(router)
 }

@@ -10,8 +10,10 @@ mod source;
 #[cfg(test)]
 pub(crate) mod tests;
 
+pub(crate) use messages::send_request;
 pub use messages::{PeerError, Refusal};
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};
+pub(crate) use server::serve_protocol;
 pub use server::serve_volumes;
 pub(crate) use source::verify_saved_proofs;
 pub use source::{TransferError, VolumeSource};

@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 
@@ -109,6 +110,15 @@ impl ReplicaStore {
     /// Returns the current snapshot of a volume, or `None` if nothing of it is stored.
     pub fn get_volume(&self, volume_id: VolumeId) -> StoreResult<Option<Arc<StoredVolume>>> {
         Ok(self.find_slot(volume_id)?.map(|slot| slot.get_snapshot()))
+    }
+
+    /// Finds the version that a seal record describes.
+    pub fn find_version(
+        &self,
+        volume_id: VolumeId,
+        recorded: &ReplicaVersion,
+    ) -> StoreResult<Option<Arc<StoredVersion>>> {
+        Ok(self.get_volume(volume_id)?.and_then(|volume| volume.find_version(recorded).cloned()))
     }
 
     /// Starts a version as a copy of `base`, or without deals if `base` is `None`.

@@ -1,0 +1,28 @@
+//! Checks other operators' copies, answers for this operator's own, and keeps those intact.
+//!
+//! The decisions are in [`zinvault_consensus::duties::audit`]. This module supplies the network and the disk.
+
+mod answers;
+mod auditor;
+mod healing;
+mod inventory;
+mod scrubber;
+mod spot_check;
+
+use std::sync::Arc;
+
+use zinvault_net::Protocol;
+
+use crate::NodeContext;
+use crate::transfer::{serve_protocol, serve_volumes};
+
+/// Starts the audit services and the servers that answer other holders. An observer runs none of them.
+pub(crate) fn spawn(context: &Arc<NodeContext>) {
+    let Some(operator_id) = context.operator_id else { return };
+    let (network, replicas) = (&context.network, &context.replicas);
+    context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone()));
+    let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), spot_check::build_proofs);
+    context.spawn_service("proof server", proof_server);
+    context.spawn_service("auditor", auditor::Auditor::new(context.clone(), operator_id).run());
+    context.spawn_service("scrubber", scrubber::run_scrubber(context.clone()));
+}

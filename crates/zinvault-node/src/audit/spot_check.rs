@@ -1,0 +1,85 @@
+//! Both sides of a spot check.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_consensus::duties::audit::SpotCheck;
+use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::records::BadChunkReport;
+use zinvault_net::Protocol;
+use zinvault_seal::content::Subtree;
+use zinvault_store::replica::ReplicaStore;
+
+use crate::transfer::{PeerError, Refusal, send_request};
+use crate::{NodeContext, run_blocking};
+
+/// Asks a holder for one [`ChunkProof`] for each of `positions`.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct ProofRequest {
+    volume_id: VolumeId,
+    version: ReplicaVersion,
+    positions: Vec<u64>,
+}
+
+/// Why a holder failed a check.
+pub(super) struct CheckFailure {
+    pub cause: PeerError,
+    /// Present if this node has the plaintext of an invalid proof. The ledger decides whether it proves fraud.
+    pub report: Option<Box<BadChunkReport>>,
+}
+
+impl From<PeerError> for CheckFailure {
+    fn from(cause: PeerError) -> Self {
+        Self { cause, report: None }
+    }
+}
+
+/// Answers `request` from the replica store.
+pub(super) fn build_proofs(replicas: &ReplicaStore, request: ProofRequest) -> Result<Vec<ChunkProof>, Refusal> {
+    if request.positions.len() > MAX_DEMAND_POSITIONS {
+        return Err(Refusal::TooLarge);
+    }
+    let version = replicas.find_version(request.volume_id, &request.version)?.ok_or(Refusal::NotStored)?;
+    Ok(version.build_chunk_proofs(request.version.prefix.deal_count, &request.positions)?)
+}
+
+/// Requests the proofs of `check` from `peer`, and verifies them.
+pub(super) async fn run_check(context: &NodeContext, peer: PublicKey, check: SpotCheck) -> Result<(), CheckFailure> {
+    let request =
+        ProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
+    let timeout = Duration::from_millis(check.get_timeout_ms(context.parameters()));
+    let proofs: Vec<ChunkProof> = send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?;
+    if !check.matches_proofs(&proofs) {
+        return Err(PeerError::invalid("the proofs are not for the requested positions").into());
+    }
+    let (network_id, seal_rounds) = (context.network_id, context.parameters().seal_rounds());
+    let replicas = context.replicas.clone();
+    run_blocking(move || {
+        proofs.into_iter().try_for_each(|proof| {
+            proof.verify(&network_id, &check.holder_id, &check.version, seal_rounds).map_err(|error| CheckFailure {
+                cause: PeerError::invalid(error),
+                report: build_report(&replicas, &check, proof),
+            })
+        })
+    })
+    .await
+}
+
+/// Completes `proof` with the real plaintext and its path, both from this node's copy of the volume.
+fn build_report(replicas: &ReplicaStore, check: &SpotCheck, mut proof: ChunkProof) -> Option<Box<BadChunkReport>> {
+    let volume = replicas.get_volume(check.volume_id).ok()??;
+    let own_version = volume.find_version_with(&check.version.prefix)?;
+    let chunk = own_version.read_plaintext(proof.position..proof.position + 1).ok()?.pop()?;
+    let length = Subtree::for_chunk(proof.deal.entry.size, proof.get_chunk_index().ok()?).ok()?.byte_count();
+    proof.chunk.content_path = own_version.build_content_path(proof.position).ok()?;
+    Some(Box::new(BadChunkReport {
+        volume_id: check.volume_id,
+        holder_id: check.holder_id,
+        replica_root: check.version.replica_root,
+        proof,
+        plaintext: chunk[..length].to_vec(),
+    }))
+}
