@@ -1,0 +1,99 @@
+//! Checks each final block against what the simulated holders really have and really did.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_consensus::ChainBlock;
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::saved::Saved;
+use zinvault_ledger::state::State;
+
+use crate::report::Property;
+use crate::simulation::Actor;
+use crate::world::World;
+
+/// Runs while `World::final_state` is still the state of the block's parent.
+#[derive(Default)]
+pub(super) struct LedgerCheck {
+    /// The longest sealed chunk count among the final seal records, by volume, operator and height.
+    sealed_counts: BTreeMap<(VolumeId, OperatorId, Height), u64>,
+}
+
+impl LedgerCheck {
+    /// A receipt needs three distinct operators whose final seal records cover the file.
+    fn check_saved(&self, world: &mut World, saved: &Saved) {
+        let [first, second, third] = saved.seals.map(|seal| seal.operator_id);
+        let are_recorded = saved.seals.iter().all(|seal| {
+            let sealed_count = self.sealed_counts.get(&(saved.volume_id, seal.operator_id, seal.height));
+            sealed_count.is_some_and(|&count| count >= saved.saved_chunk_count)
+        });
+        if first == second || second == third || first == third || !are_recorded {
+            world.report_violation(Property::Receipt, format!("three recorded copies do not back {saved:?}"));
+        }
+    }
+}
+
+/// The block's ticket must be one that an honest sealer derives from the parent's state and the real file bytes.
+fn check_ticket(world: &mut World, block: &ChainBlock) {
+    let (header, ticket) = (block.header(), &block.block.ticket);
+    let expected_tickets =
+        world.content.seal_tickets(&world.final_state, header.compute_challenge(), [header.producer_id]);
+    let is_expected = expected_tickets.iter().any(|(_, expected)| {
+        expected.proof.chunk == ticket.proof.chunk && expected.proof.deal.entry == ticket.proof.deal.entry
+    });
+    if !is_expected || ticket.proof.deal.entry.price == 0 {
+        let description = format!("the ticket at height {} is not a sealed chunk of a paid file", header.height);
+        world.report_violation(Property::UsefulWork, description);
+    }
+}
+
+/// What was saved before `state` must still start the volume, and a holder that `state` lists must have all that is saved.
+fn check_volume(world: &mut World, state: &State, volume_id: VolumeId) {
+    let volume = state.get_volume(volume_id);
+    let saved = volume.map(|volume| volume.saved_prefix).unwrap_or_default();
+    let earlier = world.final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
+    if earlier.deal_count > 0 && earlier != saved && world.content.list_appends(&saved).all(|it| it.previous != earlier)
+    {
+        world.report_violation(Property::SavedContent, format!("volume {volume_id} dropped or changed a saved deal"));
+    }
+    let mut holders =
+        volume.iter().flat_map(|volume| &volume.replicas).map(|it| world.get_operator_index(&it.operator_id));
+    if saved.deal_count > 0
+        && !holders.any(|index| world.nodes[index].disk.files.sealed_prefixes.contains(&saved.deal_root))
+    {
+        world.report_violation(Property::Durability, format!("no holder has the saved files of volume {volume_id}"));
+    }
+}
+
+impl Actor for LedgerCheck {
+    fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        let (header, state) = (block.header(), block.state());
+        check_ticket(world, block);
+        let mut expected_credits = world.final_state.supply();
+        for outcome in &block.applied.outcomes {
+            match *outcome {
+                Outcome::SealRecorded { volume_id, operator_id, version } => {
+                    let count = self.sealed_counts.entry((volume_id, operator_id, header.height)).or_default();
+                    *count = version.sealed_chunk_count.max(*count);
+                }
+                Outcome::Saved(ref saved) => self.check_saved(world, saved),
+                Outcome::Deposited { amount, .. } => expected_credits += amount,
+                Outcome::Withdrawn { amount, .. } => expected_credits -= amount,
+                Outcome::DealsAppended { .. } => {}
+                _ => tracing::debug!("{} final at height {}: {outcome:?}", world.format_time(), header.height),
+            }
+            if let Some(volume_id) = outcome.volume_id() {
+                check_volume(world, state, volume_id);
+            }
+        }
+        let credits = state.sum_credits();
+        if credits != expected_credits || state.supply() != expected_credits {
+            let description = format!("height {} has {credits} credits, expected {expected_credits}", header.height);
+            world.report_violation(Property::Credits, description);
+        }
+        if !world.final_state.is_idle() && header.height > 1 {
+            world.metrics.block_intervals_ms.push(header.timestamp_ms - world.final_state.timestamp_ms());
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! The checks of the promises. They run throughout every scenario and trust no verdict of the code under test.
+
+mod agreement;
+mod ledger;
+mod recovery;
+mod signing;
+
+pub use self::recovery::{REPAIR_DEADLINE_MS, check_recovery, count_live_copies, find_pending_uploads};
+use crate::simulation::Simulation;
+
+pub(crate) fn add_checks(simulation: &mut Simulation) {
+    simulation.add_actor(agreement::AgreementCheck::default());
+    simulation.add_actor(ledger::LedgerCheck::default());
+    simulation.add_actor(signing::SigningCheck::default());
+}

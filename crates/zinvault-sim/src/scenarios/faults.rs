@@ -1,0 +1,92 @@
+//! Small networks under faults. The seed draws the network as well as the faults.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::ScenarioOptions;
+use crate::actors::{Clients, Fault, Load, RandomFaults, TicketForger, has_spare_weight};
+use crate::checks::check_recovery;
+use crate::report::Report;
+use crate::simulation::Simulation;
+
+/// Starts a small random network under load. Returns it with the duration of the load.
+fn start_small_network(seed: u64, options: &ScenarioOptions) -> (Simulation, u64) {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let node_count = random.random_range(4..=30).min(random.random_range(4..=30));
+    let operator_count = (node_count - random.random_range(0..=node_count / 3)).max(4);
+    let max_delay_ms = options.max_delay_ms.or([50, 500, 2_000, 2_000].choose(&mut random).copied());
+    let mut config = ScenarioOptions { max_delay_ms, ..options.clone() }.build_config(seed, node_count, operator_count);
+    // Short epochs, small volumes and frequent audits bring rare events within a short run.
+    config.parameters.epoch_length = random.random_range(7..=24);
+    config.parameters.volume_bytes = 1 << random.random_range(16..=22);
+    config.parameters.audit_period_intervals = random.random_range(30..=120);
+    config.parameters.refresh_min_blocks = random.random_range(4..=60);
+    config.snapshot_interval = random.random_range(4..=16);
+    config.retained_block_count = random.random_range(8..=80);
+    config.account_count = 8;
+    tracing::info!("{config:?}");
+
+    let duration_ms = options.compute_duration_ms(&config, random.random_range(20..=90));
+    let mut simulation = Simulation::new(config);
+    let phases = (0..4).map(|_| (duration_ms / 4, [0, 2, 10, 30][random.random_range(0..4)])).collect();
+    let clients = Clients::new(&mut simulation.world, &Load { phases, mean_file_bytes: 16_000, uploads_per_deal: 1 });
+    simulation.add_actor(clients);
+    (simulation, duration_ms)
+}
+
+pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Report {
+    let (mut simulation, duration_ms) = start_small_network(seed, options);
+    let mean_gap_ms = simulation.world.random.random_range(10_000..200_000);
+    simulation.add_actor(RandomFaults::new(
+        &[Fault::Partition, Fault::Partition, Fault::Heal],
+        mean_gap_ms,
+        duration_ms,
+    ));
+    simulation.run_for(duration_ms);
+    check_recovery(&mut simulation);
+    simulation.into_report()
+}
+
+pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Report {
+    const FAULTS: &[Fault] = &[
+        Fault::Partition,
+        Fault::LossyLinks,
+        Fault::Heal,
+        Fault::Heal,
+        Fault::PowerLoss,
+        Fault::PowerLoss,
+        Fault::PowerLoss,
+        Fault::NetworkPowerLoss,
+        Fault::Pause,
+        Fault::ClockSkew,
+        Fault::OldDisk,
+        Fault::OldDisk,
+        Fault::EmptyDisk,
+    ];
+
+    let (mut simulation, duration_ms) = start_small_network(seed, options);
+    let mean_gap_ms = simulation.world.random.random_range(3_000..40_000);
+    simulation.add_actor(RandomFaults::new(FAULTS, mean_gap_ms, duration_ms));
+    simulation.run_for(duration_ms);
+    check_recovery(&mut simulation);
+
+    // One run in four goes on to lose an operator for good.
+    let world = &mut simulation.world;
+    let index = world.random.random_range(0..world.config.operator_count);
+    if world.metrics.violation_counts.is_empty() && world.random.random_bool(0.25) && has_spare_weight(world, &[index])
+    {
+        world.stop_node(index);
+        check_recovery(&mut simulation);
+    }
+    simulation.into_report()
+}
+
+pub(super) fn run_forged_tickets(seed: u64, options: &ScenarioOptions) -> Report {
+    let (mut simulation, duration_ms) = start_small_network(seed, options);
+    let forger = TicketForger::new(&mut simulation.world, 0);
+    simulation.add_actor(forger);
+    simulation.run_for(duration_ms);
+    check_recovery(&mut simulation);
+    simulation.into_report()
+}

@@ -1,0 +1,90 @@
+//! A tenth of the operators vanishes for good during the peak.
+
+use std::sync::Arc;
+
+use rand::seq::index::sample;
+use zinvault_consensus::ChainBlock;
+use zinvault_ledger::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
+
+use super::{ScenarioOptions, build_filing_load};
+use crate::actors::Clients;
+use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
+use crate::report::{Property, Report, to_seconds};
+use crate::simulation::{Actor, Simulation};
+use crate::world::World;
+
+/// The time from the start of the peak to the failure.
+const FAILURE_TIME_MS: u64 = 180_000;
+
+/// Stops a tenth of the operators, and measures the time until the last repair is final.
+#[derive(Default)]
+struct MassFailure {
+    /// The volumes that have lost a holder and have one left.
+    short_volume_ids: Vec<VolumeId>,
+}
+
+impl Actor for MassFailure {
+    fn handle_timer(&mut self, world: &mut World, _: u64) {
+        let operator_count = world.config.operator_count;
+        for index in sample(&mut world.random, operator_count, operator_count.div_ceil(10)) {
+            world.stop_node(index);
+        }
+        let (mut repair_bytes, mut lost_volume_count) = (0, 0);
+        for volume in world.final_state.list_volumes() {
+            let is_dead = |holder_id: &_| !world.nodes[world.get_operator_index(holder_id)].is_running();
+            match volume.holder_ids().into_iter().filter(is_dead).count() {
+                0 => {}
+                REPLICA_COUNT => lost_volume_count += 1,
+                dead_count => {
+                    repair_bytes += dead_count as u64 * volume.prefix.chunk_count * CHUNK_BYTES;
+                    self.short_volume_ids.push(volume.id);
+                }
+            }
+        }
+        let figures = [("repaired_tb", repair_bytes as f64 / 1e12), ("lost_volumes", f64::from(lost_volume_count))];
+        world.metrics.extra_figures.extend(figures);
+    }
+
+    fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        let is_short = |&volume_id: &VolumeId| {
+            let volume = block.state().get_volume(volume_id).filter(|volume| volume.prefix.deal_count > 0);
+            volume.is_some_and(|volume| count_live_copies(world, volume) < REPLICA_COUNT)
+        };
+        if self.short_volume_ids.iter().any(is_short) {
+            world.metrics.extra_figures.remove("repair_s");
+        } else {
+            let repair_s = to_seconds(world.now_ms() - FAILURE_TIME_MS);
+            world.metrics.extra_figures.entry("repair_s").or_insert(repair_s);
+        }
+    }
+
+    fn finish_run(&mut self, world: &mut World) {
+        let repair_s = world.metrics.extra_figures.get("repair_s").copied();
+        if repair_s.is_none_or(|repair_s| repair_s > to_seconds(REPAIR_DEADLINE_MS)) {
+            world.report_violation(
+                Property::Durability,
+                format!("repair_s is {repair_s:?}, expected at most 15 minutes"),
+            );
+        }
+    }
+}
+
+pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Report {
+    let mut config = options.build_config(seed, 1_000, 600);
+    config.full_volume_count = 40_000 * config.operator_count / 600;
+    // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
+    config.parameters.refresh_min_blocks = 1 << 24;
+    let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
+    let mut simulation = Simulation::new(config);
+    let clients = Clients::new(&mut simulation.world, &load);
+    simulation.add_actor(clients);
+    simulation.run_for(FAILURE_TIME_MS);
+    simulation.add_actor(MassFailure::default());
+    simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {
+        world.metrics.pending_upload_count == 0 && world.metrics.extra_figures.contains_key("repair_s")
+    });
+    if let Some(description) = find_pending_uploads(&simulation.world) {
+        simulation.world.report_violation(Property::Progress, description);
+    }
+    simulation.into_report()
+}

@@ -1,0 +1,90 @@
+//! The named scenarios. Each builds a world, adds its actors and runs to its end.
+
+mod faults;
+mod load_swing;
+mod mass_failure;
+
+use clap::{Args, ValueEnum};
+
+use crate::actors::Load;
+use crate::config::WorldConfig;
+use crate::report::Report;
+
+/// The uploads a minute at a filing deadline.
+const PEAK_UPLOADS_PER_MINUTE: u64 = 20_000;
+
+/// What to simulate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// Random partitions of 4 to 30 nodes under load
+    Partition,
+    /// Partitions, message loss, power losses, pauses, clock skew, and old and empty disks, on 4 to 30 nodes
+    RandomFaults,
+    /// An operator offers blocks whose tickets it did not seal
+    ForgedTickets,
+    /// 20,000 uploads a minute, then none, and back, on 1,000 nodes
+    LoadSwing,
+    /// A tenth of the operators vanishes at peak load, on 1,000 nodes with 40,000 volumes
+    MassFailure,
+}
+
+/// Overrides of a scenario's defaults.
+#[derive(Debug, Clone, Default, Args)]
+pub struct ScenarioOptions {
+    /// Number of nodes, operators included
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=4_096))]
+    pub nodes: Option<u16>,
+    /// Number of operators
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=4_096))]
+    pub operators: Option<u16>,
+    /// Length of the load or of the faults, in block intervals
+    #[arg(long)]
+    pub blocks: Option<u32>,
+    /// Greatest one-way link delay
+    #[arg(long)]
+    pub max_delay_ms: Option<u16>,
+    /// Least one-way link delay
+    #[arg(long, default_value_t = 0)]
+    pub min_delay_ms: u16,
+}
+
+impl ScenarioOptions {
+    /// Builds the settings of a network whose default size is `node_count` nodes with `operator_count` operators.
+    fn build_config(&self, seed: u64, node_count: usize, operator_count: usize) -> WorldConfig {
+        let scale_operators = |nodes: u16| (usize::from(nodes) * operator_count / node_count).max(4);
+        let operators = self.operators.map(usize::from).or(self.nodes.map(scale_operators)).unwrap_or(operator_count);
+        let nodes = self.nodes.map_or(operators * node_count / operator_count, usize::from).max(operators);
+        let config = WorldConfig::new(seed, nodes, operators);
+        let (min_ms, max_ms) =
+            (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));
+        WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), ..config }
+    }
+
+    /// Returns the duration of `--blocks`, or else of `default_block_count` block intervals.
+    fn compute_duration_ms(&self, config: &WorldConfig, default_block_count: u32) -> u64 {
+        config.parameters.intervals_to_ms(self.blocks.unwrap_or(default_block_count).into())
+    }
+}
+
+/// Builds a load of court filings. Each of `phases` is a duration and whether it is at the peak rate or quiet.
+///
+/// The rate is scaled down in a network of under 60 operators, which could not seal the full rate.
+fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64, bool)>) -> Load {
+    let peak_rate = PEAK_UPLOADS_PER_MINUTE * config.operator_count.min(60) as u64 / 60;
+    let phases =
+        phases.into_iter().map(|(duration_ms, is_peak)| (duration_ms, peak_rate * u64::from(is_peak))).collect();
+    Load { phases, mean_file_bytes: 280_000, uploads_per_deal: 8 }
+}
+
+impl Scenario {
+    /// Runs the scenario once.
+    pub fn run(self, seed: u64, options: &ScenarioOptions) -> Report {
+        match self {
+            Self::Partition => faults::run_partitions(seed, options),
+            Self::RandomFaults => faults::run_random_faults(seed, options),
+            Self::ForgedTickets => faults::run_forged_tickets(seed, options),
+            Self::LoadSwing => load_swing::run_load_swing(seed, options),
+            Self::MassFailure => mass_failure::run_mass_failure(seed, options),
+        }
+    }
+}

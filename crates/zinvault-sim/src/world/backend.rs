@@ -1,0 +1,141 @@
+//! The engines' expensive functions, computed once for the whole network, and the stand-in for signatures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use zinvault_consensus::{Backend, ChainBlock, RealBackend};
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::block::Block;
+use zinvault_ledger::certificate::Certificate;
+use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
+use zinvault_ledger::error::{BatchError, BlockError, FormatError};
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::trust_audit_answer;
+use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
+
+/// Builds the stand-in for a vote's signature, which binds the key and the digest and which anyone can make.
+pub fn make_vote_signature(key: &PublicKey, digest: &SigningDigest) -> Signature {
+    let mut signature = Signature::ZERO;
+    signature.0[..32].copy_from_slice(&key.0);
+    signature.0[32..].copy_from_slice(&digest.as_hash().0);
+    signature
+}
+
+/// Accepts `batch` without its signatures, and an audit answer without its chunk proofs.
+pub fn trust_batch(batch: impl Into<Arc<Batch>>) -> VerifiedBatch {
+    trust_audit_answer(VerifiedBatch::assume_verified(batch))
+}
+
+/// The inputs and outputs of one function, for one key.
+type Results<I, O> = Vec<(I, O)>;
+
+/// The results of a pure function. A key narrows the search, and equality of the input decides.
+struct Memo<K, I, O>(RwLock<BTreeMap<Height, BTreeMap<K, Results<I, O>>>>);
+
+impl<K, I, O> Default for Memo<K, I, O> {
+    fn default() -> Self {
+        Self(RwLock::default())
+    }
+}
+
+impl<K: Ord, I: PartialEq + Clone, O: Clone> Memo<K, I, O> {
+    fn get_or_compute(&self, height: Height, key: K, input: &I, compute: impl FnOnce() -> O) -> O {
+        let find_output = |results: &Results<I, O>| Some(results.iter().find(|(known, _)| known == input)?.1.clone());
+        let known_output = self.0.read().get(&height).and_then(|results| find_output(results.get(&key)?));
+        known_output.unwrap_or_else(|| {
+            let output = compute();
+            self.0.write().entry(height).or_default().entry(key).or_default().push((input.clone(), output.clone()));
+            output
+        })
+    }
+
+    fn prune_below(&self, height: Height) {
+        self.0.write().retain(|&known_height, _| known_height >= height);
+    }
+}
+
+#[derive(Default)]
+struct Memos {
+    certificates: Memo<u64, Certificate, bool>,
+    witnesses: Memo<Hash, WitnessProof, Result<(), BlockError>>,
+    batch_checks: Memo<Hash, Hash, Result<(), BatchError>>,
+    candidates: Memo<u64, Arc<Block>, Result<(), BlockError>>,
+    blocks: Memo<u64, Arc<Block>, Result<Arc<ChainBlock>, BlockError>>,
+}
+
+/// The backend of every simulated engine. Clones share their results.
+#[derive(Clone, Default)]
+pub struct SimBackend(Arc<Memos>);
+
+impl SimBackend {
+    /// Forgets the results for blocks below `height`.
+    pub(super) fn prune_below(&self, height: Height) {
+        self.0.certificates.prune_below(height);
+        self.0.witnesses.prune_below(height);
+        self.0.batch_checks.prune_below(height);
+        self.0.candidates.prune_below(height);
+        self.0.blocks.prune_below(height);
+    }
+}
+
+impl Backend for SimBackend {
+    fn sign_vote(&self, keyring: &Keyring, digest: &SigningDigest) -> Signature {
+        make_vote_signature(&keyring.public_key(), digest)
+    }
+
+    fn verify_votes(&self, checks: &[SignatureCheck]) -> bool {
+        checks.iter().all(|check| check.signature == make_vote_signature(&check.key, &check.digest))
+    }
+
+    fn verify_certificate(&self, network_id: &NetworkId, certificate: &Certificate, voters: &VoterSet) -> bool {
+        self.0.certificates.get_or_compute(certificate.target.height, voters.set_id, certificate, || {
+            certificate.verify_structure(network_id, voters).is_ok_and(|checks| self.verify_votes(&checks))
+        })
+    }
+
+    fn verify_witness(
+        &self,
+        network_id: &NetworkId,
+        voters: &VoterSet,
+        height: Height,
+        block_hash: &Hash,
+        witness: &WitnessProof,
+    ) -> Result<(), BlockError> {
+        let verify = || RealBackend.verify_witness(network_id, voters, height, block_hash, witness);
+        self.0.witnesses.get_or_compute(height, *block_hash, witness, verify)
+    }
+
+    fn restore_batch(&self, batch: &Arc<Batch>) -> VerifiedBatch {
+        trust_batch(batch.clone())
+    }
+
+    fn verify_batch(&self, _: &NetworkId, batch: &Arc<Batch>) -> Result<VerifiedBatch, FormatError> {
+        Ok(trust_batch(batch.clone()))
+    }
+
+    fn check_batch(&self, state: &State, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        self.0.batch_checks.get_or_compute(state.height(), batch.hash(), &state.tip_hash(), || state.check_batch(batch))
+    }
+
+    fn verify_candidate(&self, parent: &State, block: &Arc<Block>) -> Result<(), BlockError> {
+        let verify = || RealBackend.verify_candidate(parent, block);
+        self.0.candidates.get_or_compute(parent.height(), block.header().timestamp_ms, block, verify)
+    }
+
+    fn apply_candidate(
+        &self,
+        parent: &State,
+        block: &Arc<Block>,
+        batches: Vec<VerifiedBatch>,
+    ) -> Result<Arc<ChainBlock>, BlockError> {
+        if !batches.iter().map(VerifiedBatch::hash).eq(block.batch_hashes.iter().copied()) {
+            return RealBackend.apply_candidate(parent, block, batches);
+        }
+        let apply = || RealBackend.apply_candidate(parent, block, batches);
+        self.0.blocks.get_or_compute(parent.height(), block.header().timestamp_ms, block, apply)
+    }
+}
