@@ -255,7 +255,7 @@ impl CertificateTracker {
         let Relay::DoneAt(relayed_ms) = self.waiting.front()?.relay else { return None };
         let mut importable = self.unresolved.range(..=self.finalized_height + config.confirmation_depth);
         let is_blocked = importable.any(|(_, other)| matches!(other.relay, Relay::DoneAt(time) if time < relayed_ms));
-        (!is_blocked).then_some(relayed_ms + 2 * config.delay_bound_ms)
+        (!is_blocked).then_some(relayed_ms + 2 * config.compute_gossip_bound_ms(&self.voters))
     }
 
     pub fn poll_timeout(&self, config: &FinalityConfig) -> Option<u64> {

@@ -36,10 +36,18 @@ pub struct FinalityConfig {
     pub network_id: NetworkId,
     pub epoch_length: u64,
     pub confirmation_depth: u64,
-    /// The assumed bound on the time in which a published message reaches every online node.
+    /// The assumed bound on the one-way delay of a link.
     pub delay_bound_ms: u64,
     /// The node votes with whichever of these a voter set lists. Empty on an observer.
     pub signing_keys: Vec<PublicKey>,
+}
+
+impl FinalityConfig {
+    /// Computes the assumed bound on the time in which gossip reaches every online node: one link delay, and one more
+    /// for each factor of ten in the number of voters.
+    pub fn compute_gossip_bound_ms(&self, voters: &VoterSet) -> u64 {
+        self.delay_bound_ms * u64::from(voters.voters.len().saturating_sub(1).max(1).ilog10() + 1)
+    }
 }
 
 /// What a node has on disk when it starts.
@@ -115,6 +123,7 @@ pub struct FinalityStatus {
 /// The inputs and the output queue of one call into the component.
 pub(super) struct Context<'a> {
     pub now_ms: u64,
+    pub gossip_bound_ms: u64,
     pub config: &'a FinalityConfig,
     pub host: &'a dyn FinalityHost,
     pub actions: &'a mut std::collections::VecDeque<FinalityAction>,

@@ -2,7 +2,7 @@
 //!
 //! A round starts when there is a block to finalize. Voters prevote their best block as it arrives and precommit as
 //! soon as a quorum agrees on a new one. A quorum of precommits makes the block *certified*. A few voters publish the
-//! certificate, and each node treats the block as *final* twice the delay bound after it has relayed one, unless a
+//! certificate, and each node treats the block as *final* twice the gossip bound after it has relayed one, unless a
 //! conflicting certificate has arrived. Nodes outside the voter set follow certificates only. See `docs/finality.md`.
 
 mod ancestry;
@@ -46,7 +46,8 @@ impl Finality {
     /// Restores the state in `start`. `host` must already have the stored blocks above `start.finalized`.
     pub fn new(config: FinalityConfig, now_ms: u64, host: &dyn FinalityHost, start: FinalityStart) -> Self {
         let mut actions = VecDeque::new();
-        let mut context = Context { now_ms, config: &config, host, actions: &mut actions };
+        let gossip_bound_ms = config.compute_gossip_bound_ms(&start.voters);
+        let mut context = Context { now_ms, gossip_bound_ms, config: &config, host, actions: &mut actions };
         let mut protocol = Protocol::new(&mut context, start);
         protocol.advance(&mut context);
         Self { config, protocol, actions }
@@ -91,7 +92,8 @@ impl Finality {
         host: &dyn FinalityHost,
         handle_input: impl FnOnce(&mut Protocol, &mut Context) -> T,
     ) -> T {
-        let mut context = Context { now_ms, config: &self.config, host, actions: &mut self.actions };
+        let gossip_bound_ms = self.config.compute_gossip_bound_ms(self.protocol.certificates.voters());
+        let mut context = Context { now_ms, gossip_bound_ms, config: &self.config, host, actions: &mut self.actions };
         let result = handle_input(&mut self.protocol, &mut context);
         self.protocol.advance(&mut context);
         result

@@ -239,7 +239,7 @@ impl Protocol {
     fn advance_startup(&mut self, context: &mut Context) {
         match self.startup {
             Startup::Syncing if context.host.is_synced() => {
-                let deadline_ms = context.now_ms + 2 * context.config.delay_bound_ms;
+                let deadline_ms = context.now_ms + 2 * context.gossip_bound_ms;
                 self.startup = Startup::AwaitingSnapshot { deadline_ms };
                 self.repeat_votes_and_request_round(context);
             }
@@ -274,7 +274,7 @@ impl Protocol {
         if self.certificates.list_unresolved().any(|known| known.certificate.target == certificate.target) {
             return false;
         }
-        let relay = Relay::DueAt(context.now_ms + session.compute_relay_delay_ms(context.config, certificate.round));
+        let relay = Relay::DueAt(context.now_ms + session.compute_relay_delay_ms(context, certificate.round));
         self.certificates
             .insert(context, PendingCertificate { certificate: Arc::new(certificate), relay, source: None });
         true

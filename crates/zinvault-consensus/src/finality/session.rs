@@ -13,7 +13,7 @@ use super::mark::{MarkedVote, SigningGuard};
 use super::message::VoteBatch;
 use super::rounds::Rounds;
 
-/// The wait for more prevotes grows by one delay bound with each round without a certificate, up to this many.
+/// The wait for more prevotes grows by one gossip bound with each round without a certificate, up to this many.
 const MAX_PRECOMMIT_WAIT_FACTOR: u64 = 4;
 
 /// The state of one of the library's two timers in the current round.
@@ -80,12 +80,12 @@ impl Session {
 
     /// Returns how long this node leaves the publishing of a certificate of `round` to other voters.
     ///
-    /// Two voters publish at once, and four times as many after each delay bound.
-    pub fn compute_relay_delay_ms(&self, config: &FinalityConfig, round: u64) -> u64 {
+    /// Two voters publish at once, and four times as many after each gossip bound.
+    pub fn compute_relay_delay_ms(&self, context: &Context, round: u64) -> u64 {
         let voter_count = self.rounds.voters.voters.len() as u64;
         let first_index = round.wrapping_add(self.rounds.handover_height) % voter_count;
         let rank = (u64::from(self.own_index) + voter_count - first_index) % voter_count;
-        u64::from((2 * rank).max(1).ilog(4)) * config.delay_bound_ms
+        u64::from((2 * rank).max(1).ilog(4)) * context.gossip_bound_ms
     }
 
     /// Returns the last round's estimate if it is above the certified block.
@@ -105,7 +105,7 @@ impl Session {
             }
             let mut voter = GrandpaVoter::new(self.own_index, ancestry.certified());
             log.reset_counts();
-            log.count_new_votes(host, ancestry, &mut voter);
+            log.count_new_votes(host, ancestry, &mut voter, quorum_weight);
             log.reset_counts();
             voter.start_after(round, &self.weights).then_some(voter)
         });
@@ -152,7 +152,7 @@ impl Session {
                 && self.rounds.get_current_weight(VoteKind::Precommit) < self.rounds.quorum_weight;
             if !is_count_deferred {
                 for (_, log) in self.rounds.logs.range_mut(round - 1..=round) {
-                    log.count_new_votes(context.host, ancestry, &mut self.voter);
+                    log.count_new_votes(context.host, ancestry, &mut self.voter, self.rounds.quorum_weight);
                 }
             }
             self.update_timers(context, ancestry);
@@ -165,11 +165,11 @@ impl Session {
     }
 
     fn update_timers(&mut self, context: &Context, ancestry: &mut Ancestry) {
-        let (host, delay_bound_ms, certified) = (context.host, context.config.delay_bound_ms, ancestry.certified());
+        let (host, gossip_bound_ms, certified) = (context.host, context.gossip_bound_ms, ancestry.certified());
         if self.prevote_timer != StepTimer::Fired && host.is_synced() {
             if self.voter.get_estimate().is_none() || self.get_estimate(host, ancestry).is_some() {
                 // Voters may differ on the estimate, so the primary's proposal gets time to arrive.
-                self.prevote_timer.schedule(context.now_ms + delay_bound_ms);
+                self.prevote_timer.schedule(context.now_ms + gossip_bound_ms);
             } else if host.find_best_descendant(&certified) != certified {
                 self.prevote_timer.schedule(context.now_ms);
             }
@@ -181,8 +181,8 @@ impl Session {
         {
             let failed_round_count = self.rounds.current_round.saturating_sub(self.rounds.certified_round);
             let factor = if block == certified { failed_round_count.min(MAX_PRECOMMIT_WAIT_FACTOR) } else { 0 };
-            self.precommit_timer.schedule(context.now_ms + factor * delay_bound_ms);
-            self.prevote_timer.schedule(context.now_ms + factor * delay_bound_ms);
+            self.precommit_timer.schedule(context.now_ms + factor * gossip_bound_ms);
+            self.prevote_timer.schedule(context.now_ms + factor * gossip_bound_ms);
         }
         let timers = [(&mut self.prevote_timer, VoteKind::Prevote), (&mut self.precommit_timer, VoteKind::Precommit)];
         for (timer, kind) in timers {

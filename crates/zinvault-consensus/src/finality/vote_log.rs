@@ -171,8 +171,20 @@ impl RoundLog {
     }
 
     /// Gives `voter` the votes that it has not counted and whose ancestry is known.
-    pub fn count_new_votes(&mut self, host: &dyn FinalityHost, ancestry: &mut Ancestry, voter: &mut GrandpaVoter) {
-        self.steps.iter_mut().for_each(|step| step.count_new_votes(host, ancestry, voter));
+    ///
+    /// Prevotes and precommits decide nothing before a quorum has voted, so they are counted together from then on.
+    pub fn count_new_votes(
+        &mut self,
+        host: &dyn FinalityHost,
+        ancestry: &mut Ancestry,
+        voter: &mut GrandpaVoter,
+        quorum_weight: u64,
+    ) {
+        let [proposals, votes @ ..] = &mut self.steps;
+        proposals.count_new_votes(host, ancestry, voter);
+        for step in votes.iter_mut().filter(|step| step.weight >= quorum_weight) {
+            step.count_new_votes(host, ancestry, voter);
+        }
     }
 
     /// Marks all votes as not counted. The library ignores a vote that it gets twice.
