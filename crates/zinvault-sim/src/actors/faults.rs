@@ -39,7 +39,14 @@ pub enum Fault {
 pub fn has_spare_weight(world: &World, nodes: &[NodeIndex]) -> bool {
     world.final_state.next_voters().into_iter().chain([world.final_state.voters()]).all(|set| {
         let voters = set.voters.iter().filter(|voter| nodes.contains(&world.get_operator_index(&voter.operator_id)));
-        sum_weights(voters) * 100 <= set.compute_total_weight() * 26
+        // A founder whose founding copies have all been replaced is about to lose its starting weight.
+        let lasting_voters = set.voters.iter().filter(|voter| {
+            world
+                .final_state
+                .get_operator(&voter.operator_id)
+                .is_some_and(|operator| operator.usage.founding_copy_count > 0)
+        });
+        sum_weights(voters) * 100 <= sum_weights(lasting_voters) * 26
     })
 }
 
