@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
-use zinvault_sim::sweep::{run_seed, run_seeds};
+use zinvault_sim::sweep::run_seeds;
 
 /// A thousand engines' small allocations fragment the system allocator. See `journal/simulator.md`.
 #[global_allocator]
@@ -22,9 +22,9 @@ struct Arguments {
     /// Determines the whole run
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Run this many consecutive seeds on all cores, and print each failed run and then the totals
-    #[arg(long)]
-    seed_count: Option<u64>,
+    /// Run this many consecutive seeds on all cores, and pool their samples
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    seed_count: u64,
     /// Accepted like on other commands; the output is always JSON
     #[arg(long, hide = true)]
     json: bool,
@@ -32,26 +32,19 @@ struct Arguments {
     options: ScenarioOptions,
 }
 
-fn print_json(value: &impl serde::Serialize) {
-    println!("{}", serde_json::to_string(value).expect("reports have only string keys"));
-}
-
 fn main() -> ExitCode {
     let Arguments { scenario, seed, seed_count, options, .. } = Arguments::parse();
     let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("off"));
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     subscriber.without_time().with_target(false).with_ansi(false).init();
-    let violation_count = if let Some(seed_count) = seed_count {
-        let total = run_seeds(scenario, seed..seed.saturating_add(seed_count), &options, print_json);
-        print_json(&total);
-        total.violations
-    } else {
-        let report = run_seed(scenario, seed, &options);
-        print_json(&report);
-        report.violations
-    };
-    if violation_count > 0 {
-        eprintln!("error: {violation_count} violations; run the seed again with ZINVAULT_LOG=debug for its history");
+    let report = run_seeds(scenario, seed..seed.saturating_add(seed_count), &options, |run| {
+        if let (Some(seed), Some(description)) = (run.failed_seeds.first(), run.violation_descriptions.first()) {
+            eprintln!("seed {seed}: {description}");
+        }
+    });
+    println!("{}", serde_json::to_string(&report).expect("a report has only string keys"));
+    if report.violations > 0 {
+        eprintln!("error: {} violations; run a failed seed with ZINVAULT_LOG=debug for its history", report.violations);
         return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS

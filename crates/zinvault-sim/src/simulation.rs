@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_consensus::{Action, ChainBlock, ChainView, StoreWrite};
 
 use crate::config::WorldConfig;
-use crate::report::{Report, to_seconds};
+use crate::report::Metrics;
 use crate::world::{ActorTimer, NodeIndex, World};
 
 /// A participant other than a consensus engine: a model, a fault, an adversary or a check.
@@ -110,19 +110,19 @@ impl Simulation {
     }
 
     /// Ends the run.
-    pub fn into_report(mut self) -> Report {
+    pub fn into_metrics(mut self) -> Metrics {
         self.visit_actors(|actor, world| actor.finish_run(world));
-        let simulated_s = to_seconds(self.world.now_ms());
+        let simulated_ms = self.world.now_ms();
         let World { config, final_state, metrics, .. } = self.world;
-        Report {
-            seed: config.seed,
-            nodes: config.node_count,
-            operators: config.operator_count,
-            simulated_s,
-            final_height: final_state.height(),
-            final_hash: final_state.tip_hash().to_string(),
-            reorged_height_fraction: metrics.reorged_heights.len() as f64 / final_state.height().max(1) as f64,
-            ..metrics.into()
+        Metrics {
+            seed_count: 1,
+            failed_seeds: Vec::from_iter((!metrics.violation_counts.is_empty()).then_some(config.seed)),
+            node_count: config.node_count,
+            operator_count: config.operator_count,
+            simulated_ms,
+            block_count: final_state.height(),
+            chain_digest: final_state.tip_hash(),
+            ..metrics
         }
     }
 }

@@ -3,7 +3,7 @@
 use zinvault_sim::actors::{Clients, Load};
 use zinvault_sim::checks::check_recovery;
 use zinvault_sim::config::WorldConfig;
-use zinvault_sim::report::Property;
+use zinvault_sim::report::{Property, Report};
 use zinvault_sim::simulation::Simulation;
 use zinvault_sim::world::Disk;
 
@@ -24,7 +24,7 @@ fn run_uploads_after(inject_fault: impl FnOnce(&mut Simulation)) -> Simulation {
 fn assert_recovery(mut simulation: Simulation) {
     simulation.world.heal_network();
     check_recovery(&mut simulation);
-    let report = simulation.into_report();
+    let report = Report::from(simulation.into_metrics());
     assert!(report.violations == 0 && report.receipt_count > 0, "{report:#?}");
 }
 
@@ -66,5 +66,5 @@ fn loss_of_every_copy_is_reported_as_a_violation() {
         simulation.world.start_node(index);
     }
     check_recovery(&mut simulation);
-    assert!(simulation.into_report().violated_properties.contains(&Property::Durability));
+    assert!(Report::from(simulation.into_metrics()).violated_properties.contains(&Property::Durability));
 }

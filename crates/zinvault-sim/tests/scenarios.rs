@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
+use zinvault_sim::report::Report;
 use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
 use zinvault_sim::sweep::run_seeds;
 
+fn run_seed(scenario: Scenario, seed: u64, options: &ScenarioOptions) -> Report {
+    scenario.run(seed, options).into()
+}
+
 fn assert_seeds_pass(scenario: Scenario, seeds: Range<u64>) {
-    let total = run_seeds(scenario, seeds, &ScenarioOptions::default(), |report| eprintln!("{report:#?}"));
-    assert_eq!(total.failed_seeds, [0; 0]);
-    assert!(total.receipt_count > 0);
+    let total = run_seeds(scenario, seeds, &ScenarioOptions::default(), |_| ());
+    assert!(total.violations == 0 && total.receipt_count > 0, "{total:#?}");
 }
 
 #[test]
@@ -23,30 +27,31 @@ fn random_faults_violate_no_promise() {
 
 #[test]
 fn forged_tickets_win_no_block() {
-    let report = Scenario::ForgedTickets.run(0, &ScenarioOptions { nodes: Some(5), ..ScenarioOptions::default() });
+    let report =
+        run_seed(Scenario::ForgedTickets, 0, &ScenarioOptions { nodes: Some(5), ..ScenarioOptions::default() });
     assert!(report.violations == 0 && report.extra_figures["forged_candidates"] > 0.0, "{report:#?}");
 }
 
 #[test]
 fn one_seed_replays_exactly() {
-    let run = |seed| Scenario::RandomFaults.run(seed, &ScenarioOptions::default());
+    let run = |seed| run_seed(Scenario::RandomFaults, seed, &ScenarioOptions::default());
     let report = run(1);
     assert_eq!(report, run(1));
-    assert_ne!(report.final_hash, run(2).final_hash);
+    assert_ne!(report.chain_digest, run(2).chain_digest);
 }
 
 #[test]
 fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
     let options = ScenarioOptions { nodes: Some(110), blocks: Some(8), ..ScenarioOptions::default() };
-    let report = Scenario::LoadSwing.run(0, &options);
+    let report = run_seed(Scenario::LoadSwing, 0, &options);
     assert!(report.violations == 0 && (9.0..12.0).contains(&report.block_interval_mean_s), "{report:#?}");
-    assert_eq!(report, Scenario::LoadSwing.run(0, &options));
+    assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 
 #[test]
 fn mass_failure_is_repaired_in_time() {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
-    let report = Scenario::MassFailure.run(0, &options);
+    let report = run_seed(Scenario::MassFailure, 0, &options);
     assert!(report.violations == 0 && report.extra_figures["repaired_tb"] > 0.3, "{report:#?}");
 }

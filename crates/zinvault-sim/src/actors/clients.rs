@@ -15,7 +15,7 @@ use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal, KeyedSignature};
 use zinvault_ledger::test_utils::derive_account_keyring;
 
-use crate::report::{Property, compute_percentile_s};
+use crate::report::Property;
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World, trust_batch};
 
@@ -87,7 +87,6 @@ pub struct Clients {
     /// For each volume, the end position and the upload of each final deal that is not saved yet.
     recorded_uploads: BTreeMap<VolumeId, Vec<(u64, UploadIndex)>>,
     saved_groups: Vec<SavedGroup>,
-    last_filer_latencies_ms: Vec<u64>,
 }
 
 /// Draws Poisson arrivals with Zipf-distributed accounts and log-normal sizes.
@@ -151,7 +150,6 @@ impl Clients {
             retries: VecDeque::new(),
             recorded_uploads: BTreeMap::new(),
             saved_groups: Vec::new(),
-            last_filer_latencies_ms: Vec::new(),
         }
     }
 
@@ -233,7 +231,7 @@ impl Clients {
             let latency_ms = world.now_ms() + 3 * draw_client_delay_ms(world) - upload.arrival_ms;
             world.metrics.receipt_latencies_ms.push(latency_ms);
             world.metrics.pending_upload_count -= 1;
-            self.last_filer_latencies_ms.extend(upload.is_last_filer.then_some(latency_ms));
+            world.metrics.last_filer_latencies_ms.extend(upload.is_last_filer.then_some(latency_ms));
         }
     }
 }
@@ -304,10 +302,5 @@ impl Actor for Clients {
                 _ => {}
             }
         }
-    }
-
-    fn finish_run(&mut self, world: &mut World) {
-        let latency_s = compute_percentile_s(&mut self.last_filer_latencies_ms, 99);
-        world.metrics.extra_figures.insert("last_filer_receipt_p99_s", latency_s);
     }
 }

@@ -35,7 +35,7 @@ fn measure_reorg(world: &mut World, previous: &ChainView, view: &ChainView) {
         None => block.header().height > view.tip.block.height,
     };
     for (block, depth) in previous.recent_blocks.iter().rev().take_while(is_replaced).zip(1..) {
-        world.metrics.reorged_heights.insert(block.header().height);
+        world.metrics.reorged_heights.insert((world.config.seed, block.header().height));
         world.metrics.max_reorg_depth = world.metrics.max_reorg_depth.max(depth);
     }
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::ScenarioOptions;
 use crate::actors::{Clients, Fault, Load, RandomFaults, TicketForger, has_spare_weight};
 use crate::checks::check_recovery;
-use crate::report::Report;
+use crate::report::Metrics;
 use crate::simulation::Simulation;
 
 /// Starts a small random network under load. Returns it with the duration of the load.
@@ -35,7 +35,7 @@ fn start_small_network(seed: u64, options: &ScenarioOptions) -> (Simulation, u64
     (simulation, duration_ms)
 }
 
-pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Report {
+pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Metrics {
     let (mut simulation, duration_ms) = start_small_network(seed, options);
     let mean_gap_ms = simulation.world.random.random_range(10_000..200_000);
     simulation.add_actor(RandomFaults::new(
@@ -45,10 +45,10 @@ pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Report {
     ));
     simulation.run_for(duration_ms);
     check_recovery(&mut simulation);
-    simulation.into_report()
+    simulation.into_metrics()
 }
 
-pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Report {
+pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics {
     const FAULTS: &[Fault] = &[
         Fault::Partition,
         Fault::LossyLinks,
@@ -79,14 +79,14 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Report 
         world.stop_node(index);
         check_recovery(&mut simulation);
     }
-    simulation.into_report()
+    simulation.into_metrics()
 }
 
-pub(super) fn run_forged_tickets(seed: u64, options: &ScenarioOptions) -> Report {
+pub(super) fn run_forged_tickets(seed: u64, options: &ScenarioOptions) -> Metrics {
     let (mut simulation, duration_ms) = start_small_network(seed, options);
     let forger = TicketForger::new(&mut simulation.world, 0);
     simulation.add_actor(forger);
     simulation.run_for(duration_ms);
     check_recovery(&mut simulation);
-    simulation.into_report()
+    simulation.into_metrics()
 }

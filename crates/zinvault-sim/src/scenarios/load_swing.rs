@@ -3,14 +3,14 @@
 use super::{ScenarioOptions, build_filing_load};
 use crate::actors::Clients;
 use crate::checks::check_recovery;
-use crate::report::Report;
+use crate::report::Metrics;
 use crate::simulation::Simulation;
 
 const PEAK_DURATION_MS: u64 = 1_000_000;
 /// Long enough for the last receipts and then for several idle blocks.
 const QUIET_DURATION_MS: u64 = 240_000;
 
-pub(super) fn run_load_swing(seed: u64, options: &ScenarioOptions) -> Report {
+pub(super) fn run_load_swing(seed: u64, options: &ScenarioOptions) -> Metrics {
     let config = options.build_config(seed, 1_000, 600);
     let total_peak_ms = options.compute_duration_ms(&config, 1_000);
     let peak_count = total_peak_ms.div_ceil(PEAK_DURATION_MS).max(2);
@@ -21,5 +21,5 @@ pub(super) fn run_load_swing(seed: u64, options: &ScenarioOptions) -> Report {
     simulation.add_actor(clients);
     simulation.run_for(load.compute_duration_ms());
     check_recovery(&mut simulation);
-    simulation.into_report()
+    simulation.into_metrics()
 }

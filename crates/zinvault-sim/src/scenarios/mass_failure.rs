@@ -9,7 +9,7 @@ use zinvault_ledger::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
 use super::{ScenarioOptions, build_filing_load};
 use crate::actors::Clients;
 use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
-use crate::report::{Property, Report, to_seconds};
+use crate::report::{Metrics, Property, to_seconds};
 use crate::simulation::{Actor, Simulation};
 use crate::world::World;
 
@@ -69,7 +69,7 @@ impl Actor for MassFailure {
     }
 }
 
-pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Report {
+pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Metrics {
     let mut config = options.build_config(seed, 1_000, 600);
     config.full_volume_count = 40_000 * config.operator_count / 600;
     // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
@@ -86,5 +86,5 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Report {
     if let Some(description) = find_pending_uploads(&simulation.world) {
         simulation.world.report_violation(Property::Progress, description);
     }
-    simulation.into_report()
+    simulation.into_metrics()
 }

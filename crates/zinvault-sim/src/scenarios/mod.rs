@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum};
 
 use crate::actors::Load;
 use crate::config::WorldConfig;
-use crate::report::Report;
+use crate::report::Metrics;
 
 /// The uploads a minute at a filing deadline.
 const PEAK_UPLOADS_PER_MINUTE: u64 = 20_000;
@@ -78,7 +78,7 @@ fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64
 
 impl Scenario {
     /// Runs the scenario once.
-    pub fn run(self, seed: u64, options: &ScenarioOptions) -> Report {
+    pub fn run(self, seed: u64, options: &ScenarioOptions) -> Metrics {
         match self {
             Self::Partition => faults::run_partitions(seed, options),
             Self::RandomFaults => faults::run_random_faults(seed, options),

@@ -32,9 +32,10 @@ pub fn trust_batch(batch: impl Into<Arc<Batch>>) -> VerifiedBatch {
 
 /// The inputs and outputs of one function, for one key.
 type Results<I, O> = Vec<(I, O)>;
+type ResultsByKey<K, I, O> = BTreeMap<K, Results<I, O>>;
 
 /// The results of a pure function. A key narrows the search, and equality of the input decides.
-struct Memo<K, I, O>(RwLock<BTreeMap<Height, BTreeMap<K, Results<I, O>>>>);
+struct Memo<K, I, O>(RwLock<BTreeMap<Height, ResultsByKey<K, I, O>>>);
 
 impl<K, I, O> Default for Memo<K, I, O> {
     fn default() -> Self {
