@@ -59,7 +59,7 @@ pub enum DealError {
     ExpiryTooFar { expiry_height: Height, max_expiry_height: Height },
     #[error("the deal is already recorded")]
     Replay,
-    #[error("account {account_id} does not exist")]
+    #[error("account {account_id} has no balance: it has received no deposit")]
     UnknownAccount { account_id: AccountId },
     #[error("key {key} is not the account's current key")]
     WrongKey { key: PublicKey },
@@ -89,7 +89,7 @@ pub enum BatchError {
     Format(#[from] FormatError),
     #[error("the batch exceeds the block's limit on batches, bytes or deals")]
     BlockFull,
-    #[error("account {account_id} does not exist")]
+    #[error("account {account_id} has no balance: it has received no deposit")]
     UnknownAccount { account_id: AccountId },
     #[error("operator {operator_id} does not exist")]
     UnknownOperator { operator_id: OperatorId },
