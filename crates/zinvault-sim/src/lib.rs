@@ -5,6 +5,8 @@
 //! promises. One seed replays a run exactly. `docs/simulator.md` lists what is modelled and what stands in for it.
 
 pub mod actors;
+pub mod adversaries;
+pub mod baseline;
 pub mod checks;
 pub mod config;
 pub mod report;

@@ -34,6 +34,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let Arguments { scenario, seed, seed_count, options, .. } = Arguments::parse();
+    if options.baseline && !scenario.has_baseline() {
+        eprintln!("error: --baseline is not available for the scenario {scenario:?}");
+        return ExitCode::FAILURE;
+    }
     let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("off"));
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     subscriber.without_time().with_target(false).with_ansi(false).init();

@@ -6,6 +6,8 @@ use serde::Serialize;
 use zinvault_ledger::ids::Height;
 use zinvault_seal::{Hash, merkle};
 
+use crate::config::WorldConfig;
+
 /// The number of violations whose text is kept.
 const MAX_DESCRIPTION_COUNT: usize = 8;
 
@@ -61,6 +63,13 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// Completes the measurements of one finished run.
+    pub fn describe_run(self, config: &WorldConfig, simulated_ms: u64) -> Self {
+        let WorldConfig { seed, node_count, operator_count, .. } = *config;
+        let failed_seeds = Vec::from_iter((!self.violation_counts.is_empty()).then_some(seed));
+        Self { seed_count: 1, failed_seeds, node_count, operator_count, simulated_ms, ..self }
+    }
+
     /// Adds the measurements of another run. Of sizes and of `extra_figures`, the greater is kept.
     pub fn merge_run(mut self, other: Self) -> Self {
         self.seed_count += other.seed_count;

@@ -114,15 +114,7 @@ impl Simulation {
         self.visit_actors(|actor, world| actor.finish_run(world));
         let simulated_ms = self.world.now_ms();
         let World { config, final_state, metrics, .. } = self.world;
-        Metrics {
-            seed_count: 1,
-            failed_seeds: Vec::from_iter((!metrics.violation_counts.is_empty()).then_some(config.seed)),
-            node_count: config.node_count,
-            operator_count: config.operator_count,
-            simulated_ms,
-            block_count: final_state.height(),
-            chain_digest: final_state.tip_hash(),
-            ..metrics
-        }
+        Metrics { block_count: final_state.height(), chain_digest: final_state.tip_hash(), ..metrics }
+            .describe_run(&config, simulated_ms)
     }
 }

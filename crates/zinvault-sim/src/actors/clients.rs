@@ -13,6 +13,7 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, Height, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal, KeyedSignature};
+use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::derive_account_keyring;
 
 use crate::report::Property;
@@ -26,7 +27,7 @@ const MAX_BATCH_LENGTH: usize = 64;
 /// The block intervals after which a client checks whether its deal is recorded, and otherwise sends it again.
 const RETRY_INTERVAL_COUNT: u64 = 3;
 /// Uploads that arrive within this time before a quiet phase are also reported apart.
-const LAST_FILER_WINDOW_MS: u64 = 30_000;
+pub(crate) const LAST_FILER_WINDOW_MS: u64 = 30_000;
 
 /// The offered load.
 #[derive(Debug, Clone)]
@@ -59,10 +60,10 @@ struct Upload {
 type UploadIndex = u32;
 
 /// Uploads on their way to the three holders of a volume. The first holder is the client's entry point.
-struct Transfer {
-    volume_id: VolumeId,
-    holders: [NodeIndex; REPLICA_COUNT],
-    deals: Vec<KeyedDeal>,
+pub(crate) struct Transfer {
+    pub volume_id: VolumeId,
+    pub holders: [NodeIndex; REPLICA_COUNT],
+    pub deals: Vec<KeyedDeal>,
 }
 
 /// Uploads that a final block declares saved, and whose receipts a holder cannot serve yet.
@@ -200,13 +201,9 @@ impl Clients {
             && let Some(sequence) = self.unsent_uploads.pop_front()
         {
             let Upload { account_key, size, .. } = self.uploads[sequence as usize];
-            let digest = world.content.get_file_digest(size);
-            let account_id = AccountId::from_first_key(&account_key);
-            let expiry_height = state.height() + state.parameters().deal_lifetime_blocks / 2;
-            let deal =
-                Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_height };
-            self.schedule_retry(world, entry, deal);
-            deals.push(KeyedDeal { deal, signer: make_signer(account_key) });
+            let keyed = build_deal(world, state, account_key, size, sequence);
+            self.schedule_retry(world, entry, keyed.deal);
+            deals.push(keyed);
         }
         let round_trip_ms = holders.iter().map(|&holder| 2 * world.network.get_delay_ms(entry, holder)).max()?;
         let delay_ms = draw_client_delay_ms(world) + round_trip_ms;
@@ -236,28 +233,49 @@ impl Clients {
     }
 }
 
-/// Has the holders store and acknowledge the deals, if they still can, and submits the batch.
-fn finish_transfer(world: &mut World, Transfer { volume_id, holders, deals }: Transfer) {
-    if !can_acknowledge(world, &holders) {
-        return;
-    }
-    let acknowledgements = holders.map(|holder| {
-        let node = &mut world.nodes[holder];
-        node.disk.files.staged_deals.extend(deals.iter().map(|keyed| keyed.deal.sequence));
-        Acknowledgement {
-            operator_id: node.operator_id.unwrap_or_default(),
-            accepted_bitmap: vec![u8::MAX; deals.len().div_ceil(8)],
-            signer: make_signer(node.keyring.public_key()),
+/// Builds the deal for the file of `size` zeros, on top of the tip of `state`.
+pub(crate) fn build_deal(
+    world: &mut World,
+    state: &State,
+    account_key: PublicKey,
+    size: u64,
+    sequence: u32,
+) -> KeyedDeal {
+    let digest = world.content.get_file_digest(size);
+    let account_id = AccountId::from_first_key(&account_key);
+    let expiry_height = state.height() + state.parameters().deal_lifetime_blocks / 2;
+    let deal = Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_height };
+    KeyedDeal { deal, signer: make_signer(account_key) }
+}
+
+impl Transfer {
+    /// Has the holders store and acknowledge the deals, if they still can.
+    pub fn acknowledge_deals(self, world: &mut World) -> Option<DealBatch> {
+        let Self { volume_id, holders, deals } = self;
+        if !can_acknowledge(world, &holders) {
+            return None;
         }
-    });
-    let batch = trust_batch(Batch::Deals(DealBatch { volume_id, deals, acknowledgements }));
-    world.call_engine(holders[0], |engine, now_ms| drop(engine.submit_batch(now_ms, batch)));
+        let acknowledgements = holders.map(|holder| {
+            let node = &mut world.nodes[holder];
+            node.disk.files.staged_deals.extend(deals.iter().map(|keyed| keyed.deal.sequence));
+            Acknowledgement {
+                operator_id: node.operator_id.unwrap_or_default(),
+                accepted_bitmap: vec![u8::MAX; deals.len().div_ceil(8)],
+                signer: make_signer(node.keyring.public_key()),
+            }
+        });
+        Some(DealBatch { volume_id, deals, acknowledgements })
+    }
 }
 
 impl Actor for Clients {
     fn handle_timer(&mut self, world: &mut World, token: u64) {
         if let Some(transfer) = self.transfers.remove(&token) {
-            return finish_transfer(world, transfer);
+            let entry = transfer.holders[0];
+            if let Some(batch) = transfer.acknowledge_deals(world).map(|batch| trust_batch(Batch::Deals(batch))) {
+                world.call_engine(entry, |engine, now_ms| drop(engine.submit_batch(now_ms, batch)));
+            }
+            return;
         }
         world.set_timer(TICK_MS, 0);
         self.queue_due_uploads(world);

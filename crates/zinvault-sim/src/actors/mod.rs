@@ -1,11 +1,11 @@
-//! The participants of a run, one per file. An adversary is one more [`crate::simulation::Actor`] here.
+//! The models of honest holders and clients, and random faults.
 
 mod clients;
 mod faults;
 mod holders;
-mod ticket_forger;
 
 pub use self::clients::{Clients, Load};
+pub(crate) use self::clients::{LAST_FILER_WINDOW_MS, Transfer, build_deal};
 pub use self::faults::{Fault, RandomFaults, has_spare_weight};
 pub use self::holders::Holders;
-pub use self::ticket_forger::TicketForger;
+pub(crate) use self::holders::commit_to_ticket;

@@ -4,14 +4,16 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::ScenarioOptions;
-use crate::actors::{Clients, Fault, Load, RandomFaults, TicketForger, has_spare_weight};
+use super::{ScenarioOptions, start_under_load};
+use crate::actors::{Fault, Load, RandomFaults, has_spare_weight};
+use crate::adversaries::TicketForger;
+use crate::baseline::{Conditions, run_baseline};
 use crate::checks::check_recovery;
+use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
 
-/// Starts a small random network under load. Returns it with the duration of the load.
-fn start_small_network(seed: u64, options: &ScenarioOptions) -> (Simulation, u64) {
+fn draw_small_network(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Load) {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let node_count = random.random_range(4..=30).min(random.random_range(4..=30));
     let operator_count = (node_count - random.random_range(0..=node_count / 3)).max(4);
@@ -28,14 +30,22 @@ fn start_small_network(seed: u64, options: &ScenarioOptions) -> (Simulation, u64
     tracing::info!("{config:?}");
 
     let duration_ms = options.compute_duration_ms(&config, random.random_range(20..=90));
-    let mut simulation = Simulation::new(config);
     let phases = (0..4).map(|_| (duration_ms / 4, [0, 2, 10, 30][random.random_range(0..4)])).collect();
-    let clients = Clients::new(&mut simulation.world, &Load { phases, mean_file_bytes: 16_000, uploads_per_deal: 1 });
-    simulation.add_actor(clients);
-    (simulation, duration_ms)
+    (config, Load { phases, mean_file_bytes: 16_000, uploads_per_deal: 1 })
+}
+
+/// Starts a small random network under load. Returns it with the duration of the load.
+fn start_small_network(seed: u64, options: &ScenarioOptions) -> (Simulation, u64) {
+    let (config, load) = draw_small_network(seed, options);
+    (start_under_load(config, &load), load.compute_duration_ms())
 }
 
 pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Metrics {
+    if options.baseline {
+        let (config, load) = draw_small_network(seed, options);
+        let partition_ms = 0..load.compute_duration_ms() / 2;
+        return run_baseline(&config, &load, &Conditions { partition_ms, ..Conditions::default() });
+    }
     let (mut simulation, duration_ms) = start_small_network(seed, options);
     let mean_gap_ms = simulation.world.random.random_range(10_000..200_000);
     simulation.add_actor(RandomFaults::new(

@@ -6,15 +6,17 @@ use rand::seq::index::sample;
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
 
-use super::{ScenarioOptions, build_filing_load};
-use crate::actors::Clients;
+use super::{ScenarioOptions, build_filing_load, start_under_load};
+use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
 use crate::report::{Metrics, Property, to_seconds};
-use crate::simulation::{Actor, Simulation};
+use crate::simulation::Actor;
 use crate::world::World;
 
 /// The time from the start of the peak to the failure.
 const FAILURE_TIME_MS: u64 = 180_000;
+/// The bytes per second and per founder that repair a tenth of the copies in nine minutes.
+const BASELINE_REPAIR_RATE: u64 = 40_000_000;
 
 /// Stops a tenth of the operators, and measures the time until the last repair is final.
 #[derive(Default)]
@@ -75,9 +77,11 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Metrics 
     // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
     config.parameters.refresh_min_blocks = 1 << 24;
     let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
-    let mut simulation = Simulation::new(config);
-    let clients = Clients::new(&mut simulation.world, &load);
-    simulation.add_actor(clients);
+    if options.baseline {
+        let repair = (FAILURE_TIME_MS..FAILURE_TIME_MS + 540_000, BASELINE_REPAIR_RATE * config.operator_count as u64);
+        return run_baseline(&config, &load, &Conditions { repair, ..Conditions::default() });
+    }
+    let mut simulation = start_under_load(config, &load);
     simulation.run_for(FAILURE_TIME_MS);
     simulation.add_actor(MassFailure::default());
     simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {

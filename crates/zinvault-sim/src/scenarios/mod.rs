@@ -1,14 +1,16 @@
 //! The named scenarios. Each builds a world, adds its actors and runs to its end.
 
+mod attacks;
 mod faults;
 mod load_swing;
 mod mass_failure;
 
 use clap::{Args, ValueEnum};
 
-use crate::actors::Load;
+use crate::actors::{Clients, Load};
 use crate::config::WorldConfig;
 use crate::report::Metrics;
+use crate::simulation::Simulation;
 
 /// The uploads a minute at a filing deadline.
 const PEAK_UPLOADS_PER_MINUTE: u64 = 20_000;
@@ -26,6 +28,12 @@ pub enum Scenario {
     LoadSwing,
     /// A tenth of the operators vanishes at peak load, on 1,000 nodes with 40,000 volumes
     MassFailure,
+    /// 20% of the weight uploads, steers, withholds and replays its own paid junk, on 30 nodes
+    JunkMining,
+    /// 20% of the weight, with unlimited CPU, abuses its turns as witness, on 30 nodes
+    Grinding,
+    /// 33% of the weight signs rival blocks and votes and releases backdated private chains, on 31 nodes
+    DoubleSigning,
 }
 
 /// Overrides of a scenario's defaults.
@@ -46,6 +54,17 @@ pub struct ScenarioOptions {
     /// Least one-way link delay
     #[arg(long, default_value_t = 0)]
     pub min_delay_ms: u16,
+    /// The attacker's share of the weight, above 0 and below 1
+    #[arg(long, value_parser = parse_share)]
+    pub attacker_weight: Option<f64>,
+    /// Simulate plain EPoW instead of Zinvault
+    #[arg(long)]
+    pub baseline: bool,
+}
+
+fn parse_share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|&share| 0.0 < share && share < 1.0);
+    share.ok_or_else(|| "expected a number above 0 and below 1".to_owned())
 }
 
 impl ScenarioOptions {
@@ -76,7 +95,19 @@ fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64
     Load { phases, mean_file_bytes: 280_000, uploads_per_deal: 8 }
 }
 
+fn start_under_load(config: WorldConfig, load: &Load) -> Simulation {
+    let mut simulation = Simulation::new(config);
+    let clients = Clients::new(&mut simulation.world, load);
+    simulation.add_actor(clients);
+    simulation
+}
+
 impl Scenario {
+    /// Returns whether the scenario can run on plain EPoW.
+    pub fn has_baseline(self) -> bool {
+        !matches!(self, Self::RandomFaults | Self::ForgedTickets | Self::DoubleSigning)
+    }
+
     /// Runs the scenario once.
     pub fn run(self, seed: u64, options: &ScenarioOptions) -> Metrics {
         match self {
@@ -85,6 +116,9 @@ impl Scenario {
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
             Self::MassFailure => mass_failure::run_mass_failure(seed, options),
+            Self::JunkMining => attacks::run_junk_mining(seed, options),
+            Self::Grinding => attacks::run_grinding(seed, options),
+            Self::DoubleSigning => attacks::run_double_signing(seed, options),
         }
     }
 }

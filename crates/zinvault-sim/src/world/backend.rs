@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use zinvault_consensus::{Backend, ChainBlock, RealBackend};
+use zinvault_consensus::{Backend, ChainBlock, ChainView, RealBackend};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::Certificate;
@@ -73,6 +73,14 @@ struct Memos {
 pub struct SimBackend(Arc<Memos>);
 
 impl SimBackend {
+    /// Finds the proof behind the challenge of `view`, if some node has verified it.
+    pub fn find_witness(&self, view: &ChainView) -> Option<WitnessProof> {
+        let results = self.0.witnesses.0.read();
+        let mut proofs =
+            results.get(&view.tip.block.height)?.get(&view.tip.block.hash)?.iter().map(|(proof, _)| *proof);
+        proofs.find(|proof| proof.compute_challenge() == view.challenge)
+    }
+
     /// Forgets the results for blocks below `height`.
     pub(super) fn prune_below(&self, height: Height) {
         self.0.certificates.prune_below(height);

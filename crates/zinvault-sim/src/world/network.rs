@@ -41,7 +41,7 @@ fn add_edge(neighbors: &mut [Vec<NodeIndex>], first: NodeIndex, second: NodeInde
 }
 
 impl Network {
-    pub(super) fn new(config: &WorldConfig, random: &mut impl Rng) -> Self {
+    pub(crate) fn new(config: &WorldConfig, random: &mut impl Rng) -> Self {
         let node_count = config.node_count;
         let mut draw_row =
             |length| (0..length).map(|_| random.random_range(config.link_delay_ms.clone()) as u16).collect();
@@ -82,7 +82,7 @@ impl Network {
     }
 
     /// Connects the running overlay peers that hear each other, and draws a new mesh among them.
-    pub(super) fn rebuild_overlay(&mut self, is_running: &[bool], random: &mut impl Rng) {
+    pub(crate) fn rebuild_overlay(&mut self, is_running: &[bool], random: &mut impl Rng) {
         for index in 0..self.peers.len() {
             let is_connected = |&peer: &NodeIndex| is_running[index] && is_running[peer] && self.is_open(peer, index);
             let connections: Vec<_> = self.peers[index].iter().copied().filter(is_connected).collect();
@@ -100,7 +100,7 @@ impl Network {
 
     /// Computes when gossip from `origin` reaches each node if every node forwards it: to all of the origin's peers
     /// first, and then along the mesh. `u16::MAX` means never.
-    pub(super) fn compute_gossip_delays_ms(&self, origin: NodeIndex) -> Vec<u16> {
+    pub(crate) fn compute_gossip_delays_ms(&self, origin: NodeIndex) -> Vec<u16> {
         let mut delays_ms = vec![u16::MAX; self.peers.len()];
         let mut queue = BinaryHeap::from([Reverse((0u16, origin))]);
         while let Some(Reverse((delay_ms, index))) = queue.pop() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zinvault_consensus::{ChainView, Engine, EngineConfig, PeerId, SigningMark};
+use zinvault_consensus::{ChainView, Engine, EngineConfig, Message, PeerId, SigningMark};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, derive_operator_keyring};
@@ -34,6 +34,8 @@ pub struct Node {
     pub operator_id: Option<OperatorId>,
     /// The checks hold only honest nodes to the protocol.
     pub is_honest: bool,
+    /// Returns whether a message is passed to the engine. Votes and batches in bulk bypass it.
+    pub inbound_filter: fn(&Message) -> bool,
     pub disk: Disk,
     /// The signing mark, which lies beside the keys and thus survives the loss of `disk`.
     pub mark: Option<SigningMark>,
@@ -49,6 +51,7 @@ impl Node {
             operator_id: is_operator.then(|| OperatorId::from_first_key(&keyring.public_key())),
             keyring,
             is_honest: true,
+            inbound_filter: |_| true,
             disk: Disk::default(),
             mark: Some(SigningMark::default()),
             clock_offset_ms: 0,

@@ -65,6 +65,9 @@ impl World {
         delivery: Delivery,
         message: &Message,
     ) -> bool {
+        if !(self.nodes[receiver].inbound_filter)(message) {
+            return false;
+        }
         let peer = self.nodes[sender].peer_id;
         let verdict =
             self.call_engine(receiver, |engine, now_ms| engine.handle_message(now_ms, peer, delivery, message));

@@ -201,3 +201,13 @@ fn inject_random_fault(network: &mut TestNetwork) {
         _ => network.nodes.iter_mut().for_each(|node| node.side = 0),
     }
 }
+
+#[test]
+fn certificate_from_the_keys_of_a_superseded_set_is_ignored() {
+    let mut network = TestNetwork::new(4, &[1; 4], 0..4);
+    let rival = network.make_block(GENESIS);
+    network.run_for((EPOCH_LENGTH + 2) * BLOCK_INTERVAL_MS);
+    let certificate = make_certificate(&network, rival, &[0, 1, 2, 3]);
+    assert_eq!(network.deliver(1, 0, Delivery::Gossip, &certificate), Verdict::Ignore);
+    assert_progress(&mut network, 6_000, "after the old certificate");
+}

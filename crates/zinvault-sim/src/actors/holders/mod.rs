@@ -13,6 +13,7 @@ use zinvault_ledger::records::{KeyedSignature, Signed};
 use zinvault_seal::Hash;
 
 use self::audits::Auditor;
+pub(crate) use self::sealing::commit_to_ticket;
 use self::sealing::{Sealer, Uplinks};
 use self::tickets::TicketCache;
 use crate::simulation::Actor;

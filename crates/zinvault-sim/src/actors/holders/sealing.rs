@@ -166,7 +166,7 @@ fn find_new_record(context: &HolderContext, volume: &Volume) -> Option<SealRecor
 }
 
 /// Makes the record of an upload ticket's volume commit to the ticket, in a tree whose other nodes are zero.
-fn commit_to_ticket(mut ticket: TicketProof, records: &mut [SealRecord]) -> Option<TicketProof> {
+pub(crate) fn commit_to_ticket(mut ticket: TicketProof, records: &mut [SealRecord]) -> Option<TicketProof> {
     if ticket.kind == TicketKind::Upload {
         let record = records.iter_mut().find(|record| record.volume_id == ticket.volume_id)?;
         let (position, leaf_count) = (ticket.proof.position, record.sealed_chunk_count);

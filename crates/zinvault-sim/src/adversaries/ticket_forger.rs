@@ -13,7 +13,7 @@ use crate::world::{NodeIndex, World};
 /// The most random chunks tried for one block.
 const MAX_ATTEMPT_COUNT: usize = 1_000;
 
-/// Replaces each of its own candidates by one whose refresh ticket is random bytes with a lower hash.
+/// Precedes each of its candidates by one whose refresh ticket is random bytes with a lower hash.
 pub struct TicketForger {
     index: NodeIndex,
 }
@@ -46,12 +46,13 @@ impl TicketForger {
 }
 
 impl Actor for TicketForger {
-    fn filter_action(&mut self, world: &mut World, index: NodeIndex, mut action: Action) -> Option<Action> {
-        if index == self.index
-            && let Action::Send { message, .. } | Action::Publish(message) = &mut action
+    fn filter_action(&mut self, world: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
+        let mut forged_action = (index == self.index).then(|| action.clone());
+        if let Some(Action::Send { message, .. } | Action::Publish(message)) = &mut forged_action
             && let Some(forged) = self.forge_candidate(world, message)
         {
             *message = forged;
+            world.perform_action(index, forged_action?);
         }
         Some(action)
     }

@@ -1,0 +1,139 @@
+//! Operators that share their keys, and the blocks that they can make without their engines.
+
+use std::sync::Arc;
+
+use zinvault_consensus::{ChainBlock, Message};
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::block::TicketKind;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
+use zinvault_ledger::state::State;
+use zinvault_ledger::transition::{BlockTemplate, build_block};
+use zinvault_ledger::voters::{VoterSet, sum_weights};
+use zinvault_seal::Hash;
+
+use crate::actors::commit_to_ticket;
+use crate::simulation::Actor;
+use crate::world::{NodeIndex, World, trust_batch};
+
+/// The operators on nodes `0..member_count`.
+#[derive(Debug, Clone, Copy)]
+pub struct Coalition {
+    pub member_count: usize,
+}
+
+/// A block on which the coalition can build.
+#[derive(Debug, Clone)]
+pub(super) struct Parent {
+    pub state: State,
+    pub witness: WitnessProof,
+}
+
+/// A block that members have both produced and witnessed.
+pub(super) struct OwnBlock {
+    pub message: Message,
+    pub as_parent: Parent,
+}
+
+impl Coalition {
+    /// Takes as many of `operator_count` equal founders as stay within `weight_share`, and at least one.
+    pub fn with_weight(operator_count: usize, weight_share: f64) -> Self {
+        Self { member_count: ((operator_count as f64 * weight_share + 1e-9) as usize).max(1) }
+    }
+
+    /// Returns whether node `index` is a member.
+    pub fn has_node(self, index: NodeIndex) -> bool {
+        index < self.member_count
+    }
+
+    pub(super) fn has_operator(self, world: &World, operator_id: &OperatorId) -> bool {
+        self.has_node(world.get_operator_index(operator_id))
+    }
+
+    fn compute_weight_share(self, world: &World, set: &VoterSet) -> f64 {
+        let members = set.voters.iter().filter(|voter| self.has_operator(world, &voter.operator_id));
+        sum_weights(members) as f64 / set.compute_total_weight() as f64
+    }
+
+    /// Finds the lowest rank at which a member witnesses the children of `parent`, and that member.
+    pub(super) fn find_best_witness(self, world: &World, parent: &State) -> Option<(u16, NodeIndex)> {
+        let witnesses = list_witnesses(parent.network_id(), parent.child_voters(), parent.height() + 1);
+        (0..).zip(witnesses.map(|voter| world.get_operator_index(&voter.operator_id))).find(|it| self.has_node(it.1))
+    }
+
+    /// Returns the template of the members' ticket that is due first, with its due time as the timestamp.
+    pub(super) fn run_lottery(self, world: &World, Parent { state, witness }: &Parent) -> Option<BlockTemplate> {
+        let member_ids = world.nodes[..self.member_count].iter().filter_map(|node| node.operator_id);
+        let tickets = world.content.seal_tickets(state, witness.compute_challenge(), member_ids).into_iter();
+        let templates = tickets.filter_map(|(producer_id, ticket)| {
+            let timestamp_ms = state.compute_due_ms(&producer_id, &ticket.compute_ticket(), witness.rank)?;
+            Some(BlockTemplate { parent_witness: Some(*witness), timestamp_ms, producer_id, ticket })
+        });
+        templates.min_by_key(|template| template.timestamp_ms)
+    }
+
+    /// Builds a block that omits every record but the one that its ticket needs, and witnesses it at the best rank.
+    pub(super) fn build_own_block(
+        self,
+        world: &World,
+        parent: &State,
+        mut template: BlockTemplate,
+    ) -> Option<OwnBlock> {
+        let operator_id = template.producer_id;
+        let keyring = &world.nodes[world.get_operator_index(&operator_id)].keyring;
+        let mut batches = Vec::new();
+        if template.ticket.kind == TicketKind::Upload {
+            let volume = parent.get_volume(template.ticket.volume_id)?;
+            let mut records = vec![SealRecord {
+                volume_id: volume.id,
+                prefix: volume.prefix,
+                sealed_chunk_count: volume.prefix.chunk_count,
+                previous_root: volume.find_replica(&operator_id)?.version.replica_root,
+                replica_root: Hash::ZERO,
+            }];
+            template.ticket = commit_to_ticket(template.ticket, &mut records)?;
+            let batch = SealBatch { operator_id, challenge: parent.latest_challenge(), records };
+            batches.push(trust_batch(Batch::Seals(batch.sign(parent.network_id(), keyring))));
+        }
+        let built = build_block(parent, template, batches, keyring).ok()?;
+        let (rank, witness_index) = self.find_best_witness(world, parent)?;
+        let digest = WitnessProof::compute_digest(parent.network_id(), &built.applied.state.tip_hash());
+        let witness = WitnessProof { rank, vrf: world.nodes[witness_index].keyring.prove_vrf(&digest) };
+        let message = Message::Block { block: Arc::new(built.block), witness };
+        Some(OwnBlock { message, as_parent: Parent { state: built.applied.state, witness } })
+    }
+}
+
+/// Measures a coalition's share of the final blocks and of the weight.
+pub struct ShareMeter {
+    coalition: Coalition,
+    block_count: u64,
+    max_weight_share: f64,
+}
+
+impl ShareMeter {
+    /// Also marks the members as dishonest, so that the checks do not hold them to the protocol.
+    pub fn new(world: &mut World, coalition: Coalition) -> Self {
+        world.nodes[..coalition.member_count].iter_mut().for_each(|node| node.is_honest = false);
+        Self { coalition, block_count: 0, max_weight_share: 0.0 }
+    }
+}
+
+impl Actor for ShareMeter {
+    fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        self.block_count += u64::from(self.coalition.has_operator(world, &block.header().producer_id));
+        let weight_share = self.coalition.compute_weight_share(world, block.state().voters());
+        self.max_weight_share = self.max_weight_share.max(weight_share);
+    }
+
+    fn finish_run(&mut self, world: &mut World) {
+        let figures = [
+            ("attacker_block_share", self.block_count as f64 / world.final_state.height().max(1) as f64),
+            ("attacker_weight_share", self.coalition.compute_weight_share(world, world.final_state.voters())),
+            ("attacker_max_weight_share", self.max_weight_share),
+        ];
+        world.metrics.extra_figures.extend(figures);
+    }
+}

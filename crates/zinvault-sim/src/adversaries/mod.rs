@@ -1,0 +1,15 @@
+//! Misbehaving operators, one kind of misbehaviour per actor. Their engines do everything else honestly.
+
+mod coalition;
+mod double_signer;
+mod grinder;
+mod junk_uploader;
+mod private_chain;
+mod ticket_forger;
+
+pub use self::coalition::{Coalition, ShareMeter};
+pub use self::double_signer::DoubleSigner;
+pub use self::grinder::Grinder;
+pub use self::junk_uploader::JunkUploader;
+pub use self::private_chain::PrivateChain;
+pub use self::ticket_forger::TicketForger;

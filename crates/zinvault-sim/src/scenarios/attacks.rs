@@ -1,0 +1,91 @@
+//! Networks in which a coalition of founders cheats.
+
+use rand::Rng;
+
+use super::{ScenarioOptions, build_filing_load, start_under_load};
+use crate::actors::{Fault, Load, RandomFaults};
+use crate::adversaries::{Coalition, DoubleSigner, Grinder, JunkUploader, PrivateChain, ShareMeter, TicketForger};
+use crate::baseline::{Conditions, run_baseline};
+use crate::checks::check_recovery;
+use crate::config::{Detail, WorldConfig};
+use crate::report::Metrics;
+use crate::simulation::Simulation;
+
+/// The factor by which a grinder's hardware exceeds an ordinary operator's, in the baseline.
+const GRINDER_SPEED_FACTOR: u64 = 10;
+
+/// A network under alternating peak and quiet, whose volumes are so small that sealed bytes soon outweigh the
+/// founders' starting weight.
+fn plan_share_attack(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Load, Coalition) {
+    let mut config = WorldConfig { detail: Detail::Bulk, ..options.build_config(seed, 30, 30) };
+    config.parameters.volume_bytes = 256 << 20;
+    let phase_ms = options.compute_duration_ms(&config, 1_000) / 8;
+    let load = build_filing_load(&config, (0..12).map(|index| (phase_ms, index % 2 == 0)));
+    let coalition = Coalition::with_weight(config.operator_count, options.attacker_weight.unwrap_or(0.2));
+    (config, load, coalition)
+}
+
+fn run_baseline_attack(config: &WorldConfig, load: &Load, coalition: Coalition, speed_factor: u64) -> Metrics {
+    let sealing_rate = zinvault_ledger::test_utils::build_profile(0).sealing_rate;
+    let (attacker_count, junk_rate) =
+        (coalition.member_count, coalition.member_count as u64 * sealing_rate * speed_factor);
+    run_baseline(config, load, &Conditions { attacker_count, junk_rate, ..Conditions::default() })
+}
+
+fn start_attack(config: WorldConfig, load: &Load, coalition: Coalition) -> Simulation {
+    let mut simulation = start_under_load(config, load);
+    let meter = ShareMeter::new(&mut simulation.world, coalition);
+    simulation.add_actor(meter);
+    simulation
+}
+
+fn finish_attack(mut simulation: Simulation, load: &Load) -> Metrics {
+    simulation.run_for(load.compute_duration_ms());
+    check_recovery(&mut simulation);
+    simulation.into_metrics()
+}
+
+pub(super) fn run_junk_mining(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let (config, load, coalition) = plan_share_attack(seed, options);
+    if options.baseline {
+        return run_baseline_attack(&config, &load, coalition, 1);
+    }
+    let mut simulation = start_attack(config, &load, coalition);
+    let peak_bytes_per_second = load.phases[0].1 * load.mean_file_bytes / 60;
+    simulation.add_actor(JunkUploader::new(coalition, peak_bytes_per_second, load.compute_duration_ms()));
+    let forger = TicketForger::new(&mut simulation.world, 0);
+    simulation.add_actor(forger);
+    finish_attack(simulation, &load)
+}
+
+pub(super) fn run_grinding(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let (config, load, coalition) = plan_share_attack(seed, options);
+    if options.baseline {
+        return run_baseline_attack(&config, &load, coalition, GRINDER_SPEED_FACTOR);
+    }
+    let mut simulation = start_attack(config, &load, coalition);
+    let grinder = Grinder::new(&mut simulation.world, coalition);
+    simulation.add_actor(grinder);
+    finish_attack(simulation, &load)
+}
+
+/// Under a third of the weight, the coalition also controls the network. From a third on, delays stay bounded, and
+/// honest nodes may halt but must not disagree.
+pub(super) fn run_double_signing(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let config = options.build_config(seed, 31, 31);
+    let duration_ms = options.compute_duration_ms(&config, 60);
+    let load = Load { phases: vec![(duration_ms, 20)], mean_file_bytes: 16_000, uploads_per_deal: 1 };
+    let coalition = Coalition::with_weight(config.operator_count, options.attacker_weight.unwrap_or(0.33));
+    let is_under_a_third = 3 * coalition.member_count < config.operator_count;
+    let mut simulation = start_attack(config, &load, coalition);
+    simulation.add_actor(DoubleSigner::new(coalition));
+    simulation.add_actor(PrivateChain(coalition));
+    if !is_under_a_third {
+        simulation.run_for(duration_ms);
+        return simulation.into_metrics();
+    }
+    let mean_gap_ms = simulation.world.random.random_range(20_000..200_000);
+    let faults = &[Fault::Partition, Fault::Partition, Fault::LossyLinks, Fault::Heal];
+    simulation.add_actor(RandomFaults::new(faults, mean_gap_ms, duration_ms));
+    finish_attack(simulation, &load)
+}

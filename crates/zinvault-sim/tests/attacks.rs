@@ -1,0 +1,47 @@
+//! Short runs of the attacks, beside plain EPoW where it has a counterpart.
+
+use zinvault_sim::report::{Property, Report};
+use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
+use zinvault_sim::sweep::run_seeds;
+
+fn run_on_ten_nodes(scenario: Scenario, seed_count: u64, options: ScenarioOptions) -> Report {
+    run_seeds(scenario, 0..seed_count, &ScenarioOptions { nodes: Some(10), blocks: Some(40), ..options }, |_| ())
+}
+
+fn run_baseline(scenario: Scenario) -> Report {
+    run_on_ten_nodes(scenario, 4, ScenarioOptions { baseline: true, ..ScenarioOptions::default() })
+}
+
+#[test]
+fn junk_loses_money_and_gains_no_weight() {
+    let report = run_on_ten_nodes(Scenario::JunkMining, 1, ScenarioOptions::default());
+    let (return_ratio, weight_share) =
+        (report.extra_figures["junk_return_ratio"], report.extra_figures["attacker_weight_share"]);
+    assert!(report.violations == 0 && (0.1..1.0).contains(&return_ratio) && weight_share < 0.22, "{report:#?}");
+}
+
+#[test]
+fn grinding_gains_no_weight_and_stops_no_receipt() {
+    let report = run_on_ten_nodes(Scenario::Grinding, 1, ScenarioOptions::default());
+    assert!(report.violations == 0 && report.extra_figures["attacker_max_weight_share"] < 0.22, "{report:#?}");
+}
+
+#[test]
+fn double_signing_under_a_third_neither_splits_nor_halts_the_chain() {
+    let report = run_on_ten_nodes(Scenario::DoubleSigning, 4, ScenarioOptions::default());
+    assert!(report.violations == 0 && !report.extra_figures.contains_key("halted_nodes"), "{report:#?}");
+}
+
+#[test]
+fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
+    let options = ScenarioOptions { attacker_weight: Some(0.49), ..ScenarioOptions::default() };
+    let report = run_on_ten_nodes(Scenario::DoubleSigning, 4, options);
+    assert!(report.violations == 0 && report.extra_figures["halted_nodes"] > 0.0, "{report:#?}");
+}
+
+#[test]
+fn plain_epow_yields_to_junk_erases_buried_blocks_and_strands_the_last_uploads() {
+    assert!(run_baseline(Scenario::JunkMining).extra_figures["attacker_block_share"] > 0.6);
+    assert_eq!(run_baseline(Scenario::Partition).violated_properties, [Property::Agreement]);
+    assert!(run_baseline(Scenario::LoadSwing).extra_figures["never_saved_fraction"] > 0.0);
+}
