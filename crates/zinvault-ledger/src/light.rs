@@ -82,7 +82,8 @@ impl TrustedVoters {
     /// Checks that `proof.header` is final.
     ///
     /// The proof's set is accepted if it is the trusted set or its announced successor, or if its signers hold more
-    /// than a third of the trusted weight: one of them is then honest, and it signed the set's hash.
+    /// than a third of the trusted weight: one of them is then honest, and it signed the set's hash. This also covers the
+    /// survivors of a restart after a lost quorum, whose set keeps its id.
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), ChainProofError> {
         self.verify_finality_with(proof, verify_signatures)
     }
@@ -100,7 +101,7 @@ impl TrustedVoters {
         let signer_keys: BTreeSet<_> =
             proof.certificate.list_signers(&proof.voters)?.iter().map(|voter| voter.signing_key).collect();
         let weight = sum_weights(self.voters.voters.iter().filter(|voter| signer_keys.contains(&voter.signing_key)));
-        if proof.voters.set_id != self.voters.set_id && weight > self.voters.compute_total_weight() / 3 {
+        if weight > self.voters.compute_total_weight() / 3 {
             return Ok(());
         }
         Err(ChainProofError::UntrustedVoters { set_id: proof.voters.set_id, trusted_set_id: self.voters.set_id })

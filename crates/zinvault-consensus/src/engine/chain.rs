@@ -10,6 +10,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::voters::{VoterSet, get_set_id};
 use zinvault_seal::Hash;
 
+use super::peers::VoterWeights;
 use super::tree::BlockTree;
 use crate::backend::Backend;
 use crate::config::EngineConfig;
@@ -44,6 +45,25 @@ impl<B: Backend> Chain<B> {
     pub fn find_voter_set(&self, set_id: u64) -> Option<&Arc<VoterSet>> {
         let state = self.tree.root().state();
         std::iter::once(state.voters()).chain(state.next_voters()).find(|voters| voters.set_id == set_id)
+    }
+
+    /// Collects the weights of the set that finalizes the root's children.
+    pub fn collect_voter_weights(&self) -> VoterWeights {
+        let state = self.tree.root().state();
+        let voters = state.child_voters();
+        let mut weights = VoterWeights {
+            set_id: voters.set_id,
+            quorum_weight: voters.compute_quorum_weight(),
+            ..VoterWeights::default()
+        };
+        for voter in &voters.voters {
+            if self.find_keyring(&voter.signing_key).is_some() {
+                weights.own_weight += voter.weight;
+            } else if let Some(operator) = state.get_operator(&voter.operator_id) {
+                weights.by_peer.insert(operator.keys.transport_key, voter.weight);
+            }
+        }
+        weights
     }
 
     /// Starts a finality component at the tree's root.

@@ -58,12 +58,12 @@ impl<B: Backend> Engine<B> {
                 FinalityAction::Publish(message) => self.actions.push_back(Action::Publish(Message::Finality(message))),
                 FinalityAction::Send { peer, message } => self.send_message(peer, Message::Finality(message)),
                 FinalityAction::SendToAnyPeer(message) => {
-                    if let Some(peer) = self.sample_voter_peer() {
+                    if let Some(peer) = self.peers.sample_voter() {
                         self.send_message(peer, Message::Finality(message));
                     }
                 }
                 FinalityAction::FetchBlock { block, peer } => {
-                    if let Some(peer) = peer.or_else(|| self.sample_voter_peer()) {
+                    if let Some(peer) = peer.or_else(|| self.peers.sample_voter()) {
                         self.request_voted_block(peer, block.hash);
                     }
                 }
@@ -87,13 +87,6 @@ impl<B: Backend> Engine<B> {
         let record = JournalRecord::Signer { mark: self.mark.clone(), rounds: self.stored_rounds.clone() };
         self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
         self.actions.push_back(Action::PersistMark(self.mark.clone()));
-    }
-
-    /// Draws a peer, and prefers one that votes.
-    fn sample_voter_peer(&mut self) -> Option<PeerId> {
-        let voter_weights = self.collect_voter_weights_by_peer();
-        let voter = self.peers.sample_peers(1, |peer, _| voter_weights.contains_key(peer)).pop();
-        voter.or_else(|| self.peers.sample_peers(1, |_, _| true).pop())
     }
 
     /// Finalizes the target of a verified `certificate`, if it is in the tree.
@@ -135,6 +128,9 @@ impl<B: Backend> Engine<B> {
         // This changes nothing if the certificate came from the finality component.
         self.finality.skip_to(self.now_ms, &self.chain, certificate, self.finalized.state.child_voters().clone());
         self.apply_reached_restart();
+        if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
+            self.peers.voter_weights = self.chain.collect_voter_weights();
+        }
         self.update_tip();
         let finalized_height = self.finalized_height();
         self.best_branch.retain(|block| block.header().height > finalized_height);

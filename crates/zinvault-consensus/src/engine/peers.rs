@@ -31,16 +31,39 @@ impl Peer {
     }
 }
 
+/// The weights of one voter set, by transport key.
+#[derive(Debug, Default)]
+pub(crate) struct VoterWeights {
+    pub set_id: u64,
+    pub quorum_weight: u64,
+    pub own_weight: u64,
+    pub by_peer: BTreeMap<PeerId, u64>,
+}
+
 /// The host's limit on connections bounds this table.
 #[derive(Debug)]
 pub(crate) struct Peers {
     pub by_id: BTreeMap<PeerId, Peer>,
+    pub voter_weights: VoterWeights,
     random_state: Hash,
 }
 
 impl Peers {
-    pub fn new(seed: Hash) -> Self {
-        Self { by_id: BTreeMap::new(), random_state: seed }
+    pub fn new(seed: Hash, voter_weights: VoterWeights) -> Self {
+        Self { by_id: BTreeMap::new(), voter_weights, random_state: seed }
+    }
+
+    /// Returns whether this node and the peers that have sent a status hold a quorum.
+    pub fn has_heard_quorum(&self) -> bool {
+        let VoterWeights { quorum_weight, own_weight, by_peer, .. } = &self.voter_weights;
+        let heard_peers = self.by_id.iter().filter(|(_, peer)| peer.status.is_some());
+        own_weight + heard_peers.filter_map(|(id, _)| by_peer.get(id)).sum::<u64>() >= *quorum_weight
+    }
+
+    /// Draws a peer, and prefers one that votes.
+    pub fn sample_voter(&mut self) -> Option<PeerId> {
+        let voters = self.by_id.keys().filter(|id| self.voter_weights.by_peer.contains_key(id)).copied().collect();
+        self.draw_distinct(1, voters).pop().or_else(|| self.sample_peers(1, |_, _| true).pop())
     }
 
     /// Draws an eligible peer from which no download has failed, or else takes the one whose failure is oldest.
@@ -51,8 +74,11 @@ impl Peers {
 
     /// Draws up to `count` distinct peers among those that satisfy `is_eligible`.
     pub fn sample_peers(&mut self, count: usize, is_eligible: impl Fn(&PeerId, &Peer) -> bool) -> Vec<PeerId> {
-        let mut eligible: Vec<_> =
-            self.by_id.iter().filter(|(id, peer)| is_eligible(id, peer)).map(|(id, _)| *id).collect();
+        let eligible = self.by_id.iter().filter(|(id, peer)| is_eligible(id, peer)).map(|(id, _)| *id).collect();
+        self.draw_distinct(count, eligible)
+    }
+
+    fn draw_distinct(&mut self, count: usize, mut eligible: Vec<PeerId>) -> Vec<PeerId> {
         (0..count.min(eligible.len()))
             .map(|_| {
                 self.random_state = hash_value("peer-sample", &self.random_state);

@@ -130,7 +130,7 @@ impl<B: Backend> Engine<B> {
             .list_candidates(self.tip)
             .filter(|(_, pending)| pending.is_complete() && pending.timestamp_ms() <= self.now_ms);
         let rival_count = rivals.count() as u64;
-        Some(self.tip_node().first_candidate_ms? + rival_count * self.timing.witness_timeout_ms)
+        (rival_count > 0).then_some(self.tip_node().first_candidate_ms? + rival_count * self.timing.witness_timeout_ms)
     }
 
     fn build_candidate(&self, production: &Production) -> Option<Arc<ChainBlock>> {

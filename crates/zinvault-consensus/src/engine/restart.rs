@@ -2,23 +2,46 @@
 
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
-use zinvault_ledger::transition::RestartError;
 
 use super::Engine;
 use super::chain::Chain;
+use super::restore::RestoreError;
 use super::tree::{BlockTree, TreeNode};
 use crate::backend::Backend;
+use crate::config::EngineConfig;
 use crate::storage::SigningMark;
 use crate::view::ChainPoint;
+
+/// If a configured restart has the tip of `state` as its base, returns the state on which the children build.
+pub(super) fn derive_restarted_state(config: &EngineConfig, state: &State) -> Result<Option<State>, RestoreError> {
+    let restart = config.restarts.iter().rfind(|restart| restart.base.hash == state.tip_hash());
+    let restarted_state = restart.map(|restart| state.remove_lost_operators(&restart.lost_operators));
+    restarted_state.transpose().map_err(|cause| RestoreError::Restart { height: state.height(), cause })
+}
+
+/// Fails if the final `state` is at or above the base of a restart, and still has the lost operators as voters.
+fn check_restarts_applied(config: &EngineConfig, state: &State) -> Result<(), RestoreError> {
+    let is_voter = |operator_id| state.voters().find_voter(operator_id).is_some();
+    let mut due_restarts = config.restarts.iter().filter(|restart| restart.base.height <= state.height());
+    match due_restarts.find(|restart| restart.lost_operators.iter().any(is_voter)) {
+        Some(restart) => Err(RestoreError::WrongRestartBase {
+            base_height: restart.base.height,
+            finalized_height: state.height(),
+            finalized_hash: state.tip_hash(),
+        }),
+        None => Ok(()),
+    }
+}
 
 impl<B: Backend> Chain<B> {
     /// If the root is the base of a configured restart, removes the lost operators from its state, drops all other
     /// blocks and returns `true`.
-    pub(super) fn apply_restart(&mut self) -> Result<bool, RestartError> {
+    pub(super) fn apply_restart(&mut self) -> Result<bool, RestoreError> {
         let root = self.tree.root();
         let base = root.block();
-        let Some(restart) = self.config.restarts.iter().rfind(|restart| restart.base == base) else { return Ok(false) };
-        let state = root.state().remove_lost_operators(&restart.lost_operators)?;
+        let Some(state) = derive_restarted_state(&self.config, root.state())? else {
+            return check_restarts_applied(&self.config, root.state()).map(|()| false);
+        };
         // The ranks have changed, so the old witness proof is void. Each survivor witnesses the base for itself, and its
         // rank delays its tickets as usual.
         let own_rank = self.find_witness_rank(state.voters(), base.height, usize::MAX).filter(|_| base.height > 0);

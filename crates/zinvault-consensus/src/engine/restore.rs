@@ -11,12 +11,14 @@ use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::RestartError;
+use zinvault_seal::Hash;
 
 use super::Engine;
 use super::chain::Chain;
 use super::finalize::{build_finality_proof, push_recent_block};
 use super::peers::Peers;
 use super::pool::Pool;
+use super::restart::derive_restarted_state;
 use super::sync::SyncState;
 use super::timing::Timing;
 use super::tree::{BlockTree, TreeNode, get_parent_ref};
@@ -26,13 +28,18 @@ use crate::config::EngineConfig;
 use crate::storage::{JournalRecord, SigningMark, StoredChain};
 use crate::view::ChainPoint;
 
-/// Why an engine cannot start. Apart from [`RestoreError::Restart`], emptying the chain store mends it.
+/// Why an engine cannot start.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
     #[error("the stored final block at height {height} does not apply: {cause}")]
     InvalidBlock { height: Height, cause: BlockError },
     #[error("the configured restart at height {height} is invalid: {cause}")]
     Restart { height: Height, cause: RestartError },
+    #[error(
+        "the base of the configured restart, at height {base_height}, is not this node's last final block \
+         {finalized_hash} at height {finalized_height}"
+    )]
+    WrongRestartBase { base_height: Height, finalized_height: Height, finalized_hash: Hash },
 }
 
 impl<B: Backend> Engine<B> {
@@ -56,7 +63,10 @@ impl<B: Backend> Engine<B> {
         let mut recent_final_blocks = VecDeque::new();
         for block in final_blocks {
             let height = block.stored.block.header().height;
-            let body = replay_block(&backend, root.state(), &block.stored)
+            // A final child of the base under the old set means a wrong base, which `apply_restart` reports below.
+            let restarted_state = derive_restarted_state(&config, root.state())?
+                .filter(|state| state.child_voters().compute_hash() == block.stored.block.header().voter_set_hash);
+            let body = replay_block(&backend, restarted_state.as_ref().unwrap_or(root.state()), &block.stored)
                 .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
             finality_proof = block.certificate.map(|certificate| build_finality_proof(&body, &certificate));
             root = TreeNode::from_block(body.clone(), block.stored.witness);
@@ -84,8 +94,7 @@ impl<B: Backend> Engine<B> {
         let finalized = root.point.clone();
         let tree = BlockTree::new(now_ms, root, &config.genesis.parameters);
         let mut chain = Chain { config, backend, tree, is_synced: false, now_ms };
-        let is_restarted =
-            chain.apply_restart().map_err(|cause| RestoreError::Restart { height: finalized.block.height, cause })?;
+        let is_restarted = chain.apply_restart()?;
         let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
         chain.restore_blocks(unfinalized_blocks);
@@ -95,6 +104,7 @@ impl<B: Backend> Engine<B> {
             chain.start_finality(certificate, has_mark.then(|| mark.vote.clone()), stored_rounds.as_deref().cloned());
 
         let signing_keys: Vec<_> = chain.config.keyrings.iter().map(Keyring::public_key).collect();
+        let peers = Peers::new(hash_value("peer-seed", &(now_ms, signing_keys)), chain.collect_voter_weights());
         let mut engine = Self {
             timing: Timing::new(chain.parameters()),
             sync: SyncState::new(chain.config.checkpoint.clone()),
@@ -115,7 +125,7 @@ impl<B: Backend> Engine<B> {
             production: None,
             mark,
             stored_rounds,
-            peers: Peers::new(hash_value("peer-seed", &(now_ms, signing_keys))),
+            peers,
             is_halted: false,
             now_ms,
             wake_ms: now_ms,

@@ -7,8 +7,6 @@ mod download;
 mod proofs;
 mod snapshot;
 
-use std::collections::BTreeMap;
-
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::TrustedVoters;
@@ -133,7 +131,7 @@ impl<B: Backend> Engine<B> {
         }
         // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
         let is_peer_ahead = claimed_height.is_some_and(|height| height > self.finalized_height() + 1);
-        if !is_peer_ahead && self.has_heard_quorum() {
+        if !is_peer_ahead && self.peers.has_heard_quorum() {
             return true;
         }
         let wait_ms = if is_peer_ahead { 2 * self.timing.download_timeout_ms } else { self.timing.download_timeout_ms };
@@ -142,24 +140,6 @@ impl<B: Backend> Engine<B> {
 
     fn get_sync_target(&self) -> Height {
         self.sync.proven_height().max(self.mark.finalized_height)
-    }
-
-    fn has_heard_quorum(&self) -> bool {
-        let voters = self.chain.tree.root().state().child_voters();
-        let own_voters = voters.voters.iter().filter(|voter| self.chain.find_keyring(&voter.signing_key).is_some());
-        let has_status = |peer: &PeerId| self.peers.by_id.get(peer).is_some_and(|peer| peer.status.is_some());
-        let peer_weights = self.collect_voter_weights_by_peer().into_iter().filter(|(peer, _)| has_status(peer));
-        let weight: u64 = peer_weights.map(|(_, weight)| weight).chain(own_voters.map(|voter| voter.weight)).sum();
-        weight >= voters.compute_quorum_weight()
-    }
-
-    /// Maps the transport key of each other voter to its weight.
-    pub(super) fn collect_voter_weights_by_peer(&self) -> BTreeMap<PeerId, u64> {
-        let state = self.chain.tree.root().state();
-        (state.child_voters().voters.iter())
-            .filter(|voter| self.chain.find_keyring(&voter.signing_key).is_none())
-            .filter_map(|voter| Some((state.get_operator(&voter.operator_id)?.keys.transport_key, voter.weight)))
-            .collect()
     }
 
     pub(super) fn get_unsynced_reason(&self) -> Option<UnsyncedReason> {

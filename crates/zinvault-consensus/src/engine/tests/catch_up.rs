@@ -1,0 +1,138 @@
+//! Nodes that come back with an old or empty disk, and peers that do not help.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS};
+use zinvault_ledger::test_utils::derive_account_id;
+
+use super::network::{ALL_NODES, Network, OBSERVER};
+use crate::message::TARGET_MESSAGE_LENGTH;
+use crate::{MemoryStore, Message, MessageError, Response, UnsyncedReason};
+
+fn restart_with_empty_disk(network: &mut Network, index: usize) {
+    network.nodes[index].store = MemoryStore::default();
+    network.start_nodes([index]);
+}
+
+#[test]
+fn node_with_an_empty_disk_signs_nothing_until_it_has_caught_up() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 14);
+    network.partition_at(2);
+    network.run_for(200);
+    (0..2).for_each(|index| restart_with_empty_disk(&mut network, index));
+    let mark = network.nodes[0].mark.clone();
+    network.run_for(30_000);
+    assert!(matches!(network.get_view(0).unsynced_reason, Some(UnsyncedReason::CatchingUp { .. })));
+    assert_eq!(network.nodes[0].mark, mark);
+
+    network.partition_at(0);
+    network.stop_nodes(5..ALL_NODES.end);
+    let height = network.get_view(2).tip.block.height;
+    network.wait_until_final(0..5, height + 2);
+    assert_eq!((network.nodes[0].installed_snapshot_count, network.rejections), (0, Vec::new()));
+}
+
+#[test]
+fn node_without_peers_is_never_synced() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.stop_nodes(ALL_NODES);
+    network.run_for(200);
+    network.start_nodes([0]);
+    network.run_for(60_000);
+    assert_eq!(network.get_view(0).unsynced_reason, Some(UnsyncedReason::WaitingForPeers));
+}
+
+#[test]
+fn node_without_a_mark_abstains_until_a_newer_certificate() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.stop_nodes(0..3);
+    network.run_for(2_000);
+    network.nodes[0].mark = None;
+    restart_with_empty_disk(&mut network, 0);
+    network.run_for(40_000);
+    let view = network.get_view(0);
+    assert!(view.is_synced() && view.is_abstaining && view.pause_reason.is_some());
+    assert!(network.nodes[0].mark.as_ref().is_none_or(|mark| mark.witness_height == 0));
+
+    network.start_nodes([1]);
+    network.wait_for_views(0..1, |view| !view.is_abstaining);
+    network.stop_nodes([1]);
+    network.wait_until_final(0..1, view.tip.block.height + 5);
+}
+
+#[test]
+fn peers_that_claim_a_long_chain_and_serve_nothing_do_not_block_sync() {
+    let mut network = Network::start();
+    network.filter = Box::new(|from, _, mut message| {
+        match &mut message {
+            Message::Status { status, .. } if from < 3 => status.finalized.height += 1_000_000,
+            Message::Response { .. } if from < 3 => return None,
+            _ => {}
+        }
+        Some(message)
+    });
+    network.wait_until_final(ALL_NODES, 15);
+    restart_with_empty_disk(&mut network, OBSERVER);
+    network.wait_for_views(ALL_NODES, |view| view.is_synced());
+    assert!(network.get_view(OBSERVER).finalized.block.height >= 15);
+    for _ in 0..300 {
+        network.run_for(50);
+        assert!(ALL_NODES.map(|index| network.get_view(index)).all(|view| view.is_synced()));
+    }
+}
+
+#[test]
+fn node_takes_a_verified_snapshot_when_peers_have_pruned_the_blocks() {
+    let mut network = Network::start();
+    let volume_id = network.upload_file(1);
+    network.wait_until_saved(ALL_NODES, volume_id);
+    network.partition_at(1);
+    network.wait_until_final(1..ALL_NODES.end, 40);
+    network.nodes.iter_mut().for_each(|node| node.store.prune_blocks(u64::MAX));
+    let mut corrupted_count = 0;
+    network.filter = Box::new(move |_, _, mut message| {
+        if let Message::Response { response, .. } = &mut message
+            && let Response::SnapshotBytes(bytes) = Arc::make_mut(response)
+            && corrupted_count < 2
+        {
+            corrupted_count += 1;
+            bytes[1_000 * corrupted_count] ^= 1;
+        }
+        Some(message)
+    });
+    network.wait_until_final(ALL_NODES, 42);
+    assert_eq!(network.nodes[0].installed_snapshot_count, 1);
+    assert!(matches!(network.rejections[..], [MessageError::Snapshot { .. }, MessageError::Snapshot { .. }]));
+
+    // The node restarts from the snapshot, and its vote is needed.
+    network.start_nodes([0]);
+    network.stop_nodes(5..ALL_NODES.end);
+    network.wait_until_final(0..5, 46);
+}
+
+#[test]
+fn block_larger_than_a_message_is_pulled_and_downloaded_in_parts() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 1);
+    network.stop_nodes([OBSERVER]);
+    network.filter = Box::new(|_, to, message| (to != 1 || !matches!(message, Message::Batch(_))).then_some(message));
+    let volume_id = network.chain.find_writable_volume().unwrap();
+    let mut body_length = 0;
+    for content in 0..3 {
+        let deal = network.chain.build_deal(derive_account_id(0), &[content]);
+        let deals = network.chain.acknowledge_deals(volume_id, vec![network.chain.sign_deal(deal); MAX_BATCH_RECORDS]);
+        let batch = network.chain.verify_batch(Batch::Deals(deals));
+        body_length += batch.encoded_length();
+        network.drive_node(0, |engine, now_ms| engine.submit_batch(now_ms, batch).unwrap());
+    }
+    assert!(body_length > TARGET_MESSAGE_LENGTH);
+    network.wait_until_final(0..OBSERVER, 10);
+    network.filter = Box::new(|_, _, message| (!matches!(message, Message::Batches { .. })).then_some(message));
+    network.start_nodes([OBSERVER]);
+    network.wait_until_final(ALL_NODES, 10);
+    let view = network.get_view(OBSERVER);
+    assert!(view.recent_blocks.iter().flat_map(|block| &block.applied.appended).any(|deals| deals.entries.len() == 3));
+}

@@ -1,0 +1,114 @@
+//! Progress with and without faults.
+
+use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::records::{AccountAction, ProvenKeys};
+use zinvault_ledger::test_utils::{derive_operator_id, derive_operator_keyring, derive_owner_keyring};
+
+use super::network::{ALL_NODES, Network, OBSERVER};
+use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT};
+use crate::{ChainView, MemoryStore, Message, PauseReason};
+
+fn get_last_interval_ms(view: &ChainView) -> u64 {
+    let [.., parent, tip] = view.recent_blocks.as_slice() else { return 0 };
+    tip.header().timestamp_ms - parent.header().timestamp_ms
+}
+
+#[test]
+fn lone_upload_on_an_idle_network_is_buried_at_full_pace_and_blocks_slow_again() {
+    let mut network = Network::start();
+    let idle_interval_ms = network.chain.genesis.parameters.idle_interval_ms();
+    network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
+    let volume_id = network.upload_file(0);
+    network.wait_until_saved(ALL_NODES, volume_id);
+    assert!(get_last_interval_ms(&network.get_view(0)) < idle_interval_ms);
+    network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
+    assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn dead_witnesses_and_lost_messages_only_cost_time() {
+    let mut network = Network::start();
+    network.loss_rate = 0.3;
+    let volume_id = network.upload_file(0);
+    network.wait_until_saved(ALL_NODES, volume_id);
+    network.stop_nodes(0..2);
+    network.wait_until_final(2..ALL_NODES.end, 30);
+    assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn node_without_gossip_follows_by_pulling() {
+    let mut network = Network::start();
+    network.filter = Box::new(|_, to, message| {
+        let is_pushed = matches!(message, Message::Batch(_) | Message::Candidate { .. } | Message::Finality(_));
+        (to != OBSERVER || !is_pushed).then_some(message)
+    });
+    let volume_id = network.upload_file(0);
+    network.wait_until_saved(ALL_NODES, volume_id);
+}
+
+#[test]
+fn partition_without_a_quorum_stalls_at_the_cap_and_the_reorg_loses_no_batch() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.partition_at(3);
+    network.run_for(2_000);
+    let volume_ids = [0, 3].map(|index| network.upload_file(index));
+    network.run_for(60_000);
+    for index in ALL_NODES {
+        let view = network.get_view(index);
+        let finalized_height = view.finalized.block.height;
+        assert!(finalized_height <= 4);
+        assert_eq!(view.tip.block.height, finalized_height + CONFIRMATION_DEPTH);
+        assert_eq!(view.pause_reason, Some(PauseReason::NoQuorum { finalized_height }));
+    }
+    assert_ne!(network.get_view(0).tip.block, network.get_view(3).tip.block);
+
+    network.partition_at(0);
+    volume_ids.into_iter().for_each(|volume_id| network.wait_until_saved(ALL_NODES, volume_id));
+    assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn network_recovers_from_power_losses_that_last_a_day() {
+    let mut network = Network::start();
+    for round in 1..=12 {
+        let height = network.get_view(0).tip.block.height;
+        network.wait_until_final(ALL_NODES, height + 1);
+        network.wait_for_views(0..1, |view| view.tip.block.height > view.finalized.block.height);
+        // Each loss strikes at another point of the finality round.
+        network.run_for(25 * round);
+        network.stop_nodes(ALL_NODES);
+        network.nodes.iter_mut().for_each(|node| node.store = node.durable_store.clone());
+        network.run_for(86_400_000);
+        network.start_nodes(ALL_NODES);
+    }
+    assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn all_operators_rotate_their_keys_and_a_new_node_follows_from_genesis() {
+    let mut network = Network::start();
+    let derive_new_keyring = |index| derive_operator_keyring(100 + index);
+    (0..OPERATOR_COUNT).for_each(|index| network.nodes[index].config.keyrings.push(derive_new_keyring(index)));
+    network.start_nodes(ALL_NODES);
+    network.wait_until_final(ALL_NODES, 2);
+    for index in 0..OPERATOR_COUNT {
+        let owner_id = AccountId::from_first_key(&derive_owner_keyring(index).public_key());
+        let keys = ProvenKeys::new(network.chain.state.network_id(), &derive_new_keyring(index), &owner_id);
+        network.chain.add_keyring(derive_new_keyring(index));
+        let action = AccountAction::RotateOperatorKeys { operator_id: derive_operator_id(index), keys };
+        let batch = network.chain.sign_account_action(owner_id, action);
+        network.drive_node(index, |engine, now_ms| engine.submit_batch(now_ms, batch).unwrap());
+    }
+    network.wait_until_final(ALL_NODES, 25);
+    (0..OPERATOR_COUNT).for_each(|index| network.nodes[index].config.keyrings = vec![derive_new_keyring(index)]);
+    network.start_nodes(ALL_NODES);
+    network.wait_until_final(ALL_NODES, 50);
+
+    // No founder's key signs any more, so the new node has to verify the handover between the two sets of keys.
+    network.nodes.iter_mut().for_each(|node| node.store.prune_blocks(u64::MAX));
+    network.nodes[OBSERVER].store = MemoryStore::default();
+    network.start_nodes([OBSERVER]);
+    network.wait_until_final(ALL_NODES, 52);
+}

@@ -1,0 +1,40 @@
+//! What the pool admits.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
+use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring};
+
+use super::probe::Probe;
+use super::start_chain;
+use crate::{Message, MessageError, Verdict};
+
+#[test]
+fn junk_records_cannot_fill_the_pool() {
+    let mut chain = start_chain();
+    let mut probe = Probe::start(&chain, Vec::new());
+    let network_id = *chain.state.network_id();
+    let sign_withdrawal = |account_index, amount| {
+        let action = AccountAction::Withdraw { amount, reference: "x".repeat(256) };
+        let record = AccountRecord { account_id: derive_account_id(account_index), nonce: 0, action };
+        record.sign(&network_id, &derive_account_keyring(account_index))
+    };
+    let mut deliver_record = |signed| probe.deliver_message(&Message::Batch(Arc::new(Batch::Account(signed))));
+
+    let unfunded_account_index = 1;
+    assert_eq!(deliver_record(sign_withdrawal(unfunded_account_index, 1)), Verdict::Ignore);
+    let mut forged = sign_withdrawal(0, 1);
+    forged.body.nonce = 1;
+    assert!(matches!(deliver_record(forged), Verdict::Reject(MessageError::Batch(_))));
+    // Each of these applies, although a block can take only one.
+    let verdicts: Vec<_> = (1..=200).map(|amount| deliver_record(sign_withdrawal(0, amount))).collect();
+    assert_eq!((&verdicts[0], &verdicts[199]), (&Verdict::Accept, &Verdict::Ignore));
+    assert!(probe.engine.get_pool_usage().byte_count <= 32 << 10);
+
+    let upload = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"file");
+    assert_eq!(probe.deliver_message(&Message::Batch(upload.to_shared())), Verdict::Accept);
+    let built = chain.produce_block(vec![upload, chain.verify_batch(Batch::Account(sign_withdrawal(0, 1)))]);
+    probe.deliver_block(&chain, &built, 0);
+    assert_eq!(probe.engine.get_pool_usage(), Default::default());
+}

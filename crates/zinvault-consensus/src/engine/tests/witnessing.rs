@@ -1,0 +1,150 @@
+//! When a witness signs, and when a producer issues its candidate.
+
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::records::{AccountAction, AuditDemand};
+use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id, derive_operator_keyring};
+use zinvault_ledger::transition::BuiltBlock;
+use zinvault_seal::Hash;
+
+use super::probe::{Probe, build_candidate_message, build_delayed_block};
+use super::{OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
+use crate::{Action, JournalRecord, LocalTicket, Message, StoreWrite, Verdict};
+
+/// Starts the engine of the witness of `rank` at `height`, which the voters of the tip's child must cover.
+fn start_witness(chain: &TestChain, height: Height, rank: usize) -> Probe {
+    let voter = list_witnesses(chain.state.network_id(), chain.state.child_voters(), height).nth(rank).unwrap();
+    Probe::start(chain, vec![chain.get_keyring(&voter.signing_key).clone()])
+}
+
+/// Returns the blocks for which a proof has left, and checks that the block and the mark were durable before.
+fn take_witnessed_hashes(probe: &mut Probe) -> Vec<Hash> {
+    let (mut journal_hashes, mut durable_hashes, mut witnessed_hashes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut marked_height = 0;
+    for action in probe.take_actions() {
+        match action {
+            Action::Persist(StoreWrite::Journal(JournalRecord::Block(stored))) => {
+                journal_hashes.push(stored.block.compute_hash())
+            }
+            Action::PersistMark(mark) => {
+                (durable_hashes, marked_height) = (journal_hashes.clone(), mark.witness_height)
+            }
+            Action::Publish(Message::Block { block, .. })
+            | Action::Send { message: Message::Block { block, .. }, .. } => {
+                assert!(durable_hashes.contains(&block.compute_hash()) && marked_height >= block.header().height);
+                witnessed_hashes.push(block.compute_hash());
+            }
+            _ => {}
+        }
+    }
+    witnessed_hashes.dedup();
+    witnessed_hashes
+}
+
+fn deliver_candidate(probe: &mut Probe, built: &BuiltBlock) -> Verdict {
+    probe.advance_to(built.block.header().timestamp_ms);
+    probe.deliver_message(&build_candidate_message(built))
+}
+
+#[test]
+fn witness_signs_one_candidate_when_its_rank_is_due() {
+    let chain = start_chain();
+    let mut probe = start_witness(&chain, 1, 2);
+    let first = build_delayed_block(&chain, 0);
+    deliver_candidate(&mut probe, &first);
+    probe.advance_to(probe.now_ms + 2 * WITNESS_TIMEOUT_MS - 1);
+    assert_eq!(take_witnessed_hashes(&mut probe), []);
+    probe.advance_to(probe.now_ms + 1);
+    assert_eq!(take_witnessed_hashes(&mut probe), [first.block.compute_hash()]);
+
+    deliver_candidate(&mut probe, &build_delayed_block(&chain, 1_000));
+    probe.advance_to(probe.now_ms + 10_000);
+    assert_eq!(take_witnessed_hashes(&mut probe), []);
+}
+
+#[test]
+fn witness_does_not_sign_after_a_lower_rank_has() {
+    let chain = start_chain();
+    let mut probe = start_witness(&chain, 1, 1);
+    let built = build_delayed_block(&chain, 0);
+    deliver_candidate(&mut probe, &built);
+    probe.deliver_block(&chain, &built, 0);
+    probe.advance_to(probe.now_ms + 10_000);
+    assert_eq!(take_witnessed_hashes(&mut probe), []);
+}
+
+#[test]
+fn witness_refuses_distant_timestamps_and_signs_no_candidate_before_its_timestamp() {
+    let chain = start_chain();
+    let mut probe = start_witness(&chain, 1, 0);
+    let [backdated, early, postdated] = [0, 10_000, 20_000].map(|delay_ms| build_delayed_block(&chain, delay_ms));
+    probe.advance_to(early.block.header().timestamp_ms - 300);
+    let verdicts = [&backdated, &postdated, &early].map(|built| probe.deliver_message(&build_candidate_message(built)));
+    assert_eq!(verdicts, [Verdict::Ignore, Verdict::Ignore, Verdict::Accept]);
+    probe.advance_to(probe.now_ms + 299);
+    assert_eq!(take_witnessed_hashes(&mut probe), []);
+    probe.advance_to(probe.now_ms + 1);
+    assert_eq!(take_witnessed_hashes(&mut probe), [early.block.compute_hash()]);
+}
+
+#[test]
+fn postdated_candidate_does_not_make_a_producer_yield() {
+    let chain = start_chain();
+    let mut templates: Vec<_> =
+        (0..OPERATOR_COUNT).map(|index| (index, chain.draw_ticket(derive_operator_id(index), None).unwrap())).collect();
+    templates.sort_by_key(|(_, template)| template.timestamp_ms);
+    let ((index, winner), (_, runner_up)) = (templates[0].clone(), templates[1].clone());
+    let mut probe = Probe::start(&chain, vec![derive_operator_keyring(index)]);
+    let parent_hash = chain.state.tip_hash();
+    probe.engine.submit_ticket(
+        probe.now_ms,
+        LocalTicket { parent_hash, challenge: parent_hash, proof: winner.ticket, seal_batch: None },
+    );
+    probe.advance_to(winner.timestamp_ms - 1);
+    assert_eq!(
+        probe.deliver_message(&build_candidate_message(&chain.build_block(runner_up, Vec::new()))),
+        Verdict::Accept
+    );
+    let is_candidate = |action: &Action| matches!(action, Action::Publish(Message::Candidate { .. }));
+    assert!(!probe.take_actions().iter().any(is_candidate));
+    probe.advance_to(winner.timestamp_ms);
+    assert!(probe.take_actions().iter().any(is_candidate));
+}
+
+#[test]
+fn witness_refuses_a_candidate_that_omits_a_long_gossiped_answer_near_its_deadline() {
+    let mut chain = start_chain();
+    let (account_id, volume_id) = (derive_account_id(0), chain.find_writable_volume().unwrap());
+    let upload = chain.build_upload(account_id, volume_id, b"a court filing");
+    let mut blocks = vec![chain.run_block(vec![upload])];
+    blocks.extend(chain.run_until(|state| state.get_volume(volume_id).unwrap().saved_prefix.deal_count == 1));
+    let [holder_id, ..] = chain.state.get_volume(volume_id).unwrap().holder_ids();
+    let demand = AccountAction::DemandAudit(AuditDemand { volume_id, holder_id, positions: Vec::new() });
+    blocks.push(chain.produce_block(vec![chain.sign_account_action(account_id, demand)]));
+    let answer = chain.perform_duties(holder_id, Hash::ZERO).remove(0);
+    let deadline_ms = chain.state.find_answer_deadline_ms(answer.batch()).unwrap();
+    while chain.state.ledger_time_ms() + 2 * chain.genesis.parameters.idle_interval_ms() < deadline_ms {
+        blocks.push(chain.produce_block(Vec::new()));
+    }
+
+    for (gossip_age_ms, is_refused) in [(0, false), (2_000, true)] {
+        let mut probe = start_witness(&chain, chain.state.height() + 1, 0);
+        // The blocks below carry proofs that the test made with this witness's key.
+        probe.engine.mark.witness_height = chain.state.height();
+        for built in &blocks {
+            built.batches.iter().for_each(|batch| drop(probe.deliver_message(&Message::Batch(batch.to_shared()))));
+            probe.deliver_block(&chain, built, 0);
+            probe.deliver_certificate(&chain, built);
+        }
+        let censoring = build_delayed_block(&chain, 2_000);
+        probe.advance_to(censoring.block.header().timestamp_ms - gossip_age_ms);
+        assert_eq!(probe.deliver_message(&Message::Batch(answer.to_shared())), Verdict::Accept);
+        deliver_candidate(&mut probe, &censoring);
+        let mut template = chain.run_lottery();
+        template.timestamp_ms = probe.now_ms + WITNESS_TIMEOUT_MS;
+        let complete = chain.build_block(template, vec![answer.clone()]);
+        deliver_candidate(&mut probe, &complete);
+        let expected = if is_refused { complete } else { censoring };
+        assert_eq!(take_witnessed_hashes(&mut probe), [expected.block.compute_hash()]);
+    }
+}
