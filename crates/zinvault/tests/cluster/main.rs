@@ -6,5 +6,6 @@ mod founders;
 mod harness;
 mod load;
 mod partition;
+mod repair;
 mod restart;
 mod round_trip;

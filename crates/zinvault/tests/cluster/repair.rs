@@ -1,0 +1,224 @@
+//! Saved files return to three copies after operators fail.
+
+use std::time::Instant;
+
+use serde_json::Value;
+use zinvault_client::config::write_toml_file;
+use zinvault_node::config::NodeConfig;
+
+use crate::harness::{Devnet, generate_content, list_files, parse_success, poll_until, wait_until};
+
+/// 15 minutes in the production profile.
+const REPAIR_DEADLINE_INTERVALS: u32 = 90;
+/// A voter set changes every 24 blocks.
+const HANDOVER_BLOCK_COUNT: u64 = 24 + 6;
+
+struct SavedFile {
+    content: Vec<u8>,
+    file_id: String,
+    holders: Vec<usize>,
+}
+
+/// Saves `file_count` files of about `size` bytes, in a few blocks.
+fn save_files(devnet: &Devnet, file_count: u64, size: usize) -> Vec<SavedFile> {
+    let start_upload = |seed| {
+        let content = generate_content(seed, size + seed as usize);
+        (devnet.start_upload(&content), content)
+    };
+    let uploads: Vec<_> = (0..file_count).map(start_upload).collect();
+    let wait_for_file = |(file_id, content): (String, _)| SavedFile {
+        holders: devnet.list_holders(&devnet.wait_for_receipt(&file_id)),
+        content,
+        file_id,
+    };
+    uploads.into_iter().map(wait_for_file).collect()
+}
+
+fn list_other_nodes(devnet: &Devnet, excluded: &[usize]) -> Vec<usize> {
+    (0..devnet.cluster.nodes.len()).filter(|index| !excluded.contains(index)).collect()
+}
+
+/// Asserts that `files` stay readable, and have three final copies outside `dead_nodes` by the deadline.
+#[track_caller]
+fn assert_repaired(devnet: &Devnet, files: &[SavedFile], dead_nodes: &[usize], failure_time: Instant) {
+    let mut degraded_files: Vec<&SavedFile> = files.iter().collect();
+    let timeout = devnet.get_intervals(REPAIR_DEADLINE_INTERVALS).saturating_sub(failure_time.elapsed());
+    wait_until("every file has three live copies", timeout, || {
+        degraded_files.retain(|file| {
+            devnet.assert_readable(&file.content);
+            devnet.get_holders(&file.file_id).iter().filter(|index| !dead_nodes.contains(index)).count() < 3
+        });
+        degraded_files.is_empty()
+    });
+    println!("repair was final {:.1} s after the failure", failure_time.elapsed().as_secs_f64());
+}
+
+/// Waits for a record that satisfies `is_match` on the chain of one node, and returns its block and the record.
+#[track_caller]
+fn wait_for_record(devnet: &Devnet, node_index: usize, is_match: impl Fn(&Value) -> bool) -> (Value, Value) {
+    let mut first_height = 1;
+    let result = poll_until(devnet.get_intervals(REPAIR_DEADLINE_INTERVALS), || {
+        for block in
+            (first_height..).map_while(|height| devnet.get_node_json(node_index, &format!("/v1/blocks/{height}")))
+        {
+            if let Some(record) = block["records"].as_array().unwrap().iter().find(|record| is_match(record)) {
+                return Some((block.clone(), record.clone()));
+            }
+            first_height += u64::from(block["finalized"] == true);
+        }
+        None
+    });
+    result.expect("no block has the expected record")
+}
+
+fn find_volume_id(devnet: &Devnet, file: &SavedFile) -> Value {
+    wait_for_record(devnet, file.holders[0], |record| record["file_id"] == file.file_id).1["volume_id"].clone()
+}
+
+fn check_mass_failure(devnet_options: &str, upload_rate: u64, killed_count: usize) {
+    let devnet = Devnet::start(devnet_options);
+    let duration_s = devnet.get_intervals(70).as_secs();
+    let bench = devnet.start_bench(&format!("--rate {upload_rate} --duration {duration_s}"));
+    let mut files = save_files(&devnet, 40, 50_000);
+    let mut dead_nodes = files[0].holders[..2].to_vec();
+    dead_nodes.extend(&list_other_nodes(&devnet, &files[0].holders)[..killed_count - 2]);
+    files.retain(|file| file.holders.iter().any(|index| !dead_nodes.contains(index)));
+
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&dead_nodes);
+    assert_repaired(&devnet, &files, &dead_nodes, failure_time);
+    let report = parse_success(bench.wait_with_output().unwrap()).remove(0);
+    println!("{report}");
+    assert_eq!(report["receipts"], report["uploads"]);
+}
+
+#[test]
+fn two_of_ten_operators_fail_under_load() {
+    check_mass_failure("--operators 10", 600, 2);
+}
+
+#[test]
+#[ignore = "long run"]
+fn a_tenth_of_thirty_operators_fail_at_peak_load() {
+    check_mass_failure("--operators 30 --clients 100", 20_000, 3);
+}
+
+#[test]
+#[ignore = "long run"]
+fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
+    check_mass_failure("--operators 30 --clients 100 --profile production", 20_000, 3);
+}
+
+/// The replacement can reach a holder only inside a minority, so its first seal record lands on a fork that loses.
+#[test]
+fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
+    let devnet = Devnet::start("--operators 10");
+    let files = save_files(&devnet, 1, 3_000_000);
+    let [dead_node, first_holder, second_holder] = files[0].holders[..] else { panic!("expected three holders") };
+    let other_nodes = list_other_nodes(&devnet, &files[0].holders);
+    let volume_id = find_volume_id(&devnet, &files[0]);
+    let wait_for_type = |node_index, record_type: &str| {
+        wait_for_record(&devnet, node_index, |record| record["type"] == record_type && record["volume_id"] == volume_id)
+    };
+
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&[dead_node]);
+    let dead_id = serde_json::to_value(devnet.cluster.nodes[dead_node].operator_id).unwrap();
+    wait_for_record(&devnet, other_nodes[0], |record| {
+        record["type"] == "audit_opened" && record["operator_id"] == dead_id && !record["demander"].is_null()
+    });
+    // The demand expires after 20 intervals. The holders must not be cut off for that long themselves.
+    std::thread::sleep(devnet.get_intervals(14));
+    devnet.partition_nodes(&[first_holder, second_holder], &other_nodes);
+    let (_, assignment) = wait_for_type(other_nodes[0], "repair_assigned");
+    let replacement = devnet.list_holders(&serde_json::json!({ "replicas": [assignment] }))[0];
+    let minority = [replacement, first_holder];
+    devnet.partition_nodes(&minority, &list_other_nodes(&devnet, &minority));
+    let (fork_block, _) = wait_for_type(replacement, "repair_completed");
+
+    devnet.heal_partition();
+    assert_repaired(&devnet, &files, &[dead_node], failure_time);
+    let final_block = devnet.get_node_json(other_nodes[0], &format!("/v1/blocks/{}", fork_block["height"])).unwrap();
+    assert_ne!(final_block["hash"], fork_block["hash"]);
+}
+
+#[test]
+fn receipts_continue_after_two_holders_and_then_two_more_operators_fail() {
+    let devnet = Devnet::start("--operators 10");
+    let files = save_files(&devnet, 1, 300_000);
+    let mut dead_nodes = files[0].holders[..2].to_vec();
+    let survivor = files[0].holders[2];
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&dead_nodes);
+    assert_repaired(&devnet, &files, &dead_nodes, failure_time);
+
+    let handover_height = devnet.get_tip_height(survivor) + HANDOVER_BLOCK_COUNT;
+    let timeout = devnet.get_intervals(5 * HANDOVER_BLOCK_COUNT as u32);
+    wait_until("the next voter set has taken over", timeout, || devnet.get_tip_height(survivor) >= handover_height);
+    dead_nodes.extend(&list_other_nodes(&devnet, &files[0].holders)[..2]);
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&dead_nodes[2..]);
+    devnet.save_file(&generate_content(100, 5000));
+    assert_repaired(&devnet, &files, &dead_nodes, failure_time);
+}
+
+#[test]
+fn a_stalled_ledger_still_gets_three_sealed_copies() {
+    let mut devnet = Devnet::start("--operators 8");
+    let files = save_files(&devnet, 1, 3_000_000);
+    let pack_prefix = format!("{}.", find_volume_id(&devnet, &files[0]));
+    let other_nodes = list_other_nodes(&devnet, &files[0].holders);
+    let (returning_node, dead_holders) = (other_nodes[0], &files[0].holders[..2]);
+    devnet.kill_nodes(&[dead_holders, &[returning_node]].concat());
+
+    let has_sealed_copy = |index: &&usize| {
+        list_files(&devnet.cluster.nodes[**index].replica_dir).iter().any(|path| {
+            path.file_name().unwrap().to_string_lossy().starts_with(&pack_prefix)
+                && path.metadata().is_ok_and(|metadata| metadata.len() >= files[0].content.len() as u64)
+        })
+    };
+    wait_until("two more operators have sealed copies", devnet.get_intervals(REPAIR_DEADLINE_INTERVALS), || {
+        devnet.assert_readable(&files[0].content);
+        other_nodes.iter().filter(has_sealed_copy).count() >= 2
+    });
+
+    let return_time = Instant::now();
+    devnet.restart_nodes(&[returning_node]);
+    assert_repaired(&devnet, &files, dead_holders, return_time);
+}
+
+/// Restarts `indices` one at a time with a disk quota of `quota_bytes`.
+fn set_disk_quota(devnet: &mut Devnet, indices: &[usize], quota_bytes: Option<u64>) {
+    for &index in indices {
+        devnet.kill_nodes(&[index]);
+        let mut config = NodeConfig::read_file(&devnet.cluster.nodes[index].config).unwrap();
+        config.storage.disk_quota_bytes = quota_bytes;
+        write_toml_file(&devnet.cluster.nodes[index].config, &config).unwrap();
+        devnet.restart_nodes(&[index]);
+        let is_synced = || devnet.get_node_json(index, "/v1/status").is_some_and(|status| status["synced"] == true);
+        wait_until("the restarted node is synced", devnet.get_intervals(30), is_synced);
+    }
+}
+
+#[test]
+fn full_disks_get_no_repairs_refuse_uploads_and_serve_reads() {
+    let mut devnet = Devnet::start("--operators 7");
+    let files = save_files(&devnet, 1, 300_000);
+    let other_nodes = list_other_nodes(&devnet, &files[0].holders);
+    set_disk_quota(&mut devnet, &other_nodes[1..], Some(1));
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&files[0].holders[..1]);
+    assert_repaired(&devnet, &files, &files[0].holders[..1], failure_time);
+    let holders = devnet.get_holders(&files[0].file_id);
+    assert!(holders.contains(&other_nodes[0]), "the holders are {holders:?}");
+
+    set_disk_quota(&mut devnet, &holders, Some(1));
+    let balance = devnet.get_balance();
+    let file_id = devnet.start_upload(&generate_content(100, 5000));
+    assert!(devnet.poll_receipt(&file_id, devnet.get_intervals(20)).is_none());
+    assert_eq!(devnet.get_balance(), balance);
+    devnet.assert_readable(&files[0].content);
+
+    set_disk_quota(&mut devnet, &holders, None);
+    devnet.wait_for_receipt(&file_id);
+}
