@@ -25,8 +25,8 @@ use super::settings::{Layout, Settings};
 /// What each account can pay for, and what even three operators can hold.
 const FUNDED_BYTES: u64 = 200 << 30;
 const FUNDED_FILE_COUNT: u64 = 100_000_000;
-/// The rate that each operator declares. All of them share one machine.
-const SEALING_RATE: u64 = 4 << 20;
+/// The rate that each operator declares for one sealing round. Admission control uses it until sealing is late.
+const SEALING_RATE: u64 = 96 << 20;
 
 /// Creates the network, and returns its description without pids.
 pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
@@ -34,8 +34,9 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     settings.check_port_range()?;
     let delay_seed = rand::random::<u32>().into();
     let node_indices = (0..settings.operators + settings.observers).into_par_iter();
-    let (nodes, founders): (Vec<_>, Vec<_>) =
-        node_indices.map(|index| create_node(layout, settings, index, delay_seed)).collect::<Result<_>>()?;
+    let (nodes, founders): (Vec<_>, Vec<_>) = node_indices
+        .map(|index| create_node(layout, settings, index, delay_seed, parameters.seal_rounds))
+        .collect::<Result<_>>()?;
     let (clients, account_keys): (Vec<_>, Vec<_>) =
         (0..settings.clients).into_par_iter().map(|index| create_client(layout, index)).collect::<Result<_>>()?;
     let gateways = (0..settings.gateways).map(|index| create_gateway(layout, settings, index, &clients));
@@ -101,6 +102,7 @@ fn create_node(
     settings: &Settings,
     index: u16,
     delay_seed: u64,
+    seal_rounds: u64,
 ) -> Result<(NodeInfo, Option<Founder>)> {
     let directory = layout.member_directory("node", index);
     let (http_address, p2p_address) = settings.get_node_addresses(index);
@@ -136,7 +138,7 @@ fn create_node(
                 p2p_address: p2p_address.to_string(),
                 url: process.url.clone(),
                 capacity_bytes: FUNDED_BYTES,
-                sealing_rate: SEALING_RATE,
+                sealing_rate: SEALING_RATE / seal_rounds,
             },
         }),
     };
