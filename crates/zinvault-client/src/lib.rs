@@ -17,11 +17,13 @@
 mod account;
 pub mod archive;
 pub mod atomic_file;
+mod audit;
 mod chain;
 mod client;
 pub mod config;
 mod error;
 mod file_status;
+mod history;
 pub mod key_file;
 mod lookup;
 mod network;
@@ -33,10 +35,12 @@ mod upload;
 pub mod wire;
 
 pub use account::{AccountKey, AccountStatus};
+pub use audit::{AuditVerdict, CopyAudit, FileAudit};
 pub use chain::{read_checkpoint, write_checkpoint};
 pub use client::Client;
 pub use error::{ClientError, SetupError};
 pub use file_status::{FileDeal, FileState, FileStatus, ReplicaStatus};
+pub use history::{FileHistory, HistoryDeal, HistoryEvent};
 pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;

@@ -11,6 +11,7 @@ pub mod deal;
 pub mod error;
 pub mod genesis;
 pub mod header;
+pub mod history;
 pub mod ids;
 pub mod light;
 pub mod lottery;

@@ -57,7 +57,7 @@ impl Node {
             seal_rounds: genesis.parameters.seal_rounds(),
             cache_bytes: DEFAULT_CACHE_BYTES,
         })?);
-        let catalog = Catalog::open(&config.data_dir.join("index"), replicas.clone(), &genesis)?;
+        let catalog = Catalog::open(&config.data_dir, replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,

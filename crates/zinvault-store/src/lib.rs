@@ -6,6 +6,7 @@
 pub mod chain;
 pub mod durable;
 mod error;
+pub mod history;
 pub mod index;
 pub mod replica;
 pub mod staging;

@@ -12,6 +12,7 @@
 mod chain;
 mod error;
 mod files;
+mod history;
 pub mod server;
 mod state;
 mod submit;
@@ -22,6 +23,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain::*;
 pub use error::*;
 pub use files::*;
+pub use history::*;
 pub use state::*;
 pub use submit::*;
 pub use upload::*;
@@ -61,6 +63,8 @@ define_routes! {
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+    "/rpc/v1/history": HistoryRequest => HistoryResponse, 4;
+    "/rpc/v1/chunk-proofs": ChunkProofRequest => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/state": StateRequest => StateResponse, 32;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

@@ -51,6 +51,7 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/files/{file_id}", get(read::get_file))
         .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
         .route("/v1/files/{file_id}/status", get(status::get_file_status))
+        .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))
         .route("/v1/status", get(status::get_gateway_status))
         .method_not_allowed_fallback(reject_method)

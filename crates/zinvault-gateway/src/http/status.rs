@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use serde_json::{Value, json};
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountStatus, FileDeal, FileState, FileStatus};
+use zinvault_client::{AccountStatus, FileDeal, FileHistory, FileState, FileStatus};
 
 use super::Services;
 use super::extract::{FileIdParameter, authenticate_account};
@@ -30,6 +30,13 @@ pub(super) async fn get_file_status(
         status.progress = pending_upload.map(|upload| upload.get_progress());
     }
     Ok(Json(status))
+}
+
+pub(super) async fn get_file_history(
+    State(services): State<Arc<Services>>,
+    FileIdParameter(file_id): FileIdParameter,
+) -> Result<Json<FileHistory>, WireError> {
+    Ok(Json(services.client.get_file_history(file_id, None).await?))
 }
 
 pub(super) async fn get_account(

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use zinvault_net::Protocol;
 
+pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
 use crate::transfer::{serve_protocol, serve_volumes};
 

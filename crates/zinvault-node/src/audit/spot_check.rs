@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_client::wire::ChunkProofRequest;
 use zinvault_consensus::duties::audit::SpotCheck;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
-use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::BadChunkReport;
 use zinvault_net::Protocol;
 use zinvault_seal::content::Subtree;
@@ -15,14 +14,6 @@ use zinvault_store::replica::ReplicaStore;
 
 use crate::transfer::{PeerError, Refusal, send_request};
 use crate::{NodeContext, run_blocking};
-
-/// Asks a holder for one [`ChunkProof`] for each of `positions`.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct ProofRequest {
-    volume_id: VolumeId,
-    version: ReplicaVersion,
-    positions: Vec<u64>,
-}
 
 /// Why a holder failed a check.
 pub(super) struct CheckFailure {
@@ -38,7 +29,7 @@ impl From<PeerError> for CheckFailure {
 }
 
 /// Answers `request` from the replica store.
-pub(super) fn build_proofs(replicas: &ReplicaStore, request: ProofRequest) -> Result<Vec<ChunkProof>, Refusal> {
+pub(crate) fn build_proofs(replicas: &ReplicaStore, request: ChunkProofRequest) -> Result<Vec<ChunkProof>, Refusal> {
     if request.positions.len() > MAX_DEMAND_POSITIONS {
         return Err(Refusal::TooLarge);
     }
@@ -49,7 +40,7 @@ pub(super) fn build_proofs(replicas: &ReplicaStore, request: ProofRequest) -> Re
 /// Requests the proofs of `check` from `peer`, and verifies them.
 pub(super) async fn run_check(context: &NodeContext, peer: PublicKey, check: SpotCheck) -> Result<(), CheckFailure> {
     let request =
-        ProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
+        ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
     let timeout = Duration::from_millis(check.get_timeout_ms(context.parameters()));
     let proofs: Vec<ChunkProof> = send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?;
     if !check.matches_proofs(&proofs) {

@@ -14,6 +14,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::{Subtree, count_segments};
 use zinvault_store::StoreResult;
+use zinvault_store::history::HistoryStore;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 
@@ -27,9 +28,10 @@ pub(super) struct IndexedState {
     reset_count: u64,
 }
 
-/// The file index together with the copies that it points into.
+/// The file index together with the copies that it points into and their histories.
 pub struct Catalog {
     pub(super) index: FileIndex,
+    pub(super) history: HistoryStore,
     pub(super) replicas: Arc<ReplicaStore>,
     /// Every block up to this height was processed without an error. The index's cursor follows it after a sync.
     pub(super) processed_height: AtomicU64,
@@ -37,21 +39,29 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Opens or creates the index in `index_directory`, and indexes the founding deals.
-    pub fn open(index_directory: &Path, replicas: Arc<ReplicaStore>, genesis: &Genesis) -> StoreResult<Self> {
-        let index = FileIndex::open(index_directory)?;
+    /// Opens or creates the index and the histories in `data_directory`, and indexes the founding deals.
+    pub fn open(data_directory: &Path, replicas: Arc<ReplicaStore>, genesis: &Genesis) -> StoreResult<Self> {
+        let index = FileIndex::open(&data_directory.join("index"))?;
+        let history = HistoryStore::open(&data_directory.join("history"))?;
         for deals in genesis.list_founding_deals() {
             if !index.list_gaps(deals.volume_id, deals.prefix.deal_count).is_empty() {
                 index.insert(deals.volume_id, 0, &list_keys(&deals.entries))?;
             }
         }
-        Ok(Self { processed_height: index.get_height().into(), index, replicas, indexed: watch::Sender::new(None) })
+        Ok(Self {
+            processed_height: index.get_height().into(),
+            index,
+            history,
+            replicas,
+            indexed: watch::Sender::new(None),
+        })
     }
 
     /// Makes the stored proofs durable, and then the index with its cursor.
     pub(super) fn flush(&self) -> StoreResult<()> {
         let height = self.processed_height.load(Ordering::SeqCst);
         self.replicas.sync()?;
+        self.history.sync()?;
         self.index.set_height(height);
         self.index.flush()
     }

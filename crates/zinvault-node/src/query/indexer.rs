@@ -1,4 +1,4 @@
-//! Follows final blocks: indexes their deals, and stores the proofs of their `Saved` outcomes with this node's copies.
+//! Follows final blocks: indexes their deals, and stores the proofs of their outcomes for this node's volumes.
 //!
 //! A disk error never stops the node. The cursor stays at the block that failed, which is retried.
 
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zinvault_consensus::ChainView;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::history::build_history_proofs;
+use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_ledger::transition::build_saved_proofs;
 use zinvault_store::StoreResult;
@@ -62,7 +63,7 @@ fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height:
 /// Skips a block that the node does not have. Its deals and proofs then come from peers.
 fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> StoreResult<()> {
     let process_results = |appended: &[AppendedDeals], outcomes: &[Outcome]| {
-        let stored = store_saved_proofs(context, view, height, outcomes);
+        let stored = store_proofs(context, view, height, outcomes);
         let insert_deals = |deals: &AppendedDeals| {
             context.catalog.insert_entries(deals.volume_id, deals.first_deal_index, &deals.entries)
         };
@@ -74,22 +75,41 @@ fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> Sto
     context.chain_store.read_block(height)?.map_or(Ok(()), |record| process_results(&record.appended, &record.outcomes))
 }
 
-fn store_saved_proofs(
-    context: &NodeContext,
-    view: &ChainView,
-    height: Height,
-    outcomes: &[Outcome],
-) -> StoreResult<()> {
-    let (replicas, Some(operator_id)) = (&context.replicas, &context.operator_id) else { return Ok(()) };
-    let stored_volume_ids = replicas.list_volumes();
+/// Decides for which volumes the node keeps proofs.
+pub(super) struct KeptVolumes<'a> {
+    context: &'a NodeContext,
+    view: &'a ChainView,
+    stored_volume_ids: Vec<VolumeId>,
+}
+
+impl<'a> KeptVolumes<'a> {
+    pub(super) fn new(context: &'a NodeContext, view: &'a ChainView) -> Self {
+        Self { context, view, stored_volume_ids: context.replicas.list_volumes() }
+    }
+
+    /// Returns whether the node has a copy of the volume or is assigned one.
+    fn is_held(&self, volume_id: VolumeId) -> bool {
+        let assignment = self.view.tip.state.get_volume(volume_id).zip(self.context.operator_id);
+        assignment.is_some_and(|(volume, operator_id)| volume.find_replica(&operator_id).is_some())
+            || self.stored_volume_ids.binary_search(&volume_id).is_ok()
+    }
+
+    pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
+        self.context.config.storage.archive || self.is_held(volume_id)
+    }
+}
+
+/// A failure for one volume does not keep the proofs of the others from being stored.
+fn store_proofs(context: &NodeContext, view: &ChainView, height: Height, outcomes: &[Outcome]) -> StoreResult<()> {
+    let kept_volumes = KeptVolumes::new(context, view);
     let mut result = Ok(());
     for proof in build_saved_proofs(height, outcomes) {
-        let volume_id = proof.saved.volume_id;
-        let is_assigned =
-            view.tip.state.get_volume(volume_id).is_some_and(|volume| volume.find_replica(operator_id).is_some());
-        if is_assigned || stored_volume_ids.binary_search(&volume_id).is_ok() {
-            result = result.and(replicas.add_saved_proofs(volume_id, &[proof]));
+        if kept_volumes.is_held(proof.saved.volume_id) {
+            result = result.and(context.replicas.add_saved_proofs(proof.saved.volume_id, &[proof]));
         }
+    }
+    for (volume_id, proof) in build_history_proofs(height, outcomes, |volume_id| kept_volumes.has_history(volume_id)) {
+        result = result.and(context.catalog.history.add_proofs(volume_id, [proof]));
     }
     result
 }

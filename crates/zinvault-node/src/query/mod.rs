@@ -7,6 +7,7 @@ mod backfill;
 mod catalog;
 mod deals;
 mod events;
+mod history_sync;
 mod index_copy;
 mod indexer;
 mod peer_protocol;
@@ -45,6 +46,7 @@ pub fn spawn(context: &Arc<NodeContext>) {
     context.spawn_service("index-flush", indexer::flush_periodically(context.clone()));
     context.spawn_service("index-compaction", indexer::compact_periodically(context.clone()));
     context.spawn_service("index-backfill", backfill::fill_gaps(context.clone()));
+    context.spawn_service("history-sync", history_sync::sync_histories(context.clone()));
     context.spawn_service("index-server", peer_protocol::serve_requests(context.clone()));
 }
 

@@ -1,4 +1,4 @@
-//! Requests for data that any node has and that a volume's holders could not supply.
+//! Requests between nodes for what they derive from blocks that the requester does not have.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_net::{MAX_BODY_LENGTH, Protocol};
 
+use super::history_sync::{HistorySyncRequest, answer_sync_request};
 use super::index_copy::{ShardRequest, scan_shard};
 use super::proof_recovery::scan_blocks;
 use crate::{NodeContext, run_blocking};
@@ -25,6 +26,8 @@ pub(super) enum PeerRequest {
     IndexShard(ShardRequest),
     /// The response is a list of the volume's `SavedProof`s in one page of retained blocks.
     SavedProofs { volume_id: VolumeId, first_height: Height },
+    /// The response is a list of `HistoryProof`s.
+    History(HistorySyncRequest),
 }
 
 /// Answers one request at a time, which bounds what peers can make the disk do.
@@ -42,6 +45,7 @@ pub(super) async fn serve_requests(context: Arc<NodeContext>) -> anyhow::Result<
 fn answer_request(context: &NodeContext, body: &[u8]) -> Option<Vec<u8>> {
     Some(match codec::decode(body, MAX_REQUEST_LENGTH).ok()? {
         PeerRequest::IndexShard(request) => codec::encode(&scan_shard(&context.catalog.index, request)?),
+        PeerRequest::History(request) => codec::encode(&answer_sync_request(&context.catalog.history, request)?),
         PeerRequest::SavedProofs { volume_id, first_height } => {
             codec::encode(&scan_blocks(&context.chain_store, volume_id, first_height)?)
         }

@@ -136,7 +136,7 @@ impl<'a> Prover<'a> {
         Ok(HeaderProof { header: self.read_header(height)?.header, history_path: self.build_history_path(height)? })
     }
 
-    fn check_final(&self, height: Height) -> Result<(), WireError> {
+    pub(super) fn check_final(&self, height: Height) -> Result<(), WireError> {
         let final_heights = 1..=self.anchor.header.height;
         if final_heights.contains(&height) {
             return Ok(());

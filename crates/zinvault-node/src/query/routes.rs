@@ -6,14 +6,18 @@ use std::time::Duration;
 use axum::Router;
 use zinvault_client::wire::server::RouterExt;
 use zinvault_client::wire::*;
+use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_store::StoreResult;
 
 use super::catalog::list_locations;
+use super::history_sync::take_page;
+use super::indexer::KeptVolumes;
 use super::proofs::Prover;
 use super::{QueryService, events};
 use crate::NodeContext;
 use crate::context::report_store_error;
+use crate::transfer::Refusal;
 
 type Service = Arc<QueryService>;
 
@@ -28,6 +32,8 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_lookup)
         .route_request(handle_deals)
         .route_request(handle_segment)
+        .route_request(handle_history)
+        .route_request(handle_chunk_proofs)
 }
 
 async fn handle_tip(service: Service, request: TipRequest) -> Result<TipResponse, WireError> {
@@ -116,6 +122,36 @@ fn read_own_segment(context: &NodeContext, request: SegmentRequest) -> StoreResu
         return Ok(segment);
     }
     catalog.read_segment(&catalog.search_unindexed_deals(&view.finalized.state, &file_id)?, &file_id, segment_index)
+}
+
+async fn handle_history(service: Service, request: HistoryRequest) -> Result<HistoryResponse, WireError> {
+    let (context, HistoryRequest { volume_id, after }) = (service.context.clone(), request);
+    if !KeptVolumes::new(&context, &*context.require_synced()?).has_history(volume_id) {
+        return Err(WireError::new(ErrorCode::NotFound, format!("this node keeps no history of volume {volume_id}")));
+    }
+    let prove_events = move |prover: Prover<'_>| {
+        let proofs = take_page(context.catalog.history.read_history(volume_id).map_err(report_store_error)?, after);
+        let heights: Vec<_> = proofs
+            .iter()
+            .map(|proof| proof.position.height)
+            .take_while(|&height| prover.check_final(height).is_ok())
+            .collect();
+        let HeaderProofResponse { anchor, headers } = prover.prove_headers(&heights)?;
+        Ok(HistoryResponse { anchor, events: proofs.into_iter().zip(headers).collect() })
+    };
+    run_prover(&service, prove_events).await
+}
+
+async fn handle_chunk_proofs(service: Service, request: ChunkProofRequest) -> Result<Vec<ChunkProof>, WireError> {
+    service.context.require_synced()?;
+    let prove_chunks = move |service: &QueryService| {
+        crate::audit::build_proofs(&service.context.replicas, request).map_err(|refusal| match refusal {
+            Refusal::NotStored => WireError::new(ErrorCode::NotFound, refusal),
+            Refusal::Unreadable => WireError::new(ErrorCode::Unavailable, refusal),
+            Refusal::TooLarge => WireError::new(ErrorCode::BadRequest, refusal),
+        })
+    };
+    service.run_query(prove_chunks).await
 }
 
 async fn run_prover<T: Send + 'static>(

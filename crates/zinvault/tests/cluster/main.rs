@@ -4,6 +4,7 @@ mod bad_input;
 mod file_index;
 mod founders;
 mod harness;
+mod history;
 mod load;
 mod partition;
 mod repair;

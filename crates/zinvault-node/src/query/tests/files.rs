@@ -28,7 +28,7 @@ impl Holder {
     fn new() -> Self {
         let (chain, directory) = (TestChain::new(Parameters::dev(), 7, 2), tempfile::tempdir().unwrap());
         let replicas = open_store(directory.path(), DEFAULT_CACHE_BYTES).into();
-        let catalog = Catalog::open(&directory.path().join("index"), replicas, &chain.genesis).unwrap();
+        let catalog = Catalog::open(directory.path(), replicas, &chain.genesis).unwrap();
         Self { volume_id: chain.find_writable_volume().unwrap(), chain, catalog, _directory: directory }
     }
 

@@ -1,6 +1,8 @@
 //! The commands of an account holder or a reader.
 
 mod account;
+mod audit;
+mod history;
 mod listing;
 mod put;
 mod read;
@@ -26,6 +28,10 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Show the state of the network or of one file.
     Status(status::StatusArguments),
+    /// Show a file's deal, seals, audits and repairs, each proven against the ledger.
+    History(history::DealArguments),
+    /// Check random chunks of each holder's sealed copy of a file.
+    Audit(audit::Arguments),
     /// Save the latest verified checkpoint, for `verify --checkpoint`.
     Checkpoint(status::CheckpointArguments),
     /// List the files in the account's manifests.
@@ -59,6 +65,8 @@ impl Command {
             Self::Get(arguments) => read::get_file(arguments, output).await,
             Self::Verify(arguments) => verify::verify_receipt(arguments, output),
             Self::Status(arguments) => status::show_status(arguments, output).await,
+            Self::History(arguments) => history::show_history(arguments, output).await,
+            Self::Audit(arguments) => audit::audit_file(arguments, output).await,
             Self::Checkpoint(arguments) => status::save_checkpoint(arguments, output).await,
             Self::Ls(arguments) => listing::list_files(arguments, output).await,
             Self::Restore(arguments) => listing::restore_files(arguments, output).await,

@@ -1,0 +1,130 @@
+//! A client's own check of a file's sealed copies: random chunks, verified against each holder's recorded root.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use serde::Serialize;
+use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
+use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{AccountId, FileId, OperatorId, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::volume::Replica;
+
+use crate::transport::CallError;
+use crate::wire::ChunkProofRequest;
+use crate::{Client, ClientError};
+
+/// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
+const MAX_VERSION_RETRY_COUNT: usize = 4;
+
+/// The verdict on one copy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum AuditVerdict {
+    Passed,
+    /// The holder sent something other than the sealed chunks.
+    InvalidProof {
+        cause: String,
+    },
+    /// The holder is unreachable, or cannot read the chunks.
+    NoProof {
+        cause: String,
+    },
+}
+
+impl From<CallError> for AuditVerdict {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Invalid(cause) => Self::InvalidProof { cause },
+            error => Self::NoProof { cause: error.to_string() },
+        }
+    }
+}
+
+/// The check of one holder.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct CopyAudit {
+    pub operator_id: OperatorId,
+    #[serde(flatten)]
+    pub verdict: AuditVerdict,
+}
+
+/// The check of all holders of one deal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct FileAudit {
+    pub file_id: FileId,
+    pub volume_id: VolumeId,
+    pub chunk_count: u64,
+    /// The number of distinct chunks requested from each holder.
+    pub sample_count: u64,
+    pub replicas: Vec<CopyAudit>,
+}
+
+impl FileAudit {
+    /// Counts the copies, of three, that did not pass.
+    pub fn count_failures(&self) -> usize {
+        REPLICA_COUNT - self.replicas.iter().filter(|copy| copy.verdict == AuditVerdict::Passed).count()
+    }
+}
+
+impl Client {
+    /// Has each holder of the deal of [`Client::get_receipt`] prove `sample_count` random chunks, or all of them.
+    pub async fn audit_file(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        sample_count: u64,
+    ) -> Result<FileAudit, ClientError> {
+        let receipt = self.get_receipt(file_id, account_id).await?;
+        let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
+        let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
+        let (chunk_count, sample_count) = (entry.chunk_count(), sample_count.clamp(1, entry.chunk_count()));
+        let audits = volume
+            .holders()
+            .iter()
+            .map(|holder| self.audit_copy(volume_id, holder.clone(), draw_positions(entry, sample_count)));
+        Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
+    }
+
+    async fn audit_copy(&self, volume_id: VolumeId, mut holder: Replica, positions: Vec<u64>) -> CopyAudit {
+        let mut result = self.check_chunks(volume_id, &holder, &positions).await;
+        for _ in 0..MAX_VERSION_RETRY_COUNT {
+            let Err(AuditVerdict::NoProof { .. }) = result else { break };
+            let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { break };
+            let current = volume.find_replica(&holder.operator_id);
+            let Some(current) = current.filter(|current| current.version != holder.version) else { break };
+            holder = current.clone();
+            result = self.check_chunks(volume_id, &holder, &positions).await;
+        }
+        CopyAudit { operator_id: holder.operator_id, verdict: result.err().unwrap_or(AuditVerdict::Passed) }
+    }
+
+    async fn check_chunks(&self, volume_id: VolumeId, holder: &Replica, positions: &[u64]) -> Result<(), AuditVerdict> {
+        let nodes = self.light_client.resolve_operators(&BTreeSet::from([holder.operator_id])).await;
+        let node = nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
+        let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
+        for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
+            let request = ChunkProofRequest { volume_id, version: holder.version, positions: positions.to_vec() };
+            let proofs: Vec<ChunkProof> = self.send_unhedged_request(node, &request).await?;
+            if !proofs.iter().map(|proof| &proof.position).eq(positions) {
+                return Err(AuditVerdict::InvalidProof {
+                    cause: format!("the proofs are not those of positions {positions:?}"),
+                });
+            }
+            for proof in proofs {
+                proof
+                    .verify(&network_id, &holder.operator_id, &holder.version, seal_rounds)
+                    .map_err(CallError::from_invalid)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Draws distinct positions of the file. They are sorted, so that neighbors share the holder's disk reads.
+fn draw_positions(entry: &DealEntry, sample_count: u64) -> Vec<u64> {
+    let indices = rand::seq::index::sample(&mut rand::rng(), entry.chunk_count() as usize, sample_count as usize);
+    let mut positions: Vec<_> = indices.into_iter().map(|index| entry.first_chunk + index as u64).collect();
+    positions.sort_unstable();
+    positions
+}

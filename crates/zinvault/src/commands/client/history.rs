@@ -1,0 +1,61 @@
+//! `zinvault history`.
+
+use anyhow::Result;
+use zinvault_client::{FileHistory, HistoryDeal};
+use zinvault_ledger::ids::{AccountId, FileId};
+use zinvault_ledger::outcome::Outcome;
+
+use super::session::ConfigArguments;
+use crate::output::Output;
+
+/// Selects one deal of a saved file.
+#[derive(clap::Args)]
+pub struct DealArguments {
+    /// The file's BLAKE3 hash.
+    pub file_id: FileId,
+    /// Use this account's deal [default: the deal that expires last].
+    #[arg(long, value_name = "ACCOUNT_ID")]
+    pub account: Option<AccountId>,
+    #[command(flatten)]
+    pub config: ConfigArguments,
+}
+
+pub async fn show_history(arguments: DealArguments, output: Output) -> Result<()> {
+    let DealArguments { file_id, account, config } = arguments;
+    let history =
+        config.run_with_client(async |client, _| Ok(client.get_file_history(file_id, account).await?)).await?;
+    output.print_result(&history, format_history(&history))
+}
+
+fn format_history(history: &FileHistory) -> String {
+    let HistoryDeal { account_id, size, price, height, recorded_at, expires_at } = &history.deal;
+    let mut rows = vec![(*height, format!("account {account_id:.12} paid {price} credits ({recorded_at})"))];
+    rows.extend(
+        history.seals.map(|seal| (seal.height, format!("operator {:.12} recorded its sealed copy", seal.operator_id))),
+    );
+    for event in &history.events {
+        rows.push((event.height, format!("{} ({})", describe_outcome(&event.outcome), event.recorded_at)));
+    }
+    rows.sort_by_key(|(height, _)| *height);
+    let title = format!("{}: {size} bytes in volume {}, paid until {expires_at}", history.file_id, history.volume_id);
+    std::iter::once(title).chain(rows.iter().map(|(height, text)| format!("\n  block {height:>8}  {text}"))).collect()
+}
+
+fn describe_outcome(outcome: &Outcome) -> String {
+    let (operator_id, text) = match outcome {
+        Outcome::AuditOpened { operator_id, demander: None, .. } => (operator_id, "was given a scheduled audit"),
+        Outcome::AuditOpened { operator_id, .. } => (operator_id, "received an audit demand"),
+        Outcome::AuditPassed { operator_id, .. } => (operator_id, "passed an audit"),
+        Outcome::AuditFailed { operator_id, .. } => (operator_id, "failed an audit"),
+        Outcome::FraudProven { operator_id, .. } => (operator_id, "was proven to have recorded a bad chunk"),
+        Outcome::CopySuspended { operator_id, .. } => (operator_id, "had its copy suspended"),
+        Outcome::CopyReinstated { operator_id, .. } => (operator_id, "had its copy reinstated"),
+        Outcome::RepairAssigned { operator_id, .. } => (operator_id, "was assigned a repair"),
+        Outcome::RepairCancelled { operator_id, .. } => (operator_id, "had its repair cancelled"),
+        Outcome::RepairCompleted { operator_id, replaced_id, .. } => {
+            (operator_id, &*format!("sealed a new copy and replaced {replaced_id:.12}"))
+        }
+        other => return format!("{other:?}"),
+    };
+    format!("operator {operator_id:.12} {text}")
+}
