@@ -56,6 +56,8 @@ pub(crate) struct Link {
     has_inbound_stream: [AtomicBool; 256],
     activity: Mutex<Activity>,
     closed: CancellationToken,
+    /// Callers may send from threads outside the runtime.
+    runtime: tokio::runtime::Handle,
 }
 
 struct Activity {
@@ -95,6 +97,7 @@ impl Link {
             has_inbound_stream: std::array::from_fn(|_| AtomicBool::new(false)),
             activity: Mutex::new(Activity { received_at: now, used_at: now, heartbeat_sent_at: now, peer_heartbeat }),
             closed: CancellationToken::new(),
+            runtime: tokio::runtime::Handle::current(),
         })
     }
 
@@ -109,7 +112,7 @@ impl Link {
     /// Runs `task` until the link closes, and closes the link when `task` ends.
     fn spawn_task(&self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
         let (closed, peer) = (self.closed.clone(), self.peer);
-        tokio::spawn(async move {
+        self.runtime.spawn(async move {
             if let Some(Err(error)) = closed.run_until_cancelled(task).await {
                 tracing::debug!(%peer, %error, "stream failed");
             }
