@@ -17,6 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 fn start_network(seed_byte: u8) -> Network {
     let config = NetworkConfig {
+        topics: Vec::new(),
         network_id: Hash::ZERO,
         listen_address: ([127, 0, 0, 1], 0).into(),
         advertise_address: None,
