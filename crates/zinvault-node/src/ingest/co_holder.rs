@@ -1,7 +1,6 @@
 //! A co-holder's side of an acknowledgement. It trusts none of the entry holder's checks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -56,7 +55,6 @@ async fn acknowledge_deals(
     byte_permit: OwnedSemaphorePermit,
 ) -> Result<Acknowledgement, WireError> {
     let request = Arc::new(decode_request(body)?);
-    wait_for_volume(ingest, &request).await;
     let view = ingest.context.require_synced()?;
     let admitted = {
         let (ingest, request) = (ingest.clone(), request.clone());
@@ -91,16 +89,6 @@ fn decode_request(body: Bytes) -> Result<AcknowledgeRequest, WireError> {
     Ok(request)
 }
 
-/// Waits up to one link delay for the block that opened the request's volume.
-async fn wait_for_volume(ingest: &Ingest, request: &AcknowledgeRequest) {
-    let mut views = ingest.context.chain.subscribe();
-    let catch_up = views.wait_for(|view| {
-        view.tip.block.height >= request.tip_height || view.tip.state.get_volume(request.volume_id).is_some()
-    });
-    let _ =
-        tokio::time::timeout(Duration::from_millis(ingest.context.genesis.parameters.delay_bound_ms), catch_up).await;
-}
-
 /// The deals of a request that this node accepts. There is at least one.
 #[derive(Default)]
 struct AdmittedDeals {
@@ -123,7 +111,9 @@ fn admit_deals(
     };
     let volume = state.get_volume(request.volume_id).filter(is_shared).ok_or_else(|| {
         let message = format!("the sender and the receiver are not both holders of volume {}", request.volume_id);
-        WireError::new(ErrorCode::NoWritableVolume, message)
+        // The block that opened the volume may still be on its way, so the sender must not avoid this node for it.
+        let code = if state.height() < request.tip_height { ErrorCode::Busy } else { ErrorCode::NoWritableVolume };
+        WireError::new(code, message)
     })?;
 
     let mut admitted = AdmittedDeals::default();

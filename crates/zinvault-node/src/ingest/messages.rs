@@ -25,7 +25,7 @@ pub(super) struct AcknowledgeRequest {
 pub(super) enum AcknowledgeResponse {
     /// The bitmap names the files that are on the co-holder's disk.
     Acknowledged(Acknowledgement),
-    /// The co-holder accepts none of the deals. `is_busy` means that it lacks sealing capacity for now.
+    /// The co-holder accepts none of the deals. `is_busy` means that it may accept others.
     Refused { is_busy: bool, reason: String },
 }
 

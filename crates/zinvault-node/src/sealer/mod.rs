@@ -14,6 +14,8 @@ mod pool;
 mod refresh;
 mod round;
 mod stall_monitor;
+#[cfg(test)]
+mod tests;
 mod work_unit;
 
 use std::collections::BTreeMap;

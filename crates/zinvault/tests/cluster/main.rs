@@ -10,3 +10,4 @@ mod partition;
 mod repair;
 mod restart;
 mod round_trip;
+mod upload_path;

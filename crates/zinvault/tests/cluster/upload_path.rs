@@ -1,0 +1,105 @@
+//! What an operator does with uploads: refusals, failover, and the removal of data that finality replaces.
+
+use rustix::process::Signal;
+use zinvault_client::wire::{DEAL_HEADER, ErrorBody, ErrorCode, UPLOAD_PATH, encode_deal_header};
+use zinvault_client::{FileDigest, Network, key_file};
+use zinvault_ledger::Hash;
+use zinvault_ledger::deal::{Deal, SignedDeal};
+
+use crate::harness::{Devnet, generate_content, list_files, poll_until, wait_until};
+
+fn build_deal(devnet: &Devnet, content: &[u8]) -> Deal {
+    let FileDigest { file_id, sha256, size } = FileDigest::from_bytes(content);
+    let (account_id, expiry_height) = (devnet.cluster.clients[0].account_id, devnet.get_tip_height(0) + 30);
+    Deal { account_id, file_id, sha256, size, sequence: 0, expiry_height }
+}
+
+fn sign_deal(devnet: &Devnet, client_index: usize, deal: Deal) -> SignedDeal {
+    let keyring = key_file::read_key_file(&devnet.cluster.clients[client_index].config.with_extension("key")).unwrap();
+    deal.sign(&Network::read_genesis_file(&devnet.cluster.genesis).unwrap().id(), &keyring)
+}
+
+fn send_to_node(devnet: &Devnet, node_index: usize, deal: &SignedDeal, content: &[u8]) -> Result<(), ErrorCode> {
+    let request = devnet.http.post(format!("{}{UPLOAD_PATH}", devnet.cluster.nodes[node_index].process.url));
+    let response = request.header(DEAL_HEADER, encode_deal_header(deal)).body(content.to_vec()).send().unwrap();
+    if response.status().is_success() { Ok(()) } else { Err(response.json::<ErrorBody>().unwrap().error.code) }
+}
+
+/// Tries the nodes in turn, and returns the first answer of one that has a writable volume.
+fn send_to_network(devnet: &Devnet, deal: &SignedDeal, content: &[u8]) -> Result<(), ErrorCode> {
+    let mut node_indices = (0..devnet.cluster.nodes.len()).cycle();
+    let result = poll_until(devnet.get_intervals(30), || {
+        let result = send_to_node(devnet, node_indices.next()?, deal, content);
+        (!matches!(result, Err(ErrorCode::NoWritableVolume | ErrorCode::Syncing))).then_some(result)
+    });
+    result.expect("no operator has a writable volume")
+}
+
+#[test]
+fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
+    let devnet = Devnet::start("--operators 4");
+    let balance = devnet.get_balance();
+    let (content, large_content) = (generate_content(1, 50_000), generate_content(2, 3_000_000));
+    let (deal, large_deal) = (build_deal(&devnet, &content), build_deal(&devnet, &large_content));
+    for (signer_index, deal, body, expected) in [
+        (1, deal, &content[..], ErrorCode::BadSignature),
+        (0, deal, &content[1..], ErrorCode::DigestMismatch),
+        (0, Deal { file_id: Hash::ZERO, ..deal }, &content, ErrorCode::DigestMismatch),
+        (0, Deal { sha256: Hash::ZERO, ..large_deal }, &large_content, ErrorCode::DigestMismatch),
+        (0, Deal { expiry_height: 0, ..deal }, &content, ErrorCode::BadExpiry),
+        (0, Deal { expiry_height: 10_000, ..deal }, &content, ErrorCode::BadExpiry),
+        (0, Deal { size: u64::MAX, ..deal }, &content, ErrorCode::FileTooLarge),
+        (0, Deal { account_id: Default::default(), ..deal }, &content, ErrorCode::InsufficientBalance),
+    ] {
+        assert_eq!(send_to_network(&devnet, &sign_deal(&devnet, signer_index, deal), body), Err(expected), "{deal:?}");
+    }
+
+    let signed_deal = sign_deal(&devnet, 0, deal);
+    let results = [0, 1, 2, 3, 0].map(|node_index| send_to_node(&devnet, node_index, &signed_deal, &content));
+    assert!(results.contains(&Ok(())), "{results:?}");
+    let is_recorded = || send_to_network(&devnet, &signed_deal, &content) == Err(ErrorCode::AlreadyRecorded);
+    wait_until("the deal is recorded", devnet.get_intervals(30), is_recorded);
+    // A later file of the same size has the same price, and its receipt shows that the first charge is final.
+    let price = devnet.save_file(&generate_content(3, content.len()))["price"].as_u64().unwrap();
+    assert_eq!(devnet.get_balance(), balance - 2 * price);
+}
+
+#[test]
+fn uploads_avoid_the_volumes_of_a_frozen_operator() {
+    let devnet = Devnet::start("--operators 7");
+    devnet.signal_node(3, Signal::STOP);
+    let file_ids: Vec<_> = (0..20)
+        .map(|seed| devnet.start_upload(&generate_content(seed, if seed < 3 { 3_000_000 } else { 5000 })))
+        .collect();
+    for file_id in &file_ids {
+        assert!(!devnet.list_holders(&devnet.wait_for_receipt(file_id)).contains(&3));
+    }
+    devnet.signal_node(3, Signal::CONT);
+}
+
+#[test]
+fn plaintext_and_refreshed_copies_are_deleted_once_their_successors_are_final() {
+    let devnet = Devnet::start(
+        "--operators 4 --set volume_bytes=65536 --set refresh_min_blocks=4 --set challenge_lifetime_blocks=8",
+    );
+    let content = generate_content(1, 100_000);
+    let holder = devnet.list_holders(&devnet.save_file(&content))[0];
+    let node = &devnet.cluster.nodes[holder];
+    let has_no_plaintext = || list_files(&node.data_dir.join("staging")).is_empty();
+    wait_until("the staging directory is empty", devnet.get_intervals(150), has_no_plaintext);
+
+    let first_packs = list_files(&node.replica_dir);
+    wait_until("a refresh has replaced a pack", devnet.get_intervals(150), || {
+        devnet.assert_readable(&content);
+        first_packs.iter().any(|path| !path.exists())
+    });
+    let blocks = (1..).map_while(|height| devnet.get_node_json(holder, &format!("/v1/blocks/{height}")));
+    let records: Vec<_> = blocks.flat_map(|block| block["records"].as_array().unwrap().clone()).collect();
+    let mut sealed_copies = std::collections::HashSet::new();
+    let mut seals = records.iter().filter(|record| record["type"] == "seal");
+    assert!(
+        seals.any(|seal| !sealed_copies.insert((&seal["volume_id"], &seal["operator_id"]))),
+        "no refresh is recorded"
+    );
+    assert_eq!(records.iter().find(|record| record["type"] == "copy_suspended"), None);
+}
