@@ -6,6 +6,7 @@ mod founders;
 mod harness;
 mod history;
 mod load;
+mod lost_quorum;
 mod partition;
 mod repair;
 mod restart;
