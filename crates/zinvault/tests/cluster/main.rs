@@ -1,6 +1,8 @@
 //! Tests that drive the built program on real processes. Those marked `ignore` are the long runs.
 
 mod bad_input;
+mod cheating;
+mod disk_faults;
 mod file_index;
 mod founders;
 mod harness;

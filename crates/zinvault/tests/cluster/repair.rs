@@ -9,18 +9,18 @@ use zinvault_node::config::NodeConfig;
 use crate::harness::{Devnet, generate_content, list_files, parse_success, poll_until, wait_until};
 
 /// 15 minutes in the production profile.
-const REPAIR_DEADLINE_INTERVALS: u32 = 90;
+pub const REPAIR_DEADLINE_INTERVALS: u32 = 90;
 /// A voter set changes every 24 blocks.
 const HANDOVER_BLOCK_COUNT: u64 = 24 + 6;
 
-struct SavedFile {
-    content: Vec<u8>,
-    file_id: String,
-    holders: Vec<usize>,
+pub struct SavedFile {
+    pub content: Vec<u8>,
+    pub file_id: String,
+    pub holders: Vec<usize>,
 }
 
 /// Saves `file_count` files of about `size` bytes, in a few blocks.
-fn save_files(devnet: &Devnet, file_count: u64, size: usize) -> Vec<SavedFile> {
+pub fn save_files(devnet: &Devnet, file_count: u64, size: usize) -> Vec<SavedFile> {
     let start_upload = |seed| {
         let content = generate_content(seed, size + seed as usize);
         (devnet.start_upload(&content), content)
@@ -40,7 +40,7 @@ fn list_other_nodes(devnet: &Devnet, excluded: &[usize]) -> Vec<usize> {
 
 /// Asserts that `files` stay readable, and have three final copies outside `dead_nodes` by the deadline.
 #[track_caller]
-fn assert_repaired(devnet: &Devnet, files: &[SavedFile], dead_nodes: &[usize], failure_time: Instant) {
+pub fn assert_repaired(devnet: &Devnet, files: &[SavedFile], dead_nodes: &[usize], failure_time: Instant) {
     let mut degraded_files: Vec<&SavedFile> = files.iter().collect();
     let timeout = devnet.get_intervals(REPAIR_DEADLINE_INTERVALS).saturating_sub(failure_time.elapsed());
     wait_until("every file has three live copies", timeout, || {
@@ -55,7 +55,7 @@ fn assert_repaired(devnet: &Devnet, files: &[SavedFile], dead_nodes: &[usize], f
 
 /// Waits for a record that satisfies `is_match` on the chain of one node, and returns its block and the record.
 #[track_caller]
-fn wait_for_record(devnet: &Devnet, node_index: usize, is_match: impl Fn(&Value) -> bool) -> (Value, Value) {
+pub fn wait_for_record(devnet: &Devnet, node_index: usize, is_match: impl Fn(&Value) -> bool) -> (Value, Value) {
     let mut first_height = 1;
     let result = poll_until(devnet.get_intervals(REPAIR_DEADLINE_INTERVALS), || {
         for block in
