@@ -40,8 +40,8 @@ pub enum Misbehavior {
 
 pub struct CheatingOperator {
     services: Arc<Services>,
-    _node: Node,
-    _runtime: tokio::runtime::Runtime,
+    node: Node,
+    runtime: tokio::runtime::Runtime,
 }
 
 struct Services {
@@ -67,7 +67,7 @@ impl CheatingOperator {
         runtime.spawn(services.clone().serve_spot_checks());
         runtime.spawn(services.clone().follow_chain());
         wait_until("the cheater is synced", devnet.get_intervals(60), || node.context().require_synced().is_ok());
-        Self { services, _node: node, _runtime: runtime }
+        Self { services, node, runtime }
     }
 
     pub fn get_final_state(&self) -> State {
@@ -83,6 +83,14 @@ impl CheatingOperator {
 
     pub fn delete_copies(&self) {
         self.services.copies.lock().clear();
+    }
+}
+
+impl Drop for CheatingOperator {
+    /// The node's threads must end before its runtime does.
+    fn drop(&mut self) {
+        let result = self.runtime.block_on(self.node.run_until(std::future::ready(())));
+        assert!(result.is_ok() || std::thread::panicking(), "the cheater's node failed: {result:?}");
     }
 }
 
