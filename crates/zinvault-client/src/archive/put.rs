@@ -23,8 +23,8 @@ use super::{Archive, ArchiveError, IoContext, PutProgress};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{Content, UploadRequest};
 
-/// Bounds the memory of a run. With receipts after 100 s, it allows 30,000 files a minute.
-const MAX_PENDING_FILES: usize = 50_000;
+/// Bounds the memory of a run. With receipts after 100 s, it allows 21,000 files a minute.
+const MAX_PENDING_FILES: usize = 35_000;
 const MAX_UNSENT_FILES: u32 = 1024;
 const MAX_CONCURRENT_QUOTES: usize = 4096;
 /// A file's timeout grows by its size over this rate, in bytes a second.

@@ -214,7 +214,9 @@ impl Upload<'_> {
 
     async fn back_off(&mut self, error: ClientError) -> Step {
         const MAX_DOUBLINGS: u32 = 4;
-        self.client.report_delay(&error);
+        if self.retry_count == MAX_DOUBLINGS {
+            self.client.report_delay(&error);
+        }
         let max_delay = self.client.network().block_interval() / (1 << (MAX_DOUBLINGS - self.retry_count));
         self.retry_count = (self.retry_count + 1).min(MAX_DOUBLINGS);
         tokio::time::sleep(max_delay.mul_f64(rand::random_range(0.5..1.0))).await;
