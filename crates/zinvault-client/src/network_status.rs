@@ -12,7 +12,7 @@ use zinvault_ledger::voters::sum_weights;
 
 use crate::chain::ChainStatus;
 use crate::transport::Node;
-use crate::wire::TipRequest;
+use crate::wire::{ActivityRequest, BlockActivity, TipRequest};
 use crate::{Client, ClientError};
 
 /// An operator that takes longer to report its tip counts as unreachable.
@@ -62,6 +62,12 @@ impl Client {
     pub async fn check_reachable(&self) -> Result<(), ClientError> {
         let call_node = |node: Arc<Node>| async move { node.send_request(&TipRequest::default()).await.map(drop) };
         self.light_client.hedge_across_nodes(call_node).get_first_response("the network's status").await
+    }
+
+    /// Fetches one node's unverified figures of the recent final blocks from `first_height` on.
+    pub async fn fetch_block_activity(&self, first_height: Height) -> Result<Vec<BlockActivity>, ClientError> {
+        let call_node = |node: Arc<Node>| async move { node.send_request(&ActivityRequest { first_height }).await };
+        self.light_client.hedge_across_nodes(call_node).get_first_response("block activity").await
     }
 
     /// Returns the newest verified checkpoint, after asking several nodes for theirs.

@@ -194,6 +194,15 @@ impl Receipt {
         &self.volume.chain
     }
 
+    /// Describes what the receipt proves: its fields without the proofs, and the time of the block with the last copy.
+    pub fn to_summary(&self) -> Value {
+        let mut summary = serde_json::json!(self.to_document(ReceiptForm::Compact));
+        summary.as_object_mut().and_then(|fields| fields.remove("proofs"));
+        summary["valid"] = true.into();
+        summary["saved_at"] = format_timestamp(self.shared_proof().seal_time_ms).into();
+        summary
+    }
+
     /// Builds the JSON form.
     pub fn to_document(&self, form: ReceiptForm) -> ReceiptDocument {
         let (entry, saved, shared) = (self.entry(), self.saved(), self.shared_proof());

@@ -4,6 +4,7 @@
 //! HTTP clients trust no operator. An accepted upload is on the gateway's disk until it has a receipt or has failed.
 
 mod accounts;
+mod activity;
 mod admission;
 mod http;
 mod server;

@@ -71,6 +71,7 @@ impl Gateway {
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         tokio::select! {
             () = accept_connections(&self.listener, build_router(self.services.clone())) => {}
+            () = self.services.activity.follow_blocks(&self.services.client) => {}
             () = shutdown => {}
         }
         self.services.uploads.stop_tasks();

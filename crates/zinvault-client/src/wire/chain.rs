@@ -69,6 +69,22 @@ pub struct SealEvent {
     pub sealed_chunk_count: u64,
 }
 
+/// Asks for the figures of the final blocks from `first_height` on that the node still has in memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActivityRequest {
+    pub first_height: Height,
+}
+
+/// Figures of one final block, for display. A hint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct BlockActivity {
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub deal_count: u64,
+    /// The number of volumes whose saved files have fewer than three copies in good standing.
+    pub repair_backlog: u64,
+}
+
 /// Asks for a finality proof. A client that cannot verify the latest one bisects over `set_id`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FinalityRequest {

@@ -17,6 +17,8 @@ pub enum ErrorCode {
     BadExpiry,
     /// The ledger does not accept the submitted record.
     InvalidRecord,
+    /// The receipt does not verify.
+    InvalidReceipt,
     /// The bearer token is missing or unknown.
     Unauthorized,
     /// The account does not exist, or its balance is below the price.
@@ -44,9 +46,12 @@ impl ErrorCode {
     /// Returns the HTTP status that carries this code.
     pub fn to_status(self) -> StatusCode {
         match self {
-            Self::BadRequest | Self::BadSignature | Self::DigestMismatch | Self::BadExpiry | Self::InvalidRecord => {
-                StatusCode::BAD_REQUEST
-            }
+            Self::BadRequest
+            | Self::BadSignature
+            | Self::DigestMismatch
+            | Self::BadExpiry
+            | Self::InvalidRecord
+            | Self::InvalidReceipt => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::InsufficientBalance => StatusCode::PAYMENT_REQUIRED,
             Self::NotFound => StatusCode::NOT_FOUND,

@@ -57,6 +57,7 @@ macro_rules! define_routes {
 define_routes! {
     "/rpc/v1/tip": TipRequest => TipResponse, 1;
     "/rpc/v1/events": EventsRequest => Vec<BlockEvents>, 32;
+    "/rpc/v1/activity": ActivityRequest => Vec<BlockActivity>, 1;
     "/rpc/v1/finality": FinalityRequest => zinvault_ledger::light::FinalityProof, 2;
     "/rpc/v1/header-proof": HeaderProofRequest => HeaderProofResponse, 8;
     "/rpc/v1/chain-proof": ChainProofRequest => zinvault_ledger::light::ChainProof, 8;

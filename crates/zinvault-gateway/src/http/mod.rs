@@ -1,5 +1,6 @@
 //! The routes of the HTTP API.
 
+mod assets;
 mod body;
 mod extract;
 mod range;
@@ -7,6 +8,7 @@ mod read;
 mod receipt;
 mod status;
 mod upload;
+mod verify;
 
 use std::sync::Arc;
 
@@ -18,6 +20,7 @@ use zinvault_client::Client;
 use zinvault_client::wire::{ErrorCode, WireError};
 
 use crate::accounts::Accounts;
+use crate::activity::ActivityLog;
 use crate::admission::Quota;
 use crate::uploads::Uploads;
 
@@ -29,7 +32,9 @@ pub(crate) struct Services {
     pub client: Arc<Client>,
     pub accounts: Accounts,
     pub uploads: Arc<Uploads>,
+    pub activity: ActivityLog,
     buffer_quota: Arc<Quota>,
+    verification_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
     read_ahead_permits: Arc<Semaphore>,
 }
@@ -37,10 +42,16 @@ pub(crate) struct Services {
 impl Services {
     /// Bundles the services.
     pub fn new(client: Arc<Client>, accounts: Accounts, uploads: Arc<Uploads>) -> Arc<Self> {
-        let buffer_quota = Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES);
-        let read_permits = Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS));
-        let read_ahead_permits = Arc::new(Semaphore::new(read::MAX_READ_AHEAD_SEGMENTS));
-        Arc::new(Self { client, accounts, uploads, buffer_quota, read_permits, read_ahead_permits })
+        Arc::new(Self {
+            client,
+            accounts,
+            uploads,
+            activity: ActivityLog::default(),
+            buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
+            verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),
+            read_permits: Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS)),
+            read_ahead_permits: Arc::new(Semaphore::new(read::MAX_READ_AHEAD_SEGMENTS)),
+        })
     }
 }
 
@@ -54,6 +65,9 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))
         .route("/v1/status", get(status::get_gateway_status))
+        .route("/v1/network", get(status::get_network_activity))
+        .route("/v1/receipts/verify", post(verify::verify_receipt))
+        .merge(assets::build_router())
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .with_state(services)

@@ -62,3 +62,7 @@ pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) ->
         "spool_bytes": uploads.spool_quota.get_usage(),
     })))
 }
+
+pub(super) async fn get_network_activity(State(services): State<Arc<Services>>) -> Json<Value> {
+    Json(json!({"network_id": services.client.network().id(), "blocks": services.activity.list_blocks()}))
+}

@@ -2,15 +2,32 @@
 
 use std::collections::BTreeSet;
 
-use zinvault_client::wire::{BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent};
+use zinvault_client::wire::{
+    ActivityRequest, BlockActivity, BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent,
+};
 use zinvault_consensus::{ChainBlock, ChainView};
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::ids::{AccountId, REPLICA_COUNT};
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::volume::Volume;
 
 pub(super) fn list_events(view: &ChainView, request: EventsRequest) -> Vec<BlockEvents> {
     let account_ids = request.account_ids.map(BTreeSet::from_iter);
     let blocks = view.recent_blocks.iter().filter(|block| block.header().height >= request.first_height);
     blocks.take(MAX_EVENT_BLOCKS).map(|block| describe_block(block, account_ids.as_ref())).collect()
+}
+
+pub(super) fn list_activity(view: &ChainView, request: ActivityRequest) -> Vec<BlockActivity> {
+    let heights = request.first_height..=view.finalized.block.height;
+    let needs_repair =
+        |volume: &&Volume| volume.saved_prefix.deal_count > 0 && volume.count_good_copies() < REPLICA_COUNT;
+    let blocks = view.recent_blocks.iter().filter(|block| heights.contains(&block.header().height));
+    let activity = blocks.map(|block| BlockActivity {
+        height: block.header().height,
+        timestamp_ms: block.header().timestamp_ms,
+        deal_count: block.applied.appended.iter().map(|appended| appended.entries.len() as u64).sum(),
+        repair_backlog: block.applied.state.list_busy_volumes().filter(needs_repair).count() as u64,
+    });
+    activity.collect()
 }
 
 fn describe_block(block: &ChainBlock, account_ids: Option<&BTreeSet<AccountId>>) -> BlockEvents {

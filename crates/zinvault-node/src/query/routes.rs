@@ -25,6 +25,7 @@ pub(super) fn build_router() -> Router<Service> {
     Router::new()
         .route_request(handle_tip)
         .route_request(handle_events)
+        .route_request(handle_activity)
         .route_request(handle_finality)
         .route_request(handle_header_proof)
         .route_request(handle_chain_proof)
@@ -50,6 +51,11 @@ async fn handle_events(service: Service, request: EventsRequest) -> Result<Vec<B
     check_batch_length("account_ids", request.account_ids.as_deref().unwrap_or_default())?;
     let view = service.context.require_synced()?;
     service.run_query(move |_| Ok(events::list_events(&view, request))).await
+}
+
+async fn handle_activity(service: Service, request: ActivityRequest) -> Result<Vec<BlockActivity>, WireError> {
+    let view = service.context.require_synced()?;
+    service.run_query(move |_| Ok(events::list_activity(&view, request))).await
 }
 
 async fn handle_finality(service: Service, request: FinalityRequest) -> Result<FinalityProof, WireError> {

@@ -40,13 +40,7 @@ pub fn verify_receipt(arguments: Arguments, output: Output) -> Result<()> {
         check_file(path, &receipt)?;
     }
     let document = receipt.to_document(ReceiptForm::Compact);
-    let verdict = json!({
-        "valid": true,
-        "file_checked": arguments.file.is_some(),
-        "saved_at": format_timestamp(receipt.shared_proof().seal_time_ms()),
-    });
-    let mut fields = merge_fields(json!(document), verdict);
-    fields.as_object_mut().and_then(|fields| fields.remove("proofs"));
+    let fields = merge_fields(receipt.to_summary(), json!({"file_checked": arguments.file.is_some()}));
     output.print_result(&fields, explain_receipt(&receipt, &document, &arguments))
 }
 

@@ -1,0 +1,41 @@
+//! The web page and the OpenAPI document, which are compiled into the program.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+/// The page handles tokens, so it loads and contacts nothing but its own gateway.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! embed_script {
+    ($name:literal) => {
+        (concat!("/", $name), "text/javascript", include_str!(concat!("../../web/static/", $name)))
+    };
+}
+
+/// Each entry is a route, its media type and its content.
+const ASSETS: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../../web/static/index.html")),
+    ("/style.css", "text/css", include_str!("../../web/static/style.css")),
+    ("/v1/openapi.json", "application/json", include_str!("../../web/static/openapi.json")),
+    embed_script!("api.js"),
+    embed_script!("dom.js"),
+    embed_script!("history.js"),
+    embed_script!("lookup.js"),
+    embed_script!("network.js"),
+    embed_script!("plot.js"),
+    embed_script!("receipt.js"),
+    embed_script!("upload.js"),
+    embed_script!("verify.js"),
+];
+
+pub(super) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    ASSETS.iter().fold(Router::new(), |router, &(path, media_type, content)| {
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get((headers, content)))
+    })
+}

@@ -1,0 +1,40 @@
+//! The gateway through the tools that people really use: `curl` and a browser.
+
+use std::process::Command;
+
+use crate::harness::{Devnet, generate_content, run_command};
+
+/// Runs `command` in the test's directory, with the gateway in `URL` and the first client's token in `TOKEN`.
+#[track_caller]
+fn run_against_gateway(devnet: &Devnet, command: &mut Command) {
+    command.env("URL", &devnet.cluster.gateways[0].url).env("TOKEN", &devnet.cluster.clients[0].token);
+    let output = command.env("no_proxy", "127.0.0.1").current_dir(devnet.get_path("")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}
+
+#[test]
+#[ignore = "needs curl, jq and openssl; .ci/run installs them and runs it"]
+fn curl_examples_of_the_manual_work() {
+    let manual = include_str!("../../../../docs/gateway.md");
+    let script = manual.split_once("```bash\n").unwrap().1.split_once("```").unwrap().0;
+    let (devnet, filing) = (Devnet::start("--operators 4"), generate_content(1, 280_000));
+    std::fs::write(devnet.get_path("filing.pdf"), &filing).unwrap();
+    std::fs::write(devnet.get_path("scan.tiff"), generate_content(2, 3_000_000)).unwrap();
+    run_against_gateway(&devnet, Command::new("bash").args(["-euxo", "pipefail", "-c", script]));
+
+    assert!(std::fs::read(devnet.get_path("copy.pdf")).unwrap() == filing);
+    assert_eq!(std::fs::read(devnet.get_path("first-100-bytes")).unwrap(), filing[..100]);
+    for names in [["receipt.json", "filing.pdf"], ["scan-receipt.json", "scan.tiff"]] {
+        let [receipt, file] = names.map(|name| devnet.get_path(name));
+        run_command(&[&"verify", &receipt, &"--genesis", &devnet.cluster.genesis, &"--file", &file]);
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
+fn web_page_works_in_chromium() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../zinvault-gateway/web/test/page.test.js");
+    let screenshot_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/screenshots");
+    let devnet = Devnet::start("--operators 4");
+    run_against_gateway(&devnet, Command::new("node").arg(script).env("SCREENSHOT_DIRECTORY", screenshot_directory));
+}

@@ -1,0 +1,129 @@
+//! The OpenAPI document against a running gateway: every response must be as documented, and every documented success
+//! and every kind of error must occur.
+
+use std::collections::BTreeSet;
+
+use reqwest::blocking::RequestBuilder;
+use serde_json::Value;
+use zinvault_client::config::{GatewayConfig, write_toml_file};
+
+use crate::harness::{Devnet, compute_file_id};
+
+const DOCUMENT_URL: &str = "urn:zinvault:openapi";
+
+struct Checker {
+    document: Value,
+    /// JSON pointers to the response descriptions that have been matched.
+    seen_responses: BTreeSet<String>,
+}
+
+impl Checker {
+    /// Returns the JSON pointer to the description of a response, after following its reference.
+    fn locate_response(&self, route: &str, method: &str, status: &str) -> String {
+        let pointer = format!("/paths/{}/{method}/responses/{status}", route.replace('/', "~1"));
+        let description = self.document.pointer(&pointer).unwrap_or_else(|| panic!("{pointer} is not documented"));
+        description["$ref"].as_str().map_or(pointer, |reference| reference[1..].to_owned())
+    }
+
+    fn list_responses(&self) -> BTreeSet<String> {
+        let mut pointers = BTreeSet::new();
+        for (route, operations) in self.document["paths"].as_object().unwrap() {
+            for (method, operation) in operations.as_object().unwrap() {
+                let statuses = operation["responses"].as_object().into_iter().flat_map(|responses| responses.keys());
+                pointers.extend(
+                    statuses
+                        .filter(|status| *status != "default")
+                        .map(|status| self.locate_response(route, method, status)),
+                );
+            }
+        }
+        pointers
+    }
+
+    /// Sends `request`, checks the response against the document, and returns its body if that is JSON.
+    #[track_caller]
+    fn check_request(&mut self, request: RequestBuilder, expected_status: u16) -> Value {
+        let method = request.try_clone().unwrap().build().unwrap().method().as_str().to_lowercase();
+        let response = request.send().unwrap();
+        assert_eq!(response.status(), expected_status, "{:?}", response.text());
+        let mut segments: Vec<_> = response.url().path().split('/').collect();
+        if let [_, _, "files", file_id, ..] = &mut segments[..] {
+            *file_id = "{file_id}";
+        }
+        let pointer = self.locate_response(&segments.join("/"), &method, response.status().as_str());
+        let description = self.document.pointer(&pointer).unwrap();
+        self.seen_responses.insert(pointer.clone());
+        for name in description["headers"].as_object().into_iter().flat_map(|headers| headers.keys()) {
+            assert!(response.headers().contains_key(name), "{pointer} lacks header {name}");
+        }
+        let Some(content) = description["content"].as_object() else { return Value::Null };
+        let media_type = response.headers()["content-type"].to_str().unwrap();
+        let Some(reference) = content[media_type]["schema"]["$ref"].as_str() else { return Value::Null };
+
+        let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+        compiler.enable_format_assertions();
+        compiler.add_resource(DOCUMENT_URL, self.document.clone()).unwrap();
+        let schema = compiler.compile(&format!("{DOCUMENT_URL}{reference}"), &mut schemas).unwrap();
+        let body = response.json().unwrap();
+        schemas.validate(&body, schema).unwrap_or_else(|error| panic!("{pointer}: {error:#}"));
+        body
+    }
+}
+
+/// Gives the second client a key without a deposit and the third a wrong key, and limits the spool to 1,000 bytes.
+fn reconfigure_gateway(devnet: &mut Devnet) {
+    let command = &devnet.cluster.gateways[0].command;
+    let path = command.iter().skip_while(|argument| *argument != "--config").nth(1).unwrap().as_ref();
+    let mut config = GatewayConfig::read_file(path).unwrap();
+    config.limits.max_spool_bytes = 1000;
+    config.accounts[1].key_file = devnet.get_path("unfunded.key");
+    zinvault_client::key_file::generate_key_file(&config.accounts[1].key_file).unwrap();
+    config.accounts[2].key_file = config.accounts[1].key_file.clone();
+    config.accounts[2].account_id = Some(devnet.cluster.clients[2].account_id);
+    write_toml_file(path, &config).unwrap();
+    devnet.crash_and_restart_gateway();
+}
+
+#[test]
+fn gateway_responds_as_its_openapi_document_says() {
+    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000");
+    reconfigure_gateway(&mut devnet);
+    let document = devnet.build_get("/v1/openapi.json").send().unwrap().json().unwrap();
+    let mut checker = Checker { document, seen_responses: BTreeSet::new() };
+    let (url, clients) = (&devnet.cluster.gateways[0].url, &devnet.cluster.clients);
+    let (token, file_path) = (&clients[0].token, format!("/v1/files/{}", compute_file_id(b"content")));
+    let build_read = |suffix: &str| devnet.build_get(&format!("{file_path}{suffix}"));
+    let build_post = |path: &str, body: &str| devnet.http.post(format!("{url}{path}")).body(body.to_owned());
+
+    checker.check_request(devnet.build_upload(token, b"content"), 202);
+    checker.check_request(build_read("/receipt"), 202);
+    assert_eq!(checker.check_request(build_read("/status"), 200)["state"], "pending");
+    let receipt = checker.check_request(build_post("/v1/files?wait_ms=90000", "content").bearer_auth(token), 201);
+    for (request, expected_status) in [
+        (build_read(""), 200),
+        (build_read("").header("range", "bytes=1-2"), 206),
+        (build_read("").header("if-none-match", "*"), 304),
+        (build_read("").header("range", "bytes=7-"), 416),
+        (devnet.http.head(format!("{url}{file_path}")), 200),
+        (build_read("/receipt"), 200),
+        (build_read("/status"), 200),
+        (build_read("/history"), 200),
+        (build_post("/v1/receipts/verify", &receipt.to_string()), 200),
+        (build_post("/v1/receipts/verify", "{}"), 400),
+        (devnet.build_get("/v1/account").bearer_auth(token), 200),
+        (devnet.build_get("/v1/account"), 401),
+        (devnet.build_get("/v1/network"), 200),
+        (devnet.build_get("/v1/status"), 200),
+        (devnet.build_get(&format!("/v1/files/{}", compute_file_id(b"unknown"))), 404),
+        (devnet.build_upload(token, &[0; 2001]), 413),
+        (devnet.build_upload(token, &[0; 1001]), 429),
+        (devnet.build_upload(&clients[1].token, b"unpaid"), 402),
+        (devnet.build_upload(&clients[2].token, b"unsigned"), 202),
+        (devnet.build_get(&format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"unsigned"))), 410),
+    ] {
+        checker.check_request(request, expected_status);
+    }
+    devnet.kill_nodes(&devnet.list_holders(&receipt));
+    checker.check_request(build_read(""), 503);
+    assert_eq!(checker.seen_responses, checker.list_responses());
+}
