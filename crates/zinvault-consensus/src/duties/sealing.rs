@@ -58,7 +58,11 @@ pub fn plan_copy_tasks(state: &State, operator_id: &OperatorId) -> Vec<CopyTask>
         })
     };
     let mut tasks: Vec<CopyTask> = state.list_unsealed_volumes(operator_id).filter_map(build_task).collect();
-    tasks.sort_by_key(|task| task.kind);
+    // A repair's deadline allows only for the backlog assigned before it, so any other order would miss deadlines.
+    let find_deadline_ms = |volume_id| state.get_volume(volume_id)?.find_replica(operator_id)?.seal_deadline_ms;
+    tasks.sort_by_cached_key(|task| {
+        (task.kind, find_deadline_ms(task.volume_id).filter(|_| task.kind != CopyKind::Upload))
+    });
     tasks
 }
 
