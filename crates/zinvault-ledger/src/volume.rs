@@ -129,6 +129,8 @@ pub struct Append {
     pub charges: BTreeMap<AccountId, Credits>,
     /// The first three seal records of the current holders that all cover these deals.
     pub seals: Option<[RecordedSeal; REPLICA_COUNT]>,
+    /// For each of `seals`, whether a demand has replaced it by the version that the holder must prove.
+    pub is_demanded: [bool; REPLICA_COUNT],
 }
 
 /// A sequence of files that three operators hold.
@@ -187,6 +189,7 @@ impl Volume {
                 prefix: self.prefix,
                 charges: BTreeMap::new(),
                 seals: None,
+                is_demanded: [false; REPLICA_COUNT],
             });
             for entry in run {
                 self.accumulator.push(entry.compute_leaf());

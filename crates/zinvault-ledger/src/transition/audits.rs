@@ -3,6 +3,7 @@
 use zinvault_seal::content::Subtree;
 
 use super::Transition;
+use super::saving::pin_demanded_seals;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Credits, Height, OperatorId, VolumeId};
 use crate::obligation::{Demander, Obligation, Scan};
@@ -43,6 +44,7 @@ impl Transition<'_> {
         let samples = (0..self.parameters.demand_sample_count).map(|_| random.draw_below(sealed_chunk_count));
         let positions = samples.chain(demand.positions.iter().copied()).collect();
         self.open_obligation(volume.id, replica, positions, None, Some((demander, deposit)));
+        pin_demanded_seals(&mut volume, index);
         self.store_volume(volume);
         Ok(())
     }

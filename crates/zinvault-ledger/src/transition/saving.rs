@@ -31,7 +31,21 @@ fn update_append_seals(volume: &mut Volume) {
     for append in &mut volume.appends {
         let current_seals = (append.prefix.chunk_count <= covered_count).then_some(seals);
         if append.seals.map(get_ids) != current_seals.map(get_ids) {
-            Arc::make_mut(append).seals = current_seals;
+            let append = Arc::make_mut(append);
+            (append.seals, append.is_demanded) = (current_seals, [false; REPLICA_COUNT]);
+        }
+    }
+}
+
+/// Makes waiting receipts name the version of copy `index` that a new demand obliges its holder to prove.
+///
+/// Otherwise a holder could record a faked root, replace it, and answer for the replacement. Each seal is replaced only
+/// once, because a replacement restarts the delay and repeated demands must not defer receipts without limit.
+pub(super) fn pin_demanded_seals(volume: &mut Volume, index: usize) {
+    let Some(seal) = volume.holders().get(index).map(to_recorded_seal) else { return };
+    for append in volume.appends.iter_mut().filter(|append| !append.is_demanded[index]).map(Arc::make_mut) {
+        if let Some(seals) = &mut append.seals {
+            (seals[index], append.is_demanded[index]) = (seal, true);
         }
     }
 }

@@ -47,7 +47,9 @@ impl Transition<'_> {
         ensure!(fault != Some(SuspensionReason::BadChunk), BatchError::NotHolder { operator_id, volume_id });
         ensure!(replica_root != old.replica_root && sealed_chunk_count >= old.sealed_chunk_count, BatchError::Stale);
         // Every empty copy has the zero root, so only the height separates its first record from an earlier copy's.
-        ensure!(old.sealed_chunk_count > 0 || signing_height >= seal_height.max(assigned_height), BatchError::Stale);
+        // A copy that this block emptied stays empty until its suspension has withdrawn its seals from receipts.
+        let is_after_reset = signing_height >= seal_height.max(assigned_height) && seal_height < self.height();
+        ensure!(old.sealed_chunk_count > 0 || is_after_reset, BatchError::Stale);
         let expected = old.replica_root;
         ensure!(previous_root == expected, BatchError::WrongReplicaRoot { found: previous_root, expected });
         // This block's own deals are sealed under the next challenge.

@@ -1,13 +1,18 @@
 //! Demands, scheduled audits, pay and proven fraud.
 
 use zinvault_ledger::Hash;
-use zinvault_ledger::error::BatchError;
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::error::{BatchError, BlockError};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, BadChunkReport, OperatorAction};
+use zinvault_ledger::records::{
+    AccountAction, AuditAnswer, AuditDemand, BadChunkReport, OperatorAction, SealBatch, SealRecord, Signable,
+};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::execute_block;
 
 use crate::support::*;
 
@@ -41,6 +46,43 @@ fn demand_in_the_second_block_keeps_a_faked_seal_out_of_receipts() {
     chain.run_block(vec![sign_demand(&chain, demander_id, volume_id, cheater_id)]);
     assert_saved_without(&mut chain, volume_id, cheater_id);
     assert_eq!([cheater_id, demander_id].map(|id| get_operator(&chain, id).bond), [bond; 2]);
+}
+
+#[test]
+fn receipt_names_the_proven_root_when_a_faked_one_was_replaced_before_the_demand() {
+    let mut chain = start_chain();
+    let (volume_id, [cheater_id, demander_id, _]) = record_faked_seal(&mut chain);
+    let volume = get_volume(&chain, volume_id).clone();
+    let chunks =
+        (0..5).map(|position| chain.holdings.seal_chunk(&cheater_id, volume_id, position, Hash::ZERO)).collect();
+    let record = chain.holdings.store_copy(&cheater_id, &volume, chunks);
+    chain.run_block(vec![
+        chain.sign_seals(cheater_id, vec![record]),
+        sign_demand(&chain, demander_id, volume_id, cheater_id),
+    ]);
+    let blocks = chain.run_until(State::is_idle);
+    let saved = list_outcomes(&blocks).find(|outcome| matches!(outcome, Outcome::Saved(_)));
+    assert_matches!(saved, Some(Outcome::Saved(saved)) if saved.seals[0].replica_root == record.replica_root);
+}
+
+#[test]
+fn loss_report_and_new_record_in_one_block_do_not_evade_a_demand() {
+    let mut chain = start_chain();
+    let (volume_id, [operator_id, demander_id, _]) = record_faked_seal(&mut chain);
+    chain.produce_block(vec![sign_demand(&chain, demander_id, volume_id, operator_id)]);
+    let ReplicaVersion { replica_root, sealed_chunk_count, prefix } =
+        get_replica(&chain, volume_id, operator_id).version;
+    let records = vec![SealRecord { volume_id, prefix, sealed_chunk_count, previous_root: Hash::ZERO, replica_root }];
+    let template = chain.run_lottery();
+    let seals = SealBatch { operator_id, challenge: template.ticket.proof.chunk.salt, records };
+    let batches = [
+        chain.sign_operator_action(operator_id, OperatorAction::ReportLoss { volume_id, replica_root }),
+        chain
+            .verify_batch(Batch::Seals(seals.sign(chain.state.network_id(), chain.get_operator_keyring(&operator_id)))),
+    ];
+    let mut block = chain.build_block(template, Vec::new()).block;
+    block.batch_hashes = batches.iter().map(|batch| batch.hash()).collect();
+    assert_matches!(execute_block(&chain.state, &block, &batches), Err(BlockError::Batch { index: 1, .. }));
 }
 
 #[test]

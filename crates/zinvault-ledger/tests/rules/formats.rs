@@ -92,7 +92,7 @@ fn state_proofs_show_presence_and_absence_under_the_header() {
 fn block_hash_matches_the_committed_vector() {
     assert_eq!(
         SAMPLE.1.block.compute_hash().to_string(),
-        "7bf9a3c191d84519a17a229ff01d48d660796596ea4e3ec2571114aa96f38054"
+        "d59e72ce420836de2a9aeba7af69a8961811eb7a35428e041efbbc0581aa42de"
     );
 }
 
