@@ -1,0 +1,36 @@
+# Volumes as the unit of the ledger
+
+## Problem
+
+The archive starts at 100 million files and gains a billion a year. Losing a tenth of the operators must be repaired in
+15 minutes, and every node has to hold and hash the state. All figures here are calculated.
+
+| Option | State at 40 TB | Records after a 10% loss | Verdict |
+| --- | --- | --- | --- |
+| An entry for each file, as in Filecoin's deal market | 100 million entries | 30 million, or 330,000 a block | Too large |
+| A contract for each client and host, with repair by the client, as in Sia | 9,000 x holders | None | The archive must outlive its clients' attention |
+| 1 GiB volumes with an accumulator of deals | 40,000 entries | 12,000 | Chosen |
+
+Only the last was built. Filecoin's sectors are similar, but a sector is sealed once it is full. A volume is sealed as
+it grows, since a receipt cannot wait for it to fill.
+
+## Order within a volume
+
+A lead holder could number the deals, which would make the order the same on every fork. One unpaid or replayed deal
+would then invalidate all that follow it, and the lead would need durable state of its own. So the block decides the
+order, the sealing key leaves out the position, and a reorg only reorders a holder's sealed extents.
+
+## One outcome for a receipt
+
+A receipt must show that no audit demand followed a seal record, and a list of records cannot prove an absence. The
+ledger therefore emits `Saved` two blocks after the third seal record if no demand is open. Those two blocks lie within
+the six of burial, so they cost no time.
+
+The first version had a hole. A holder could record a faked root, replace it with a real one, and answer the demand for
+the real one, while `Saved` still named the fake. A demand now pins the waiting receipts to the version that it makes
+the holder prove. A loss report and a new record in one block could also cancel a demand, and that is now rejected.
+
+## Costs
+
+Three failures can lose a whole volume where they would lose scattered files. Finding a file needs an
+[index](file-index.md) outside the state. A small file behind a large one waits for it, so holders keep them apart.
