@@ -1,58 +1,133 @@
 #!/usr/bin/env bash
-# Usage: scripts/measure-client.sh [FILE_COUNT] [LARGE_FILE_MIB] [DEVNET_OPTION]...
-# Prints the time and peak memory of the client commands, and the gateway's read speed, on a new local network.
-# Needs curl, jq and GNU time.
+# Usage: scripts/measure-client.sh MEASUREMENT NUMBER [DEVNET_OPTION]...
+# Measures the client side on a new local network. Needs curl, jq and GNU time.
+#   reads COUNT         latency of COUNT gateway reads of 280 KB, also with a frozen holder
+#   large-file MIB      time and peak memory of put and get, and the gateway's read rate
+#   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
+#   resume COUNT        put of COUNT files, killed at 60% and run again, then restore
+# STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
-file_count=${1:-10000}
-large_file_mib=${2:-1024}
+measurement=${1:?expected reads, large-file, interfaces or resume}
+number=${2:?expected a number after the measurement}
+manifest_path=$(realpath "$(dirname "$0")/../Cargo.toml")
 # shellcheck source=scripts/devnet.sh
 source "$(dirname "$0")/devnet.sh"
-start_devnet "${@:3}"
 ZINVAULT=$(realpath "$(command -v "$ZINVAULT")")
-cd "$directory"
-gateway_url=$(jq -r '.gateways[0].url' cluster.json)
+client_options=(--config clients/0/client.toml --json)
 
 # Runs the client command in the arguments after the label. Its JSON output goes to result.json.
 measure_command() {
     command time -o time.txt -f "$1: %e s, CPU %U + %S s, peak memory %M KiB" \
-        "$ZINVAULT" "${@:2}" --config clients/0/client.toml --json >result.json 2>command.log ||
+        "$ZINVAULT" "${@:2}" "${client_options[@]}" >result.json 2>command.log ||
         { tail command.log >&2 && exit 1; }
     cat time.txt
 }
 
-# Reads $file_id through the gateway 1,000 times on one connection.
-measure_read_latency() {
-    curl -sSf --fail-early -o /dev/null -w '%{time_total}\n' "$gateway_url/v1/files/$file_id?[1-1000]" | sort -n |
-        awk -v label="$1" '{ ms[NR] = 1000 * $1 } END { print label ": p50 " ms[500] ", p99 " ms[990] ", max " ms[NR] " ms" }'
+# Fills the new directory $1 with $2 random files of $3 bytes.
+create_files() {
+    mkdir "$1"
+    head -c "$(($2 * $3))" /dev/urandom | split -b "$3" -a 6 - "$1/"
 }
 
-head -c 280000 /dev/urandom >small
-measure_command "put of 280 KB" put small
-file_id=$(jq -r .file_id result.json)
-holder_id=$(jq -r '.replicas[0].operator_id' "$(jq -r .receipt_path result.json)")
-measure_command "get of 280 KB" get "$file_id" --output copy
-cmp small copy
-measure_read_latency "gateway read of 280 KB"
-holder_pid=$(jq --arg id "$holder_id" '.nodes[] | select(.operator_id == $id) | .pid' cluster.json)
-kill -STOP "$holder_pid"
-measure_read_latency "the same with a frozen holder"
-kill -CONT "$holder_pid"
+# Prints the highest peak memory among the process ids on stdin.
+print_peak_memory() {
+    xargs -I '{}' grep VmHWM '/proc/{}/status' | sort -nk2 | awk -v label="$1" 'END { print label ": " $2 " KiB" }'
+}
 
-head -c "${large_file_mib}M" /dev/urandom >large
-measure_command "put of $large_file_mib MiB" put large
-file_id=$(jq -r .file_id result.json)
-measure_command "get of $large_file_mib MiB" get "$file_id" --output copy
-cmp large copy
-rm large copy
-curl -sSf -o /dev/null -w "gateway read of $large_file_mib MiB: %{speed_download} bytes/s\n" "$gateway_url/v1/files/$file_id"
-jq '.nodes[].pid, .gateways[].pid' cluster.json | xargs -I '{}' grep VmHWM '/proc/{}/status' | sort -nk2 |
-    awk 'END { print "highest peak memory of a node or gateway so far: " $2 " KiB" }'
+get_balance() {
+    "$ZINVAULT" balance "${client_options[@]}" | jq .balance
+}
 
-mkdir tree
-head -c "$((file_count * 2048))" /dev/urandom | split -b 2048 -a 6 - tree/
-measure_command "quote of $file_count files of 2 KiB" put tree --dry-run
-measure_command "put of those files" put tree
-measure_command "the same put again" put tree
-measure_command "restore of those files" restore --output restored --receipt-dir restored-receipts
-diff -r tree restored/tree
+# Runs the requests in reads.curl one after another, on one connection.
+print_read_latency() {
+    curl -sSf --fail-early -w '%{time_total}\n' -K reads.curl | sort -n | awk -v label="$1" '
+        { ms[NR] = 1000 * $1 }
+        END { print label ": p50 " ms[int(NR * 0.5 + 0.5)] ", p99 " ms[int(NR * 0.99 + 0.99)] ", max " ms[NR] " ms" }'
+}
+
+measure_reads() {
+    create_files filings "$number" 280000
+    measure_command "put of $number files of 280 KB" put filings --no-manifest
+    jq -r --arg url "$files_url" '"url = \($url)/\(.file_id)\noutput = /dev/null"' result.json >reads.curl
+    print_read_latency "gateway read of each"
+    holder_id=$(jq -r '.replicas[0].operator_id' "$(jq -rs '.[0].receipt_path' result.json)")
+    holder_pid=$(jq --arg id "$holder_id" '.nodes[] | select(.operator_id == $id) | .pid' cluster.json)
+    kill -STOP "$holder_pid"
+    print_read_latency "the same with a frozen holder"
+    kill -CONT "$holder_pid"
+}
+
+measure_large_file() {
+    head -c "${number}M" /dev/urandom >large
+    sha256sum large >large.sha256
+    measure_command "put of $number MiB" put large
+    file_id=$(jq -r .file_id result.json)
+    rm large
+    measure_command "get of $number MiB" get "$file_id" --output large
+    sha256sum --quiet --check large.sha256
+    curl -sSf -o /dev/null -w "gateway read: %{speed_download} bytes/s\n" "$files_url/$file_id"
+    jq '.nodes[].pid' cluster.json | print_peak_memory "highest peak memory of a node"
+    jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"
+}
+
+# Uploads the files in directory $1 through the gateway and fetches their receipts into receipts.json.
+upload_through_gateway() {
+    find "$1" -type f -printf "upload-file = %p\nurl = $files_url?wait=false\n" |
+        curl --no-progress-meter -f --fail-early --retry 100 --parallel -X POST -K - 2>retries.log \
+            -H "Authorization: Bearer $(jq -r '.clients[0].token' cluster.json)" |
+        jq -r --arg url "$files_url" '"url = \($url)/\(.file_id)/receipt?wait_ms=600000"' |
+        curl -sSf --fail-early -K - >receipts.json
+}
+
+run_library_example() {
+    ulimit -n "$(ulimit -Hn)"
+    if [[ -n ${STORE_FILES:-} ]]; then
+        "$STORE_FILES" "$@"
+    else
+        cargo run -q --release --manifest-path "$manifest_path" -p zinvault-client --example store_files -- "$@"
+    fi
+}
+
+measure_interfaces() {
+    for file_count in 1 "$number"; do
+        create_files "command-$file_count" "$file_count" 2048
+        measure_command "command line, $file_count x 2 KiB" put "command-$file_count" --no-manifest
+        create_files "gateway-$file_count" "$file_count" 2048
+        TIMEFORMAT="gateway, $file_count x 2 KiB: %2R s"
+        { time upload_through_gateway "gateway-$file_count"; } 2>&1
+        (($(jq -r 'select(.proofs) | .file_id' receipts.json | sort -u | wc -l) == file_count))
+        echo -n "library, $file_count x 2 KiB: "
+        run_library_example clients/0/client.toml "$file_count"
+    done
+    jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"
+}
+
+measure_resume() {
+    create_files tree "$number" 2048
+    measure_command "quote of $number files of 2 KiB" put tree --dry-run
+    price=$(jq .price result.json)
+    initial_balance=$(get_balance)
+    SECONDS=0
+    "$ZINVAULT" put tree "${client_options[@]}" >result.json 2>command.log &
+    put_pid=$!
+    while ((initial_balance - $(get_balance) < price * 6 / 10)); do
+        kill -0 "$put_pid"
+        sleep 0.5
+    done
+    print_peak_memory "put, 60% paid after $SECONDS s with $(wc -l <result.json) receipts, peak memory" <<<"$put_pid"
+    kill -KILL "$put_pid"
+    measure_command "put, resumed" put tree
+    measure_command "put, with nothing left to do" put tree
+    paid=$((initial_balance - $(get_balance)))
+    echo "quoted $price credits, paid $paid"
+    ((paid == price))
+    measure_command restore restore --output restored --receipt-dir restored-receipts
+    diff -r tree restored/tree
+}
+
+declare -F "measure_${measurement//-/_}" >/dev/null || { echo "unknown measurement $measurement" >&2 && exit 2; }
+start_devnet "${@:3}"
+cd "$directory"
+files_url=$(jq -r '.gateways[0].url' cluster.json)/v1/files
+"measure_${measurement//-/_}"
