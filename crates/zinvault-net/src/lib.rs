@@ -10,6 +10,7 @@
 
 mod address_book;
 mod config;
+mod counted_stream;
 pub mod faults;
 mod gossip;
 mod inbox;

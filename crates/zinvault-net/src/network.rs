@@ -29,11 +29,14 @@ pub struct StartError {
     pub cause: std::io::Error,
 }
 
-/// Counters since the start. Byte counts are payload bytes, without gossip duplicates.
+/// Counters since the start.
 #[derive(Debug, Default)]
 pub struct NetworkStatistics {
+    /// All bytes read from sockets, gossip duplicates included.
+    pub received_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
+    /// Direct and gossip messages, without duplicates.
     pub received_message_count: AtomicU64,
-    pub received_message_bytes: AtomicU64,
     pub received_request_count: AtomicU64,
     /// Inbound messages and requests that found their queue full.
     pub dropped_inbound_count: AtomicU64,
@@ -47,7 +50,7 @@ pub(crate) struct Shared {
     /// Each connected peer's links, oldest first. There are two after both sides dialed at once.
     pub links: RwLock<HashMap<PublicKey, Vec<Arc<Link>>>>,
     pub address_book: Mutex<AddressBook>,
-    statistics: NetworkStatistics,
+    pub statistics: NetworkStatistics,
     direct_inbox: Inbox<InboundMessage>,
     gossip_inboxes: [Inbox<InboundMessage>; Topic::ALL.len()],
     request_inboxes: [Inbox<InboundRequest>; Protocol::ALL.len()],
@@ -67,7 +70,6 @@ impl Shared {
     /// Queues a message of `topic`, or a direct message if that is `None`.
     pub fn deliver_message(&self, topic: Option<Topic>, message: InboundMessage) {
         self.statistics.received_message_count.fetch_add(1, Ordering::Relaxed);
-        self.statistics.received_message_bytes.fetch_add(message.body.len() as u64, Ordering::Relaxed);
         let inbox = topic.map_or(&self.direct_inbox, |topic| &self.gossip_inboxes[topic as usize]);
         if !inbox.push(message.peer, message.body.len(), message) {
             self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);

@@ -13,7 +13,9 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::NetworkId;
 
 use crate::config::HANDSHAKE_TIMEOUT;
+use crate::counted_stream::CountedStream;
 use crate::faults::FaultInjector;
+use crate::network::Shared;
 
 /// Each side opens one stream for gossip, one for direct messages and one for each protocol.
 const MAX_STREAM_COUNT: usize = 32;
@@ -22,6 +24,7 @@ const MAX_STREAM_COUNT: usize = 32;
 pub(crate) fn build_transport(
     keypair: &Keypair,
     network_id: &NetworkId,
+    shared: Arc<Shared>,
     faults: Option<Arc<FaultInjector>>,
 ) -> Boxed<(PeerId, StreamMuxerBox)> {
     let noise = noise::Config::new(keypair).expect("an Ed25519 key can sign").with_prologue(network_id.0.to_vec());
@@ -30,6 +33,7 @@ pub(crate) fn build_transport(
     tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
         .and_then(move |socket, _| async move {
             limit_unsent_bytes(&socket.0);
+            let socket = CountedStream { inner: socket, shared };
             match faults {
                 Some(faults) => faults.wrap_stream(socket).await.map(Either::Left),
                 None => Ok(Either::Right(socket)),

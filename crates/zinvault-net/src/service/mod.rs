@@ -69,7 +69,12 @@ pub(crate) struct Service {
 impl Service {
     pub fn listen(config: NetworkConfig, keyring: &Keyring, shared: Arc<Shared>) -> io::Result<Self> {
         let keypair = Keypair::ed25519_from_bytes(keyring.transport_secret()).map_err(io::Error::other)?;
-        let transport = build_transport(&keypair, &config.network_id, config.faults.clone().map(FaultInjector::start));
+        let transport = build_transport(
+            &keypair,
+            &config.network_id,
+            shared.clone(),
+            config.faults.clone().map(FaultInjector::start),
+        );
         // Maintenance enforces `max_connection_count` by eviction, so that strangers cannot lock operators out.
         let hard_limit = u32::try_from(config.max_connection_count.saturating_mul(2)).ok();
         let limits = ConnectionLimits::default()

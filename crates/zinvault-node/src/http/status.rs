@@ -54,9 +54,10 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
 
 type SelectCounter = fn(&NetworkStatistics) -> &AtomicU64;
 
-const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 6] = [
+const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 7] = [
     ("p2p_received_messages", "Direct and gossip messages", |statistics| &statistics.received_message_count),
-    ("p2p_received_message_bytes", "Bytes without duplicates", |statistics| &statistics.received_message_bytes),
+    ("p2p_received_bytes", "Bytes read from peers' sockets", |statistics| &statistics.received_bytes),
+    ("p2p_sent_bytes", "Bytes written to peers' sockets", |statistics| &statistics.sent_bytes),
     ("p2p_received_requests", "Requests from peers", |statistics| &statistics.received_request_count),
     ("p2p_dropped_inbound", "Arrivals at a full queue", |statistics| &statistics.dropped_inbound_count),
     ("p2p_dropped_outbound", "Messages that were not sent", |statistics| &statistics.dropped_outbound_count),

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::positioned_file::{PositionedFile, encode_frame};
 use crate::{IoContext, StoreResult, durable};
 
-const KEYS_PER_SEGMENT: u64 = 128;
+const KEYS_PER_SEGMENT: u64 = 32;
 const OFFSET_LENGTH: u64 = 8;
 
 pub(super) struct SegmentMap {

@@ -4,7 +4,7 @@ mod chain;
 mod failure;
 mod read;
 mod report;
-mod resources;
+pub mod resources;
 mod upload;
 mod workload;
 

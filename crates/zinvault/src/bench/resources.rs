@@ -30,7 +30,8 @@ pub async fn measure_usage(cluster: &Cluster, duration: Duration) -> Result<Usag
     Ok(Usage { node_cpu_cores, node_max_memory_mib, gateway_cpu_cores, gateway_max_memory_mib })
 }
 
-async fn sample_processes(processes: impl Iterator<Item = &ProcessInfo>, duration: Duration) -> (f64, u64) {
+/// Returns the cores that `processes` use together during `duration`, and the most MiB that one of them holds.
+pub async fn sample_processes(processes: impl Iterator<Item = &ProcessInfo>, duration: Duration) -> (f64, u64) {
     let pids: Vec<_> = processes.map(|process| Pid::from_u32(process.pid)).collect();
     let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
     let mut system = System::new();

@@ -3,6 +3,7 @@
 mod bad_input;
 mod cheating;
 mod disk_faults;
+mod chain;
 mod file_index;
 mod founders;
 mod harness;

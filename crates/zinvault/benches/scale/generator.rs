@@ -1,0 +1,178 @@
+//! Plays 600 operators and 9,000 accounts, and signs everything that they would.
+//!
+//! Files are one chunk long, which changes no record's size. One operator seals its copies and produces every block;
+//! the others sign made-up replica roots. Scheduled audits are off, because made-up copies cannot answer them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use zinvault_client::receipt::get_current_time_ms;
+use zinvault_consensus::finality::VoteBatch;
+use zinvault_consensus::{ChainBlock, Snapshot, SnapshotAnchor, StoreWrite};
+use zinvault_ledger::Hash;
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::light::FinalityProof;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::SealRecord;
+use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
+use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
+use zinvault_store::chain::ChainStore;
+
+const OPERATOR_COUNT: usize = 600;
+const ACCOUNT_COUNT: usize = 9_000;
+const VOLUME_COUNT: usize = 40_000;
+/// The uploads of one block at 2,000 a minute.
+pub const AVERAGE_DEAL_COUNT: usize = 333;
+/// The most blocks that lie above a node's latest snapshot.
+const BLOCKS_ABOVE_SNAPSHOT: u64 = 63;
+/// A lone producer's tickets are due late, so the chain starts early enough to keep all timestamps in the past.
+const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
+
+pub struct Generator {
+    pub chain: TestChain,
+    /// How often in a block interval an operator sends its waiting deals as one batch.
+    batch_slot_count: usize,
+    rng: StdRng,
+}
+
+impl Generator {
+    pub fn new(batch_slot_count: usize) -> Self {
+        let parameters =
+            Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..Parameters::production() };
+        let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
+        genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
+        // An address without a port is never resolved or dialed.
+        genesis.founders.iter_mut().for_each(|founder| founder.profile.p2p_address = "none".to_owned());
+        let mut chain = TestChain::from_genesis(genesis);
+        chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, VOLUME_COUNT);
+        Self { chain, batch_slot_count, rng: StdRng::seed_from_u64(1) }
+    }
+
+    /// Writes what a pruned node holds of a chain of `block_count` blocks, just before its next snapshot.
+    pub fn write_chain_store(&mut self, directory: &Path, block_count: u64) -> Result<()> {
+        let (store, _) = ChainStore::open(directory, &self.chain.genesis, None)?;
+        // Nobody sees more of a pruned block than its header, so all of them carry the same ticket.
+        let template = self.draw_ticket();
+        let snapshot_height = block_count - BLOCKS_ABOVE_SNAPSHOT;
+        for height in 1..=snapshot_height {
+            let (parent_witness, timestamp_ms) = (self.chain.witness_tip(0), self.chain.state.timestamp_ms() + 1);
+            let template = BlockTemplate { parent_witness, timestamp_ms, ..template.clone() };
+            let block = self.adopt_block(self.chain.build_block(template, Vec::new()));
+            store.write_old_header(&block.block.signed_header)?;
+            if height == snapshot_height {
+                let (signed_header, proof) = (block.block.signed_header.clone(), self.certify_tip(&block));
+                let anchor = SnapshotAnchor { signed_header, witness: self.witness_tip(), proof };
+                let snapshot = Arc::new(Snapshot { anchor, state: block.state().clone() });
+                store.apply_write(&StoreWrite::InstallSnapshot(snapshot))?;
+            } else if height.is_multiple_of(self.chain.genesis.parameters.epoch_length) {
+                store.write_old_proof(&self.certify_tip(&block))?;
+            }
+        }
+        for _ in 0..BLOCKS_ABOVE_SNAPSHOT {
+            let block = self.produce_block(AVERAGE_DEAL_COUNT);
+            let proof = self.certify_tip(&block);
+            store.apply_write(&StoreWrite::Finalize { blocks: vec![(block, self.witness_tip())], proof })?;
+        }
+        Ok(store.sync()?)
+    }
+
+    /// Extends the chain by a valid block with `deal_count` new deals and the seal records for the previous ones.
+    pub fn produce_block(&mut self, deal_count: usize) -> Arc<ChainBlock> {
+        let mut template = self.draw_ticket();
+        let mut batches = match self.chain.record_ticket(&mut template) {
+            Some(seal_batch) => vec![seal_batch],
+            None => self.chain.perform_duties(template.producer_id, template.ticket.proof.chunk.salt),
+        };
+        batches.extend(self.sign_other_seals(&template));
+        batches.extend(self.sign_deals(deal_count));
+        let built = self.chain.build_block(template, batches);
+        assert_eq!(built.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>(), deal_count);
+        assert_eq!(built.skipped.first(), None);
+        self.adopt_block(built)
+    }
+
+    fn draw_ticket(&self) -> BlockTemplate {
+        self.chain.draw_ticket(derive_operator_id(1), self.chain.witness_tip(0)).expect("a founder has tickets")
+    }
+
+    fn adopt_block(&mut self, built: BuiltBlock) -> Arc<ChainBlock> {
+        self.chain.holdings.add_deals(&built.applied.appended);
+        self.chain.state = built.applied.state.clone();
+        ChainBlock::new(Arc::new(built.block), built.batches, built.applied)
+    }
+
+    fn sign_other_seals(&mut self, template: &BlockTemplate) -> Vec<VerifiedBatch> {
+        let mut batches = Vec::new();
+        for operator in self.chain.state.list_operators().filter(|operator| operator.id != template.producer_id) {
+            let records: Vec<_> = (self.chain.state.list_unsealed_volumes(&operator.id))
+                .map(|volume| SealRecord {
+                    volume_id: volume.id,
+                    prefix: volume.prefix,
+                    sealed_chunk_count: volume.prefix.chunk_count,
+                    previous_root: volume.find_replica(&operator.id).expect("it is a holder").version.replica_root,
+                    replica_root: Hash(self.rng.random()),
+                })
+                .collect();
+            batches.extend((!records.is_empty()).then(|| self.chain.sign_seals(operator.id, records)));
+        }
+        batches
+    }
+
+    /// Spreads uploads evenly over operators and time, which gives the most batches.
+    fn sign_deals(&mut self, deal_count: usize) -> Vec<VerifiedBatch> {
+        let mut deals_by_batch = BTreeMap::<_, Vec<_>>::new();
+        for _ in 0..deal_count {
+            let account_key = self.chain.genesis.accounts[self.rng.random_range(0..ACCOUNT_COUNT)].key;
+            let account_id = zinvault_ledger::ids::AccountId::from_first_key(&account_key);
+            let deal = self.chain.build_deal(account_id, &self.rng.random::<[u8; 32]>());
+            let batch_key = (self.rng.random_range(0..self.batch_slot_count), self.rng.random_range(0..OPERATOR_COUNT));
+            deals_by_batch.entry(batch_key).or_default().push(self.chain.sign_deal(deal));
+        }
+        let volume_ids: Vec<_> = self.chain.state.list_open_volumes().map(|volume| volume.id).collect();
+        (deals_by_batch.into_iter())
+            .map(|((_, operator_index), deals)| {
+                self.chain.acknowledge_deals(volume_ids[operator_index % volume_ids.len()], deals)
+            })
+            .map(|batch| VerifiedBatch::assume_verified(Batch::Deals(batch)))
+            .collect()
+    }
+
+    pub fn witness_tip(&self) -> WitnessProof {
+        self.chain.witness_tip(0).expect("the tip is above genesis")
+    }
+
+    /// Signs votes for the tip, by the last `voter_count` voters.
+    pub fn sign_votes(&self, kind: VoteKind, round: u64, voter_count: usize) -> VoteBatch {
+        let (state, voters) = (&self.chain.state, self.chain.state.voters());
+        let target = BlockRef { height: state.height(), hash: state.tip_hash() };
+        let digest = compute_vote_digest(state.network_id(), &voters.compute_hash(), round, kind, &target);
+        let signatures = (0..).zip(&voters.voters).skip(voters.voters.len() - voter_count);
+        let signatures =
+            signatures.map(|(index, voter)| (index, self.chain.get_keyring(&voter.signing_key).sign(&digest)));
+        VoteBatch { set_id: voters.set_id, round, kind, target, signatures: signatures.collect() }
+    }
+
+    /// Returns the round that finalizes the tip, at one round for each block.
+    pub fn get_round(&self) -> u64 {
+        1 + (self.chain.state.height() - 1) % self.chain.genesis.parameters.epoch_length
+    }
+
+    /// Builds the proof of the tip `block`, with a few more signers than a quorum.
+    pub fn certify_tip(&self, block: &ChainBlock) -> Arc<FinalityProof> {
+        let VoteBatch { set_id, round, target, signatures, .. } =
+            self.sign_votes(VoteKind::Precommit, self.get_round(), OPERATOR_COUNT * 68 / 100);
+        let groups = vec![PrecommitGroup { target, signatures }];
+        let certificate = Certificate { set_id, round, target, groups, ancestry: Vec::new() };
+        Arc::new(FinalityProof {
+            header: block.header().clone(),
+            voters: (**block.state().voters()).clone(),
+            certificate,
+        })
+    }
+}
