@@ -35,13 +35,18 @@ fn main() {
     let version = volume.unwrap().unwrap().versions().last().unwrap().clone();
     let positions: Vec<u64> = (0..PROOF_COUNT).map(|index| index * version.chunk_count() / PROOF_COUNT).collect();
     let (proof_s, proofs) = measure_seconds(|| version.build_chunk_proofs(file_count, &positions).unwrap());
-    let (read_s, ()) = measure_seconds(|| (0..file_count).for_each(|index| drop(version.read_segment(index, 0).unwrap())));
+    let (read_s, ()) =
+        measure_seconds(|| (0..file_count).for_each(|index| drop(version.read_segment(index, 0).unwrap())));
     let (scan_s, damage) = measure_seconds(|| version.find_damage(None).unwrap());
     assert!(damage.is_empty());
 
     println!("append and commit: {:.0} files/s", f64::from(file_count) / append_s);
     println!("open and load: {:.1} ms", load_s * 1e3);
-    println!("chunk proof: {:.0} us, {} bytes", proof_s * 1e6 / PROOF_COUNT as f64, borsh::object_length(&proofs[0]).unwrap());
+    println!(
+        "chunk proof: {:.0} us, {} bytes",
+        proof_s * 1e6 / PROOF_COUNT as f64,
+        borsh::object_length(&proofs[0]).unwrap()
+    );
     println!("verified read: {:.0} MB/s", megabytes / read_s);
     println!("scan: {:.0} MB/s", megabytes / scan_s);
     println!("disk overhead: {:.2}%", store.get_usage().unwrap().used_bytes as f64 / megabytes / 1e4 - 100.0);

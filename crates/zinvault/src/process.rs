@@ -5,14 +5,11 @@ use std::io::IsTerminal;
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 /// Sends logs to stderr, filtered by the `ZINVAULT_LOG` environment variable.
 pub fn initialize_logging(is_json: bool) {
-    let filter = EnvFilter::builder()
-        .with_env_var("ZINVAULT_LOG")
-        .with_default_directive(LevelFilter::INFO.into())
-        .from_env_lossy();
+    // Gossipsub warns about each repeated publication, which is routine.
+    let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("info,libp2p=error"));
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     if is_json {
         subscriber.json().init();

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Replica;
 
 use crate::NodeContext;
 
@@ -14,6 +16,8 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     let finality_lag = metrics.register_gauge("finality_lag_blocks", "Blocks above the last final block");
     let reorg_count = metrics.register_counter("reorgs", "Tips that left the best chain");
     let block_interval = metrics.register_histogram("block_interval_seconds", "Time from a block to its child");
+    let short_volumes = metrics.register_gauge("volumes_short_of_copies", "Volumes with a suspended copy");
+    let receipt_wait = metrics.register_gauge("receipt_wait_seconds", "Ledger time since the oldest unsaved deal");
     let mut views = context.chain.subscribe();
     let mut previous = views.borrow_and_update().clone();
     loop {
@@ -22,6 +26,8 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         tip_height.set(view.tip.block.height as i64);
         finalized_height.set(view.finalized.block.height as i64);
         finality_lag.set(tip_height.get() - finalized_height.get());
+        short_volumes.set(count_short_volumes(&view.tip.state) as i64);
+        receipt_wait.set((compute_receipt_wait_ms(&view.tip.state) / 1000) as i64);
         let old_tip = previous.tip.block;
         let is_replaced = view.find_recent_block(old_tip.height).is_some_and(|block| block.hash != old_tip.hash);
         if is_replaced || view.tip.block.height < old_tip.height {
@@ -35,6 +41,15 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         previous = view;
         views.changed().await?;
     }
+}
+
+fn count_short_volumes(state: &State) -> usize {
+    state.list_busy_volumes().filter(|volume| !volume.holders().iter().all(Replica::is_in_good_standing)).count()
+}
+
+fn compute_receipt_wait_ms(state: &State) -> u64 {
+    let oldest_appends = state.list_busy_volumes().filter_map(|volume| volume.appends.first());
+    oldest_appends.map(|append| state.ledger_time_ms().saturating_sub(append.ledger_time_ms)).max().unwrap_or(0)
 }
 
 fn log_changes(previous: &ChainView, view: &ChainView) {

@@ -28,6 +28,8 @@ pub(super) struct NodeStatus {
     abstaining: bool,
     /// The file index has every final deal, so the node answers look-ups.
     index_complete: bool,
+    /// The operator's weight in the current voter set, or zero.
+    voter_weight: u64,
     network_id: NetworkId,
     operator_id: Option<OperatorId>,
     version: &'static str,
@@ -35,6 +37,7 @@ pub(super) struct NodeStatus {
 
 pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {
     let view = context.chain.get_view();
+    let voter = context.operator_id.and_then(|operator_id| view.tip.state.child_voters().find_voter(&operator_id));
     Json(NodeStatus {
         synced: view.is_synced(),
         tip_height: view.tip.block.height,
@@ -46,6 +49,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         pause_reason: view.pause_reason.map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
         index_complete: context.catalog.is_index_complete(),
+        voter_weight: voter.map_or(0, |(_, voter)| voter.weight),
         network_id: context.network_id,
         operator_id: context.operator_id,
         version: env!("CARGO_PKG_VERSION"),

@@ -2,6 +2,7 @@
 //!
 //! The node first joins a long chain from an empty disk, through one pruned peer. It then votes and relays while it is
 //! fed the ledger traffic of the upload peak. It holds no replicas, so the figures are the ledger's cost alone.
+//! The environment variable `ZINVAULT_PROGRAM` selects another build of the node.
 
 mod feeder;
 mod generator;
@@ -86,8 +87,8 @@ impl NodeProcess {
         ValueFile::open(&get_mark_path(&config.key_file))?.0.write_value(&SigningMark::default())?;
         let config_path = config.data_dir.with_extension("toml");
         write_toml_file(&config_path, &config)?;
-        let command =
-            [env!("CARGO_BIN_EXE_zinvault"), "node", "--config", &config_path.to_string_lossy()].map(String::from);
+        let program = std::env::var("ZINVAULT_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_zinvault").to_owned());
+        let command = [&program, "node", "--config", &config_path.to_string_lossy()].map(String::from);
         let log = config.data_dir.with_extension("log");
         let mut info = ProcessInfo { pid: 0, url: format!("http://{http_listen}"), command: command.into(), log };
         let mut process = ProcessSet::default();

@@ -13,9 +13,11 @@ use zinvault_node::config::NodeConfig;
 
 use crate::harness::{Devnet, poll_until, wait_until};
 
-/// Blocks of 0.3 s, also while idle. Three of the four operators are a quorum.
+/// Blocks of 0.3 s, also while idle. Three of the four operators are a quorum. The long deadlines keep a
+/// stopped operator in the voter set.
 const FAST_NETWORK: &str = "--operators 4 --set min_delay_ms=240 --set lottery_mean_ms=60 --set idle_intervals=1 \
-                            --set delay_bound_ms=60 --set deadline_intervals=1000 --set void_intervals=1000";
+                            --set delay_bound_ms=60 --set deadline_intervals=1000 --set void_intervals=1000 \
+                            --set grace_intervals=1000";
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn get_status(devnet: &Devnet, index: usize) -> Value {
@@ -62,7 +64,7 @@ fn assert_first_node_votes(devnet: &Devnet) {
 }
 
 #[test]
-fn node_with_an_empty_disk_an_old_disk_or_no_mark_catches_up_and_votes() {
+fn node_with_an_empty_disk_installs_a_snapshot_votes_and_proves_old_blocks() {
     let mut devnet = Devnet::start(FAST_NETWORK);
     // Peers that have pruned the first blocks force a snapshot on the node that catches up.
     for node in &devnet.cluster.nodes {
@@ -71,33 +73,35 @@ fn node_with_an_empty_disk_an_old_disk_or_no_mark_catches_up_and_votes() {
         write_toml_file(&node.config, &config).unwrap();
     }
     devnet.resume_network();
-    let (data_directory, old_copy) = (devnet.cluster.nodes[0].data_dir.clone(), devnet.get_path("old-disk"));
-    assert_progress(&devnet, &[0, 1, 2, 3], 4);
-    devnet.kill_nodes(&[0]);
-    assert!(Command::new("cp").arg("-r").args([&data_directory, &old_copy]).status().unwrap().success());
-    devnet.restart_nodes(&[0]);
-    assert_progress(&devnet, &[0, 1, 2, 3], 70);
+    assert_progress(&devnet, &[0, 1, 2, 3], 74);
 
     devnet.kill_nodes(&[0]);
-    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::fs::remove_dir_all(&devnet.cluster.nodes[0].data_dir).unwrap();
     devnet.restart_nodes(&[0]);
     assert_first_node_votes(&devnet);
-    // The node has installed a snapshot, and must have fetched what old receipts need.
     let first_block = poll_until(TIMEOUT, || devnet.get_node_json(0, "/v1/blocks/1")).unwrap();
     assert_eq!(first_block["pruned"], true);
     let network = Network::read_genesis_file(&devnet.cluster.genesis).unwrap();
     let proof = call_node(&devnet, 0, &ChainProofRequest { seal_height: 1, outcome_height: 3 });
     proof.verify(network.founders(), network.confirmation_depth()).unwrap();
     network.founders().verify_finality(&call_node(&devnet, 0, &FinalityRequest { set_id: Some(0) })).unwrap();
+}
+
+#[test]
+fn node_without_its_mark_or_with_an_old_disk_catches_up_and_votes() {
+    let mut devnet = Devnet::start(FAST_NETWORK);
+    let (data_directory, old_copy) = (devnet.cluster.nodes[0].data_dir.clone(), devnet.get_path("old-disk"));
+    assert_progress(&devnet, &[0, 1, 2, 3], 4);
+    devnet.kill_nodes(&[0]);
+    assert!(Command::new("cp").arg("-r").args([&data_directory, &old_copy]).status().unwrap().success());
+    std::fs::remove_file(data_directory.with_file_name("node.key.mark")).unwrap();
+    devnet.restart_nodes(&[0]);
+    assert_first_node_votes(&devnet);
+    assert_progress(&devnet, &[0, 1, 2, 3], 24);
 
     devnet.kill_nodes(&[0]);
     std::fs::remove_dir_all(&data_directory).unwrap();
     std::fs::rename(&old_copy, &data_directory).unwrap();
-    devnet.restart_nodes(&[0]);
-    assert_first_node_votes(&devnet);
-
-    devnet.kill_nodes(&[0]);
-    std::fs::remove_file(data_directory.with_file_name("node.key.mark")).unwrap();
     devnet.restart_nodes(&[0]);
     assert_first_node_votes(&devnet);
 }

@@ -1,9 +1,9 @@
 //! Tests that drive the built program on real processes. Those marked `ignore` are the long runs.
 
 mod bad_input;
+mod chain;
 mod cheating;
 mod disk_faults;
-mod chain;
 mod file_index;
 mod founders;
 mod harness;
