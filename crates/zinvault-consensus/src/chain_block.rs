@@ -42,6 +42,11 @@ impl ChainBlock {
         BlockRef { height: self.header().height, hash: self.hash }
     }
 
+    /// Sums the encoded lengths of the batches.
+    pub fn sum_batch_bytes(&self) -> usize {
+        self.batches.iter().map(VerifiedBatch::encoded_length).sum()
+    }
+
     /// Returns the form in which the block is stored.
     pub fn to_stored(&self, witness: WitnessProof) -> StoredBlock {
         let batches = self.batches.iter().map(VerifiedBatch::to_shared).collect();

@@ -16,6 +16,9 @@ use crate::finality::{self, Delivery, FinalityAction, FinalityMessage};
 use crate::message::{Message, MessageError, SnapshotAnchor, Verdict};
 use crate::storage::{JournalRecord, Snapshot, StoreWrite};
 
+/// Under heavy load a snapshot is taken before its interval has passed, so that a restart stays short.
+const MAX_REPLAY_BYTES: usize = 96 << 20;
+
 pub(super) fn build_finality_proof(block: &ChainBlock, certificate: &Certificate) -> Arc<FinalityProof> {
     let voters = block.state().voters().as_ref().clone();
     Arc::new(FinalityProof { header: block.header().clone(), voters, certificate: certificate.clone() })
@@ -95,12 +98,15 @@ impl<B: Backend> Engine<B> {
         let Some((target, witness)) = blocks.last().cloned() else { return };
         let proof = build_finality_proof(&target, certificate);
         for block in &blocks {
+            self.replay_bytes += block.0.sum_batch_bytes();
             block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_batch(hash));
             push_recent_block(&mut self.recent_final_blocks, block.clone());
         }
         self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));
-        if certificate.target.height >= self.snapshot_height.saturating_add(self.chain.config.snapshot_interval) {
-            self.snapshot_height = certificate.target.height;
+        if certificate.target.height >= self.snapshot_height.saturating_add(self.chain.config.snapshot_interval)
+            || self.replay_bytes >= MAX_REPLAY_BYTES
+        {
+            (self.snapshot_height, self.replay_bytes) = (certificate.target.height, 0);
             let anchor =
                 SnapshotAnchor { signed_header: target.block.signed_header.clone(), witness, proof: proof.clone() };
             let snapshot = Arc::new(Snapshot { anchor, state: target.state().clone() });
@@ -113,7 +119,7 @@ impl<B: Backend> Engine<B> {
     /// Continues from a verified snapshot above the last final block.
     pub(super) fn install_snapshot(&mut self, snapshot: Snapshot) {
         let proof = snapshot.anchor.proof.clone();
-        self.snapshot_height = proof.header.height;
+        (self.snapshot_height, self.replay_bytes) = (proof.header.height, 0);
         self.recent_final_blocks.clear();
         // The dropped tree may have had blocks above the snapshot.
         self.mark.lost_witness_height = self.mark.witness_height;

@@ -70,6 +70,8 @@ pub struct Engine<B: Backend = RealBackend> {
     /// The latest final blocks, lowest first.
     recent_final_blocks: VecDeque<(Arc<ChainBlock>, WitnessProof)>,
     snapshot_height: Height,
+    /// The length of the batches in the final blocks above the snapshot.
+    replay_bytes: usize,
     fork_choice_base: BlockRef,
     tip: BlockRef,
     tip_since_ms: u64,

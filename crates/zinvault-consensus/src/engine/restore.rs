@@ -61,6 +61,7 @@ impl<B: Backend> Engine<B> {
             final_blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |index| index + 1);
         let mut unfinalized_blocks: Vec<_> = final_blocks.drain(certified_count..).map(|block| block.stored).collect();
         let mut recent_final_blocks = VecDeque::new();
+        let mut replay_bytes = 0;
         for block in final_blocks {
             let height = block.stored.block.header().height;
             // A final child of the base under the old set means a wrong base, which `apply_restart` reports below.
@@ -68,6 +69,7 @@ impl<B: Backend> Engine<B> {
                 .filter(|state| state.child_voters().compute_hash() == block.stored.block.header().voter_set_hash);
             let body = replay_block(&backend, restarted_state.as_ref().unwrap_or(root.state()), &block.stored)
                 .map_err(|cause| RestoreError::InvalidBlock { height, cause })?;
+            replay_bytes += body.sum_batch_bytes();
             finality_proof = block.certificate.map(|certificate| build_finality_proof(&body, &certificate));
             root = TreeNode::from_block(body.clone(), block.stored.witness);
             push_recent_block(&mut recent_final_blocks, (body, block.stored.witness));
@@ -116,6 +118,7 @@ impl<B: Backend> Engine<B> {
             finality_proof,
             recent_final_blocks,
             snapshot_height,
+            replay_bytes,
             tip_since_ms: now_ms,
             best_branch: Vec::new(),
             pending_blocks: BTreeMap::new(),
