@@ -1,0 +1,55 @@
+# When a node is synced, and what it stores
+
+## Problem
+
+A node with an old or empty disk must catch up before it signs or answers. It cannot judge that by the age of its tip,
+because after a power loss of the whole network every tip is old. It cannot believe its peers either: one false claim
+would keep it out of service.
+
+## Options for "synced"
+
+These were compared by reasoning; only the last was built.
+
+| rule | flaw |
+| --- | --- |
+| No peer claims more | One liar blocks the node for ever. |
+| The median claim is reached | Peers cost nothing, so liars can be the majority. |
+| A quorum of the weight has reported | A node connected to a few dozen of 600 operators never hears one. With a third of the weight offline, a restarted node would refuse look-ups, although reads must go on. |
+| All that is proven is reached, and unproven claims have had a bounded time | Two stale nodes that see only each other both count as synced. |
+
+The last flaw is closed by the signing mark, which survives the loss of the disk and records the final height at the last
+signature. An operator is not synced below that height. An observer signs nothing, so two stale observers that are cut
+off together still answer from old final state.
+
+A quorum's report remains as a shortcut, so a small network starts at once. Checking it rebuilt a map of all voters on
+every pass, which was 18% of the simulator's CPU time at 600 voters (measured). The map is now built once per voter set.
+
+A node that is behind skips voter sets as a light client does, which trusts a third of the weight. A synced node does
+not: it accepts a certificate above its cap only from the current or the next set. Otherwise 34% of the weight could push
+an online node onto a forged snapshot, although online nodes are to agree with up to 49% dishonest.
+
+## What is stored
+
+Measured with `cargo bench -p zinvault-ledger --features test-utils --bench apply_block`, at 40,000 volumes, in the dev
+profile with the ledger at `opt-level = 3`, on a shared 8-core machine:
+
+| step | median |
+| --- | --- |
+| encode a snapshot of 39 MB | 66 ms |
+| decode and verify it | 325 ms |
+| apply a block of 3,500 deals (21,000 uploads a minute) | 47 ms |
+| apply a block of 35,000 deals | 227 ms |
+
+| option | cost, calculated |
+| --- | --- |
+| A snapshot with every block | 335 GB of writes a day |
+| State differences in a database | a second encoding of the state, with its own failure cases |
+| A snapshot every 64 blocks, and replay | 5 GB a day; a restart replays up to 69 blocks in 3.6 s |
+
+At ten times the peak those 69 blocks would take 16 s, above the target of 10 s. So a snapshot is also taken after 96 MiB
+of batches, which is about 14 such blocks.
+
+Blocks are appended to the journal when they are imported, without a sync. The one barrier before each signature then
+covers the block and its ancestors, and the engine needs no record of which blocks are durable. The store's copy of the
+mark is written before the mark itself, and both have a sequence number, so a store that has lost writes is recognized.
+A node with an intact store may witness a height again on another parent, which a reorg to a shorter fork needs.
