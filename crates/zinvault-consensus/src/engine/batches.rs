@@ -71,7 +71,9 @@ impl<B: Backend> Engine<B> {
     /// A batch that does not apply yet is forwarded too: it may have overtaken the block or batch that it follows.
     fn admit_batch(&mut self, batch: &VerifiedBatch) -> Result<Verdict, MessageError> {
         if self.pool.get(&batch.hash()).is_some() {
-            return Ok(Verdict::Accept);
+            // Under overload, delays outlast gossip's duplicate cache, and a forwarded old batch would circulate forever.
+            let is_recent = self.pool.has_arrived_since(batch, self.now_ms.saturating_sub(self.timing.round_trip_ms));
+            return Ok(if is_recent { Verdict::Accept } else { Verdict::Ignore });
         }
         self.offer_batch(batch);
         let state = self.tip_node().state();

@@ -15,6 +15,7 @@ use zinvault_seal::Hash;
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// The part of that limit that deals may fill, so that uploads cannot displace seal records and audit answers.
 const MAX_DEAL_BYTES: usize = 96 << 20;
+const MAX_RESEND_BACKOFF: u64 = 4;
 const MAX_OPERATOR_BYTES: usize = 16 << 20;
 const MAX_ACCOUNT_BYTES: usize = 32 << 10;
 
@@ -125,8 +126,12 @@ impl Pool {
     }
 
     /// Notes that the node sends its own batch now, unless it last did so within `interval_ms`.
+    ///
+    /// The interval doubles with each repetition, up to [`MAX_RESEND_BACKOFF`] times its first length.
     pub fn try_mark_sent(&mut self, now_ms: u64, hash: &Hash, interval_ms: u64) -> bool {
         let Some(entry) = self.entries.get_mut(hash) else { return false };
+        let backoff_ms = entry.last_sent_ms.unwrap_or(0).saturating_sub(entry.arrival_ms);
+        let interval_ms = interval_ms.saturating_add(backoff_ms).min(interval_ms.saturating_mul(MAX_RESEND_BACKOFF));
         let is_due = entry.last_sent_ms.is_none_or(|sent_ms| now_ms.abs_diff(sent_ms) >= interval_ms);
         if is_due {
             entry.last_sent_ms = Some(now_ms);

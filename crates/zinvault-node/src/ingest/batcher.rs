@@ -10,9 +10,11 @@ use super::Ingest;
 use super::messages::MAX_REQUEST_DEALS;
 use super::replication::{Upload, replicate_uploads};
 
-/// Every node verifies every batch, so their rate is limited. The wait adds 1/80 of a block to the mean latency.
-const BATCHES_PER_BLOCK: u32 = 40;
+/// Every node receives and verifies every batch, so all operators together aim at no more than this rate.
+const NETWORK_BATCHES_PER_SECOND: u32 = 80;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the latency that batching adds in a large network.
+const MIN_BATCHES_PER_BLOCK: u32 = 3;
 /// A batch is sent early at this size.
 const TARGET_BATCH_BYTES: u64 = 3 << 20;
 
@@ -24,7 +26,6 @@ pub(super) struct QueuedUpload {
 
 /// Starts the replication of one batch per interval. An upload that finds the node idle does not wait.
 pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<QueuedUpload>) -> anyhow::Result<()> {
-    let batch_interval = (ingest.context.block_interval() / BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL);
     let mut send_time = Instant::now();
     while let Some(first) = queue.recv().await {
         let mut batch_bytes = first.upload.get_size();
@@ -36,7 +37,7 @@ pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<Q
             batch_bytes += next.upload.get_size();
             batch.push(next);
         }
-        send_time = Instant::now() + batch_interval;
+        send_time = Instant::now() + compute_batch_interval(&ingest);
         let (uploads, buffer_permits): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|queued| (queued.upload, queued.buffer_permit)).unzip();
         let ingest = ingest.clone();
@@ -46,4 +47,10 @@ pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<Q
         });
     }
     Ok(())
+}
+
+fn compute_batch_interval(ingest: &Ingest) -> Duration {
+    let operator_count = ingest.context.chain.get_view().tip.state.voters().voters.len();
+    let interval = Duration::from_secs(operator_count as u64) / NETWORK_BATCHES_PER_SECOND;
+    interval.min(ingest.context.block_interval() / MIN_BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL)
 }

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use zinvault_client::wire::server::Encoded;
 use zinvault_client::wire::{ErrorCode, UploadResponse, WireError, decode_deal_header};
+use zinvault_consensus::PauseReason;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
@@ -68,6 +69,10 @@ async fn accept_upload(
         if !account_key.verify(&deal.compute_digest(&ingest.context.network_id), &signed_deal.signature) {
             let message = format!("the deal is not signed by {account_key}, the key of account {}", deal.account_id);
             return Err(WireError::new(ErrorCode::BadSignature, message));
+        }
+        // Clients resend deals that are not recorded. New batches for them would only add to what delays the blocks.
+        if let Some(reason @ PauseReason::NoBlocks { .. }) = view.pause_reason {
+            return Err(WireError::new(ErrorCode::Busy, reason));
         }
         ingest.selector.lock().check_entry_holder(&view.tip.state, &ingest.context.network, &deal)?;
         KeyedDeal::new(signed_deal, account_key)
