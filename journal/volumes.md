@@ -30,6 +30,27 @@ The first version had a hole. A holder could record a faked root, replace it wit
 the real one, while `Saved` still named the fake. A demand now pins the waiting receipts to the version that it makes
 the holder prove. A loss report and a new record in one block could also cancel a demand, and that is now rejected.
 
+## Assignment
+
+The first version kept as many volumes open as there are operators, between 16 and twice the operators in a small
+network, and at most eight for each operator. It changed four times.
+
+| Problem | How it was found | Change |
+| --- | --- | --- |
+| The volumes of an operator that never acknowledges do not fill, so an eighth of the operators could come to block all | Calculated | Twice as many open volumes, which raises that to a quarter |
+| Many small identities could hold the median position back and get eight volumes each | Review | The median and the limit are weighted by capacity |
+| With one silent operator in a small network, no writable volume was left | Test | No operator holds more than three quarters of the open volumes |
+| A new operator on a quiet network got no volume in 1,000 blocks | Test | A volume opens for any eligible operator that has none |
+
+The last fix failed at first: a registered operator without active capacity already raised the number of open volumes,
+and the founders had filled their slots before it became eligible. It now counts only once it has capacity.
+
+Closing empty volumes every few minutes would remove the limit of a quarter. It was not built, because it would drop
+the uploads that are under way to those volumes.
+
+In a test chain of seven, junk steered to two operators for 70 blocks gave them weights of 79 and 80, against 63 to 79
+for the others: 30.6% in place of 28.6%. With capacities of 1 to 4, each share of 4,000 volumes was within 5% of its target.
+
 ## Costs
 
 Three failures can lose a whole volume where they would lose scattered files. Finding a file needs an

@@ -1,0 +1,40 @@
+# Deadlines for audits and repair
+
+## Problem
+
+A reboot of 12 block intervals must cost nothing, and a dead operator's copies must be replaced within 90. The ledger
+cannot tell the two apart until time has passed. Storj and Sia notice a dead host after about four hours, and Filecoin
+audits a sector daily, so none of their schedules fits.
+
+## The deadline
+
+Detection is a co-holder's spot check, at most 6 intervals after the failure. Its demand waits up to 3 for an idle block.
+The table is calculated.
+
+| Option | Result |
+| --- | --- |
+| Scheduled audits alone | Up to 360 intervals before the deadline even starts |
+| A deadline of 6, then a long grace period | Every reboot suspends an operator and starts 200 repairs, and volumes with waiting receipts have no grace |
+| A deadline of 20, then 8 of grace while the replacement seals | Chosen: 8 intervals are left for catching up after the reboot |
+| A deadline of 30 | After a 10% loss, 30 + 49 of sealing + 6 of burial leave 5 for detection |
+
+On a test chain of ten operators with instant sealing, two that died on an idle network were replaced after 38 intervals
+and lost their founder weight after 69. A pending lapse ends the idle pace, since an idle epoch alone lasts 72. With
+40,000 volumes, the loss of 60 of 600 operators assigned 22 to 23 GiB to each survivor, or 49 intervals at 48 MiB/s.
+
+Ledger time first advanced by up to 3 intervals in every block. One side of an even partition makes six slow blocks, and
+the block after the heal is a seventh: up to 21 intervals, which would suspend the other side (calculated). A busy block
+now counts for at most 1.8, and scheduled audits, which also run on idle blocks, have a deadline of 40.
+
+## Status is derived
+
+A copy's status is recomputed from its overdue obligations, its faults and its operator's state. If a return from
+suspension reset the copy instead, a cheater could stay silent, return within the grace period, and repeat. For the same
+reason a holder may replace its own lost copy only once in an audit period.
+
+## The size of a scan's answer
+
+A holder without the copy must seal the fraction required / expected of the range to find its hits, and each hit is a
+proof of about 2 KB. The choice is 24 of 64 expected: 37.5%, with a false failure once in 300 million answers
+(calculated). Forcing 56% at similar odds takes 72 of 128, which triples the hits that every node downloads.
+[Audits](../docs/audits.md) shows that this is enough against a CPU, and not against a GPU beside the plaintext.
