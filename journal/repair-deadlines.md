@@ -18,8 +18,8 @@ The table is calculated.
 | A deadline of 20, then 8 of grace while the replacement seals | Chosen: 8 intervals are left for catching up after the reboot |
 | A deadline of 30 | After a 10% loss, 30 + 49 of sealing + 6 of burial leave 5 for detection |
 
-On a test chain of ten operators with instant sealing, two that died on an idle network were replaced after 38 intervals
-and lost their founder weight after 69. A pending lapse ends the idle pace, since an idle epoch alone lasts 72. With
+On a test chain of ten operators with instant sealing, two that died on an idle network were replaced after 40 intervals
+and lost their founder weight after 74. A pending lapse ends the idle pace, since an idle epoch alone lasts 72. With
 40,000 volumes, the loss of 60 of 600 operators assigned 22 to 23 GiB to each survivor, or 49 intervals at 48 MiB/s.
 
 Ledger time first advanced by up to 3 intervals in every block. One side of an even partition makes six slow blocks, and
