@@ -58,6 +58,8 @@ impl Message {
     pub fn get_topic(&self) -> Option<Topic> {
         match self {
             Self::Batch(_) => Some(Topic::Batches),
+            // No signature covers the attachment, so any peer could make new gossip out of one valid candidate.
+            Self::Candidate { batches, .. } if !batches.is_empty() => None,
             Self::Finality(message) if message.is_vote() => Some(Topic::Votes),
             Self::Candidate { .. } | Self::Block { .. } | Self::Finality(_) => Some(Topic::Blocks),
             Self::Status { .. }

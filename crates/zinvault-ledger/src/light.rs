@@ -45,6 +45,13 @@ pub struct FinalityProof {
 }
 
 impl FinalityProof {
+    /// Sums the weights that the certificate's signers have in `other_set`. It does not check their signatures.
+    pub fn sum_signer_weights(&self, other_set: &VoterSet) -> Result<u64, CertificateError> {
+        let signer_keys: BTreeSet<_> =
+            self.certificate.list_signers(&self.voters)?.iter().map(|voter| voter.signing_key).collect();
+        Ok(sum_weights(other_set.voters.iter().filter(|voter| signer_keys.contains(&voter.signing_key))))
+    }
+
     /// Checks that a quorum of `voters` finalized `header`, but not that `voters` is a real set of this network.
     fn verify_consistency(
         &self,
@@ -98,10 +105,7 @@ impl TrustedVoters {
         if proof.voters == self.voters || proof.header.voter_set_hash == self.next_voter_set_hash {
             return Ok(());
         }
-        let signer_keys: BTreeSet<_> =
-            proof.certificate.list_signers(&proof.voters)?.iter().map(|voter| voter.signing_key).collect();
-        let weight = sum_weights(self.voters.voters.iter().filter(|voter| signer_keys.contains(&voter.signing_key)));
-        if weight > self.voters.compute_total_weight() / 3 {
+        if proof.sum_signer_weights(&self.voters)? > self.voters.compute_total_weight() / 3 {
             return Ok(());
         }
         Err(ChainProofError::UntrustedVoters { set_id: proof.voters.set_id, trusted_set_id: self.voters.set_id })

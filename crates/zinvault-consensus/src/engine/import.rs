@@ -39,8 +39,7 @@ impl<B: Backend> Engine<B> {
             return Ok(Verdict::Ignore);
         };
         self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
-        let own_rank = self.chain.find_witness_rank(voters, key.height, usize::from(witness.rank) + 1);
-        if key.height > self.mark.witness_height && own_rank.is_some_and(|(rank, _)| rank == witness.rank) {
+        if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");
             self.finality.abstain(self.now_ms);
         }
@@ -71,14 +70,21 @@ impl<B: Backend> Engine<B> {
         Ok(if is_verified { Verdict::Accept } else { Verdict::Ignore })
     }
 
+    /// Returns whether a vote or a certificate names `key` or one of its pending descendants.
+    fn is_block_needed(&self, key: &BlockRef) -> bool {
+        self.finality.is_required(&key.hash)
+            || self.requested_hashes.contains(&key.hash)
+            || self
+                .pending_blocks
+                .iter()
+                .any(|(child, pending)| pending.parent() == *key && self.is_block_needed(child))
+    }
+
     /// Bounds what a witness that signs many blocks of one height can occupy.
     fn reserve_witness_slot(&mut self, key: &BlockRef, rank: u16) -> bool {
-        let is_needed = || {
-            self.finality.is_required(&key.hash)
-                || self.requested_hashes.contains(&key.hash)
-                || self.pending_blocks.values().any(|pending| pending.parent() == *key)
-        };
-        if self.chain.tree.count_witnessed(key.height, rank) >= MAX_UNREQUESTED_PER_WITNESS && !is_needed() {
+        if self.chain.tree.count_witnessed(key.height, rank) >= MAX_UNREQUESTED_PER_WITNESS
+            && !self.is_block_needed(key)
+        {
             return false;
         }
         let rivals = self.pending_blocks.iter().filter(|(block, pending)| {

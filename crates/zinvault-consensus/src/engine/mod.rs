@@ -80,7 +80,7 @@ pub struct Engine<B: Backend = RealBackend> {
     pending_blocks: BTreeMap<BlockRef, PendingBlock>,
     /// The latest blocks that did not apply, so that they are not downloaded and applied again.
     invalid_hashes: VecDeque<Hash>,
-    /// The latest blocks that the finality component asked for.
+    /// The latest blocks that the finality component or a download asked for.
     requested_hashes: VecDeque<Hash>,
     pool: Pool,
     production: Option<Production>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zinvault_ledger::batch::VerifiedBatch;
-use zinvault_ledger::block::Block;
+use zinvault_ledger::block::{Block, MAX_BODY_LENGTH};
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_seal::Hash;
@@ -31,6 +31,7 @@ pub(crate) struct PendingBlock {
     /// The result of applying the block, once it is known.
     pub applied: Option<Arc<ChainBlock>>,
     collected: BTreeMap<Hash, VerifiedBatch>,
+    collected_bytes: usize,
     missing: BTreeSet<Hash>,
 }
 
@@ -48,6 +49,7 @@ impl PendingBlock {
             pull_count: 0,
             applied: None,
             collected: BTreeMap::new(),
+            collected_bytes: 0,
             missing: block.batch_hashes.iter().copied().collect(),
         };
         for batch in block.batch_hashes.iter().filter_map(|hash| pool.get(hash)) {
@@ -77,10 +79,17 @@ impl PendingBlock {
     }
 
     /// Takes `batch` if the block lacks it, and returns whether it did.
+    ///
+    /// A block whose batches exceed [`MAX_BODY_LENGTH`] drops them and counts as complete, so that it fails to apply.
     pub fn offer_batch(&mut self, batch: &VerifiedBatch) -> bool {
         let was_missing = self.missing.remove(&batch.hash());
         if was_missing {
             self.collected.insert(batch.hash(), batch.clone());
+            self.collected_bytes += batch.encoded_length();
+        }
+        if self.collected_bytes > MAX_BODY_LENGTH {
+            self.collected.clear();
+            self.missing.clear();
         }
         was_missing
     }

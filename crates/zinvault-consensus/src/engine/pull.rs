@@ -25,9 +25,14 @@ impl<B: Backend> Engine<B> {
 
     /// Asks for a block that a vote or a certificate names.
     pub(super) fn request_voted_block(&mut self, peer: PeerId, hash: Hash) {
+        self.record_requested_hash(hash);
+        self.request_blocks(peer, hash);
+    }
+
+    /// Exempts the block `hash` from the limit on blocks per witness and height.
+    pub(super) fn record_requested_hash(&mut self, hash: Hash) {
         self.requested_hashes.truncate(MAX_REQUESTED_HASH_COUNT);
         self.requested_hashes.push_front(hash);
-        self.request_blocks(peer, hash);
     }
 
     pub(super) fn pull_witnessed_blocks(&mut self) {

@@ -85,6 +85,7 @@ impl<B: Backend> Engine<B> {
         // The store is written before the mark, so an intact store is never behind it.
         let has_mark = mark.is_some();
         let mark = mark.unwrap_or_default();
+        let (durable_sequence, durable_witness_height) = (mark.sequence, mark.witness_height);
         let (lost_witness_height, mark, stored_rounds) = match stored_signer {
             Some((stored_mark, rounds)) if stored_mark.sequence >= mark.sequence => {
                 (stored_mark.lost_witness_height, stored_mark, rounds)
@@ -99,7 +100,7 @@ impl<B: Backend> Engine<B> {
         let is_restarted = chain.apply_restart()?;
         let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
-        chain.restore_blocks(unfinalized_blocks);
+        chain.restore_blocks(unfinalized_blocks, &mut mark);
         let certificate =
             finality_proof.as_ref().filter(|_| !is_restarted).map(|proof| Arc::new(proof.certificate.clone()));
         let finality =
@@ -135,6 +136,11 @@ impl<B: Backend> Engine<B> {
             actions: VecDeque::new(),
             polled_view: None,
         };
+        // A crash between the two writes leaves signatures that only the journal has, and the node repeats them.
+        if has_mark && (engine.mark.sequence > durable_sequence || engine.mark.witness_height > durable_witness_height)
+        {
+            engine.persist_mark();
+        }
         engine.handle_timeout(now_ms);
         Ok(engine)
     }
@@ -142,17 +148,24 @@ impl<B: Backend> Engine<B> {
 
 impl<B: Backend> Chain<B> {
     /// Adds those of `blocks` that descend from the root. None of them is held back for its rank again.
-    fn restore_blocks(&mut self, mut blocks: Vec<StoredBlock>) {
+    /// Raises `mark` to cover those that this node has witnessed.
+    fn restore_blocks(&mut self, mut blocks: Vec<StoredBlock>, mark: &mut SigningMark) {
         blocks.sort_by_key(|stored| (stored.block.header().height, stored.witness.rank));
         for stored in blocks {
             let header = stored.block.header();
             if self.tree.get(&header.into()).is_none()
-                && let Some(parent) = self.tree.get_mut(&get_parent_ref(header))
+                && let Some(parent) = self.tree.get(&get_parent_ref(header))
                 && parent.extendable_since_ms.is_some()
                 && let Ok(body) = replay_block(&self.backend, parent.state(), &stored)
             {
-                parent.has_signed_child = true;
-                parent.extendable_since_ms = Some(0);
+                if self.is_own_witness(body.state().voters(), header.height, &stored.witness) {
+                    mark.witness_height = mark.witness_height.max(header.height);
+                }
+                if let Some(parent) = self.tree.get_mut(&get_parent_ref(header)) {
+                    // Another witness's block may be postdated, and then its parent still needs a child.
+                    parent.has_signed_child |= header.height <= mark.witness_height;
+                    parent.extendable_since_ms = Some(0);
+                }
                 self.tree.insert_node(self.now_ms, TreeNode::from_block(body, stored.witness));
             }
         }

@@ -37,6 +37,12 @@ impl<B: Backend> Chain<B> {
         ranked_witnesses.find_map(|(rank, voter)| Some((rank, self.find_keyring(&voter.signing_key)?)))
     }
 
+    /// Returns whether the rank of `witness` at `height` is this node's.
+    pub(super) fn is_own_witness(&self, voters: &VoterSet, height: Height, witness: &WitnessProof) -> bool {
+        let own_rank = self.find_witness_rank(voters, height, usize::from(witness.rank) + 1);
+        own_rank.is_some_and(|(rank, _)| rank == witness.rank)
+    }
+
     pub(super) fn prove_witness(&self, keyring: &Keyring, rank: u16, block_hash: &Hash) -> WitnessProof {
         let digest = WitnessProof::compute_digest(self.network_id(), block_hash);
         WitnessProof { rank, vrf: self.backend.prove_vrf(keyring, &digest) }

@@ -177,6 +177,7 @@ impl<B: Backend> Engine<B> {
                 has_progress = true;
                 continue;
             }
+            self.record_requested_hash(key.hash);
             self.receive_block(peer, &stored.block, &stored.witness)?;
             has_progress |= self.collect_batches(&key, &stored.batches)?;
             self.import_pending_blocks();

@@ -60,7 +60,8 @@ impl<B: Backend> Engine<B> {
             self.send_status(peer, false);
         }
         let finalized_height = self.finalized_height();
-        let entry = self.peers.by_id.entry(peer).or_default();
+        // A status may arrive after the disconnect. One that precedes the connect is requested again then.
+        let Some(entry) = self.peers.by_id.get_mut(&peer) else { return };
         if entry.claimed_height() <= finalized_height {
             entry.ahead_since_ms = self.now_ms;
         }

@@ -44,7 +44,14 @@ impl<B: Backend> Engine<B> {
         };
         let proof = match response {
             Response::FinalityProof(proof) if proof.voters.set_id == set_id => proof,
-            Response::Unavailable => return Ok(()),
+            Response::Unavailable => {
+                // A peer that started from a snapshot may have only recent proofs.
+                let claimed_set_id = self.chain.get_set_id(status.finalized.height);
+                if self.chain.is_synced && set_id < claimed_set_id {
+                    self.request_proof(peer, claimed_set_id);
+                }
+                return Ok(());
+            }
             _ => return Err(MessageError::WrongResponse { request: Request::FinalityProof { set_id } }),
         };
         if proof.header.height <= self.chain.tree.cap_height() {
@@ -52,8 +59,9 @@ impl<B: Backend> Engine<B> {
             let message = FinalityMessage::Certificate(Arc::new(proof.certificate.clone()));
             return self.receive_finality_message(peer, Delivery::Direct, &message).map(drop);
         }
-        // Skipping sets trusts a third of the weight, so a synced node listens only to the sets that it knows.
-        if self.chain.is_synced && self.chain.find_voter_set(set_id).is_none_or(|known| **known != proof.voters) {
+        // Skipping sets trusts a third of the weight, but a synced node tolerates a dishonest share of up to half.
+        let is_known_set = self.chain.find_voter_set(set_id).is_some_and(|known| **known == proof.voters);
+        if self.chain.is_synced && !is_known_set && !self.has_majority_of_signers(proof) {
             return Ok(());
         }
         let mut trusted = self.build_trusted_voters();
@@ -76,6 +84,12 @@ impl<B: Backend> Engine<B> {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// Returns whether the signers that `proof` lists hold more than half of the weight of the node's voter set.
+    fn has_majority_of_signers(&self, proof: &FinalityProof) -> bool {
+        let voters = self.chain.tree.root().state().child_voters();
+        proof.sum_signer_weights(voters).is_ok_and(|weight| weight > voters.compute_total_weight() / 2)
     }
 
     /// Verifies `proof` from the last final block, or else from the highest proven block.

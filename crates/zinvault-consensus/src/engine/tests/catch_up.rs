@@ -7,7 +7,7 @@ use zinvault_ledger::test_utils::derive_account_id;
 
 use super::network::{ALL_NODES, Network, OBSERVER};
 use crate::message::TARGET_MESSAGE_LENGTH;
-use crate::{MemoryStore, Message, MessageError, Response, UnsyncedReason};
+use crate::{MemoryStore, Message, MessageError, Request, Response, UnsyncedReason};
 
 fn restart_with_empty_disk(network: &mut Network, index: usize) {
     network.nodes[index].store = MemoryStore::default();
@@ -111,6 +111,22 @@ fn node_takes_a_verified_snapshot_when_peers_have_pruned_the_blocks() {
     network.start_nodes([0]);
     network.stop_nodes(5..ALL_NODES.end);
     network.wait_until_final(0..5, 46);
+}
+
+#[test]
+fn synced_node_catches_up_when_no_peer_has_the_proof_of_its_voter_set() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.partition_at(1);
+    network.wait_until_final(1..ALL_NODES.end, 40);
+    network.nodes.iter_mut().for_each(|node| node.store.prune_blocks(u64::MAX));
+    network.filter = Box::new(|_, _, mut message| {
+        if let Message::Response { request: Request::FinalityProof { set_id: 0 | 1 }, response } = &mut message {
+            *response = Arc::new(Response::Unavailable);
+        }
+        Some(message)
+    });
+    network.wait_until_final(ALL_NODES, 42);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod catch_up;
 mod decoding;
 mod faults;
 mod fork_choice;
+mod limits;
 mod lost_quorum;
 mod network;
 mod pool;

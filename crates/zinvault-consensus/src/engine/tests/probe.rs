@@ -19,11 +19,24 @@ pub struct Probe {
 
 impl Probe {
     pub fn start(chain: &TestChain, keyrings: Vec<Keyring>) -> Self {
-        let (config, now_ms) = (build_config(chain, keyrings), GENESIS_TIMESTAMP_MS);
-        let mut engine =
-            Engine::new(now_ms, config, RealBackend, StoredChain::default(), Some(SigningMark::default())).unwrap();
+        Self::restore(GENESIS_TIMESTAMP_MS, build_config(chain, keyrings), StoredChain::default())
+    }
+
+    /// Restarts with the first `record_count` journal records among the untaken actions, and with the initial mark.
+    pub fn restart_with_journal(&mut self, record_count: usize) {
+        let records = self.take_actions().into_iter().filter_map(|action| match action {
+            Action::Persist(StoreWrite::Journal(record)) => Some(record),
+            _ => None,
+        });
+        let stored = StoredChain { journal: records.take(record_count).collect(), ..StoredChain::default() };
+        *self = Self::restore(self.now_ms, self.engine.chain.config.clone(), stored);
+    }
+
+    fn restore(now_ms: u64, config: EngineConfig, stored: StoredChain) -> Self {
+        let mut engine = Engine::new(now_ms, config, RealBackend, stored, Some(SigningMark::default())).unwrap();
         let status = Message::Status { status: Status::default(), expects_reply: false };
         for index in 0..OPERATOR_COUNT {
+            engine.handle_peer_connected(now_ms, derive_peer_id(index));
             engine.handle_message(now_ms, derive_peer_id(index), Delivery::Direct, &status);
         }
         assert!(engine.build_view().is_synced());
@@ -38,7 +51,8 @@ impl Probe {
     }
 
     pub fn deliver_message(&mut self, message: &Message) -> Verdict {
-        self.engine.handle_message(self.now_ms, derive_peer_id(0), Delivery::Gossip, message)
+        let delivery = if message.get_topic().is_some() { Delivery::Gossip } else { Delivery::Direct };
+        self.engine.handle_message(self.now_ms, derive_peer_id(0), delivery, message)
     }
 
     /// Delivers `built` with the witness of `rank`, no earlier than its timestamp.

@@ -7,7 +7,7 @@ use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_
 use zinvault_ledger::transition::BuiltBlock;
 use zinvault_seal::Hash;
 
-use super::probe::{Probe, build_candidate_message, build_delayed_block};
+use super::probe::{Probe, build_candidate_message, build_delayed_block, witness_block};
 use super::{OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
 use crate::{Action, JournalRecord, LocalTicket, Message, StoreWrite, Verdict};
 
@@ -60,6 +60,35 @@ fn witness_signs_one_candidate_when_its_rank_is_due() {
     deliver_candidate(&mut probe, &build_delayed_block(&chain, 1_000));
     probe.advance_to(probe.now_ms + 10_000);
     assert_eq!(take_witnessed_hashes(&mut probe), []);
+}
+
+#[test]
+fn restored_postdated_block_of_another_witness_does_not_prevent_signing() {
+    let chain = start_chain();
+    let mut probe = start_witness(&chain, 1, 0);
+    let postdated = build_delayed_block(&chain, 86_400_000);
+    let witness = witness_block(&chain, &postdated, 3);
+    probe.deliver_message(&Message::Block { block: postdated.block.into(), witness });
+    probe.restart_with_journal(usize::MAX);
+    let built = build_delayed_block(&chain, 0);
+    deliver_candidate(&mut probe, &built);
+    assert_eq!(take_witnessed_hashes(&mut probe), [built.block.compute_hash()]);
+}
+
+#[test]
+fn signature_that_only_the_journal_has_is_marked_before_any_message_leaves() {
+    let chain = start_chain();
+    // The process dies after the block's record, or after the signer's record that follows it.
+    for record_count in [1, 2] {
+        let mut probe = start_witness(&chain, 1, 0);
+        deliver_candidate(&mut probe, &build_delayed_block(&chain, 0));
+        probe.restart_with_journal(record_count);
+        let actions = probe.take_actions();
+        assert!(
+            matches!(&actions[..], [Action::Persist(_), Action::PersistMark(mark), ..] if mark.witness_height == 1)
+        );
+        assert!(probe.engine.chain.tree.root().has_signed_child);
+    }
 }
 
 #[test]
