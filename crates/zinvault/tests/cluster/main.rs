@@ -8,6 +8,7 @@ mod file_index;
 mod founders;
 mod harness;
 mod history;
+mod honest_operators;
 mod integrator;
 mod load;
 mod lost_quorum;
