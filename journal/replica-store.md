@@ -23,8 +23,9 @@ verifies the stripe as a side effect. An honest holder therefore never sends a p
 
 Even 1 MB for each volume, plus its deal entries, is over 1 GB for 600 volumes. Volumes are thus loaded on demand into a
 cache of 64 MiB. The cost is that a routine spot check of a cold volume replays its log. An on-disk tree would avoid that,
-but it needs copy-on-write pages for the versions and another sync for each commit. It is the next step if loading
-shows up in a profile at full size.
+but it needs copy-on-write pages for the versions and another sync for each commit. Loading 8,192 files took 24 ms
+(measured, dev profile, busy machine), well above the few milliseconds that were guessed. At 20 cold checks a second that
+is a large part of a core, so the on-disk tree is the next step for an operator at full size.
 
 ## One file or several
 

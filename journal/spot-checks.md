@@ -3,7 +3,7 @@
 ## Problem
 
 A false seal record must be stopped within two blocks, or it enters a receipt. A dead operator must be noticed early
-enough to leave most of 15 minutes for repair. And every demand costs a block about 56 chunk proofs of over 1 KB each, so
+enough to leave most of 15 minutes for repair. And every demand costs a block about 56 chunk proofs of 2 KB each, so
 honest operators should rarely cause one.
 
 ## Sample count

@@ -79,11 +79,12 @@ impl StoredVersion {
         while position < positions.end {
             let (deal_index, entry) = self.locate_position(position)?;
             let chunk_index = position - entry.first_chunk;
-            let subtree = if chunk_index % SEGMENT_CHUNK_COUNT == 0 && positions.end - position >= SEGMENT_CHUNK_COUNT {
-                Subtree::for_segment(entry.size, chunk_index / SEGMENT_CHUNK_COUNT)?
-            } else {
-                Subtree::for_group(entry.size, chunk_index / GROUP_CHUNK_COUNT)?
-            };
+            let subtree =
+                if chunk_index.is_multiple_of(SEGMENT_CHUNK_COUNT) && positions.end - position >= SEGMENT_CHUNK_COUNT {
+                    Subtree::for_segment(entry.size, chunk_index / SEGMENT_CHUNK_COUNT)?
+                } else {
+                    Subtree::for_group(entry.size, chunk_index / GROUP_CHUNK_COUNT)?
+                };
             let content = self.read_subtree(self.get_deal(deal_index)?, subtree)?.content;
             let source = &content[(chunk_index - subtree.chunk_range().start) as usize * CHUNK_LENGTH..];
             let target = chunks[(position - positions.start) as usize..].as_flattened_mut();

@@ -191,7 +191,7 @@ impl VersionWriter {
         let mut new_entries = self.delta.new_deals.iter().map(|deal| &deal.entry);
         let entry = kept_entry.map(|(_, entry)| entry).or_else(|| new_entries.find(|entry| entry.end_chunk() > end));
         let chunk_index = entry.map_or(0, |entry| end - entry.first_chunk);
-        ensure_argument(chunk_index % GROUP_CHUNK_COUNT == 0, || {
+        ensure_argument(chunk_index.is_multiple_of(GROUP_CHUNK_COUNT), || {
             format!("the version ends at chunk {chunk_index} of a file, expected a multiple of {GROUP_CHUNK_COUNT}")
         })
     }
