@@ -28,6 +28,18 @@ A node that is behind skips voter sets as a light client does, which trusts a th
 not: it accepts a certificate above its cap only from the current or the next set. Otherwise 34% of the weight could push
 an online node onto a forged snapshot, although online nodes are to agree with up to 49% dishonest.
 
+## Slow snapshot sources
+
+No signature covers a snapshot's length, and at first only each 2 MiB part had a timeout, of two block intervals. A peer
+that claimed 1 GiB could therefore delay a node by 1,024 intervals (calculated). A timeout in proportion to the length
+has the same flaw. A total timeout that doubles costs 2^n for n faulty peers in a row. The total timeout is therefore
+8 intervals and grows by 8 with each expiry: a slow link still succeeds, and n faulty peers cost 4n(n+1) intervals.
+
+A peer could also evade every timeout by reconnecting or by lowering its claim, and then always outranked an honest peer
+that had failed once. Lowering the claim now counts as a failure, and a new connection takes the last rank. The test of
+that found a third stall: with fewer than four peers that reported pruning, two silent peers kept the node asking for
+blocks. Failed downloads now count towards those four. An archive node still waits while any peer claims the blocks.
+
 ## What is stored
 
 Measured with `cargo bench -p zinvault-ledger --features test-utils --bench apply_block`, at 40,000 volumes, in the dev

@@ -114,7 +114,7 @@ impl<B: Backend> Engine<B> {
     /// Handles a new connection.
     pub fn handle_peer_connected(&mut self, now_ms: u64, peer: PeerId) {
         self.handle_input(now_ms, |engine| {
-            engine.peers.by_id.entry(peer).or_default();
+            engine.peers.insert_peer(peer);
             engine.send_status(peer, true);
         });
     }

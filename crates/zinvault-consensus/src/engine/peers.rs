@@ -19,6 +19,8 @@ pub(crate) struct Peer {
     pub proof_request: Option<(u64, u64)>,
     /// When a download from the peer last failed.
     pub failure_ms: Option<u64>,
+    /// The latest `failure_ms` of any peer when this one connected.
+    inherited_failure_ms: Option<u64>,
     /// The height of the final block that the peer last reported as unavailable.
     pub pruned_height: Option<Height>,
     /// Whether the last failed download was that of a snapshot.
@@ -28,6 +30,11 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn claimed_height(&self) -> Height {
         self.status.map_or(0, |status| status.finalized.height)
+    }
+
+    /// Returns the key by which download sources are ordered, lowest first.
+    fn get_source_rank(&self) -> Option<u64> {
+        self.failure_ms.or(self.inherited_failure_ms)
     }
 }
 
@@ -53,6 +60,12 @@ impl Peers {
         Self { by_id: BTreeMap::new(), voter_weights, random_state: seed }
     }
 
+    /// Adds `peer` with the last rank among download sources, so that reconnecting does not erase a failure.
+    pub fn insert_peer(&mut self, peer: PeerId) {
+        let inherited_failure_ms = self.by_id.values().filter_map(Peer::get_source_rank).max();
+        self.by_id.entry(peer).or_insert(Peer { inherited_failure_ms, ..Peer::default() });
+    }
+
     /// Returns whether this node and the peers that have sent a status hold a quorum.
     pub fn has_heard_quorum(&self) -> bool {
         let VoterWeights { quorum_weight, own_weight, by_peer, .. } = &self.voter_weights;
@@ -68,8 +81,8 @@ impl Peers {
 
     /// Draws an eligible peer from which no download has failed, or else takes the one whose failure is oldest.
     pub fn choose_source(&mut self, is_eligible: impl Fn(&Peer) -> bool) -> Option<PeerId> {
-        let failure_ms = self.by_id.values().filter(|peer| is_eligible(peer)).map(|peer| peer.failure_ms).min()?;
-        self.sample_peers(1, |_, peer| is_eligible(peer) && peer.failure_ms == failure_ms).pop()
+        let rank = self.by_id.values().filter(|peer| is_eligible(peer)).map(Peer::get_source_rank).min()?;
+        self.sample_peers(1, |_, peer| is_eligible(peer) && peer.get_source_rank() == rank).pop()
     }
 
     /// Draws up to `count` distinct peers among those that satisfy `is_eligible`.

@@ -20,10 +20,14 @@ const SNAPSHOT_GAP_INTERVALS: u64 = 16;
 const MAX_PRUNED_PEER_COUNT: usize = 4;
 /// The timeout doubles this many times at most.
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
+/// The first total timeout of a snapshot, as a multiple of `Timing::download_timeout_ms`.
+const SNAPSHOT_TIMEOUT_FACTOR: u64 = 4;
 
 #[derive(Debug)]
 pub(super) struct Download {
     peer: PeerId,
+    /// The final height that the peer claimed when it was chosen.
+    claimed_height: Height,
     /// When the request was sent or the peer last delivered something.
     active_ms: u64,
     stage: Stage,
@@ -45,15 +49,21 @@ pub(super) enum Progress {
 
 impl<B: Backend> Engine<B> {
     pub(super) fn advance_download(&mut self) {
-        if let Some(&Download { peer, active_ms, .. }) = self.sync.download.as_ref() {
+        if let Some(&Download { peer, claimed_height, active_ms, .. }) = self.sync.download.as_ref() {
             let timeout_ms = self.timing.download_timeout_ms << self.sync.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
             let is_ahead =
                 self.peers.by_id.get(&peer).is_some_and(|peer| peer.claimed_height() > self.finalized_height());
             if is_ahead {
-                if !self.poll_elapsed(active_ms, timeout_ms) {
+                if self.poll_elapsed(active_ms, timeout_ms) {
+                    self.sync.timeout_count += 1;
+                } else if self.poll_snapshot_deadline() {
+                    self.sync.expired_snapshot_count += 1;
+                } else {
                     return;
                 }
-                self.sync.timeout_count += 1;
+            }
+            // A peer must not avoid the failure by lowering its claim just before a timeout.
+            if is_ahead || claimed_height > self.finalized_height() {
                 self.record_failure(peer);
             }
             self.sync.download = None;
@@ -64,9 +74,20 @@ impl<B: Backend> Engine<B> {
             .is_none_or(|idle_ms| self.poll_elapsed(idle_ms, self.timing.block_interval_ms))
             && let Some((peer, request)) = self.plan_download()
         {
-            self.sync.download = Some(Download { peer, active_ms: self.now_ms, stage: Stage::Requested(request) });
+            let (claimed_height, stage) = (self.peers.by_id[&peer].claimed_height(), Stage::Requested(request));
+            self.sync.download = Some(Download { peer, claimed_height, active_ms: self.now_ms, stage });
             self.send_message(peer, Message::Request(request));
         }
+    }
+
+    /// Returns whether the download of a snapshot has exceeded its total timeout.
+    ///
+    /// The timeout ignores the snapshot's length, which is unauthenticated. It grows with each expiry, so that a slow
+    /// link succeeds, but only linearly, because faulty peers can cause expiries.
+    fn poll_snapshot_deadline(&mut self) -> bool {
+        let Some(Download { stage: Stage::Snapshot(snapshot), .. }) = &self.sync.download else { return false };
+        let first_timeout_ms = SNAPSHOT_TIMEOUT_FACTOR * self.timing.download_timeout_ms;
+        self.poll_elapsed(snapshot.start_ms, (self.sync.expired_snapshot_count + 1) * first_timeout_ms)
     }
 
     fn plan_download(&mut self) -> Option<(PeerId, Request)> {
@@ -84,15 +105,19 @@ impl<B: Backend> Engine<B> {
         let config = &self.chain.config;
         let is_far_behind =
             self.sync.proven_height().saturating_sub(height) / SNAPSHOT_GAP_INTERVALS >= config.snapshot_interval;
-        let prefers_snapshot = !config.is_archive && (is_far_behind || pruned_count >= MAX_PRUNED_PEER_COUNT);
+        // Peers that claim the blocks and never send them must not prevent the use of a snapshot.
+        let lacks_blocks = pruned_count > 0 && pruned_count + self.sync.failure_count >= MAX_PRUNED_PEER_COUNT;
+        let prefers_snapshot = !config.is_archive && (is_far_behind || lacks_blocks);
+        let block_request = Request::FinalBlocks { height, first_batch_index };
         if !is_synced
             && (prefers_snapshot || pruned_count == source_count)
-            && let Some(peer) =
-                self.peers.choose_source(|peer| is_source(peer) && !(peer.lacks_snapshot && has_blocks(peer)))
+            && let Some(peer) = self.peers.choose_source(is_source)
         {
-            return Some((peer, Request::SnapshotInfo));
+            let source = &self.peers.by_id[&peer];
+            let has_only_blocks = source.lacks_snapshot && has_blocks(source);
+            return Some((peer, if has_only_blocks { block_request } else { Request::SnapshotInfo }));
         }
-        Some((self.peers.choose_source(has_blocks)?, Request::FinalBlocks { height, first_batch_index }))
+        Some((self.peers.choose_source(has_blocks)?, block_request))
     }
 
     /// Returns the height and the batch index at which the download of blocks continues.
@@ -113,6 +138,7 @@ impl<B: Backend> Engine<B> {
 
     fn record_failure(&mut self, peer: PeerId) {
         self.sync.last_downloaded = None;
+        self.sync.failure_count += 1;
         if let Some(peer) = self.peers.by_id.get_mut(&peer) {
             peer.failure_ms = Some(self.now_ms);
         }
@@ -129,7 +155,9 @@ impl<B: Backend> Engine<B> {
             Stage::Requested(awaited) => *awaited == request,
             Stage::Snapshot(snapshot) => snapshot.is_awaited(&request),
         };
-        let Some(Download { stage, .. }) = self.sync.download.take_if(is_awaited) else { return Ok(()) };
+        let Some(Download { claimed_height, stage, .. }) = self.sync.download.take_if(is_awaited) else {
+            return Ok(());
+        };
         self.wake_now();
         let entry = self.peers.by_id.entry(peer).or_default();
         let result = match (request, response, stage) {
@@ -151,10 +179,10 @@ impl<B: Backend> Engine<B> {
         };
         match result {
             Ok(Progress::Continuing(stage)) => {
-                self.sync.download = Some(Download { peer, active_ms: self.now_ms, stage })
+                self.sync.download = Some(Download { peer, claimed_height, active_ms: self.now_ms, stage })
             }
             Ok(Progress::Finished) => {
-                self.sync.timeout_count = 0;
+                (self.sync.timeout_count, self.sync.failure_count) = (0, 0);
                 self.send_status(peer, true);
             }
             Ok(Progress::Failed) | Err(_) => {

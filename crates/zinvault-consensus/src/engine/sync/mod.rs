@@ -36,6 +36,10 @@ pub(super) struct SyncState {
     last_idle_download_ms: Option<u64>,
     /// The number of downloads in a row that timed out.
     timeout_count: u32,
+    /// The number of downloads in a row that failed for any reason.
+    failure_count: usize,
+    /// The number of snapshot downloads that exceeded their total timeout since the last valid snapshot.
+    expired_snapshot_count: u64,
 }
 
 impl SyncState {

@@ -21,6 +21,7 @@ const PART_LENGTH: u64 = TARGET_MESSAGE_LENGTH as u64;
 
 #[derive(Debug)]
 pub(super) struct SnapshotDownload {
+    pub start_ms: u64,
     info: SnapshotInfo,
     parts_by_offset: BTreeMap<u64, Vec<u8>>,
     awaited_requests: BTreeSet<Request>,
@@ -59,6 +60,7 @@ impl<B: Backend> Engine<B> {
         }
         self.chain.backend.verify_witness(network_id, &proof.voters, target.height, &target.hash, witness)?;
         let download = SnapshotDownload {
+            start_ms: self.now_ms,
             info: info.clone(),
             parts_by_offset: BTreeMap::new(),
             awaited_requests: BTreeSet::new(),
@@ -98,6 +100,7 @@ impl<B: Backend> Engine<B> {
         let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
         let state = State::from_snapshot(&self.chain.config.genesis, &anchor.proof.header, &encoded)
             .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
+        self.sync.expired_snapshot_count = 0;
         if height > self.finalized_height() && !self.chain.is_synced {
             tracing::info!(height, length, "installed a peer's state snapshot");
             self.install_snapshot(Snapshot { anchor, state });

@@ -10,6 +10,7 @@ mod lost_quorum;
 mod network;
 mod pool;
 mod probe;
+mod snapshots;
 mod witnessing;
 
 use std::sync::Arc;

@@ -48,11 +48,15 @@ pub struct Network {
 
 impl Network {
     pub fn start() -> Self {
-        let chain = start_chain();
+        Self::start_from_chain(start_chain())
+    }
+
+    pub fn start_from_chain(chain: TestChain) -> Self {
+        let config = EngineConfig { snapshot_interval: 16, ..build_config(&chain, Vec::new()) };
         let build_node = |index| {
             let keyrings = (index != OBSERVER).then(|| derive_operator_keyring(index)).into_iter().collect();
             Node {
-                config: EngineConfig { snapshot_interval: 16, ..build_config(&chain, keyrings) },
+                config: EngineConfig { keyrings, ..config.clone() },
                 engine: None,
                 store: MemoryStore::default(),
                 durable_store: MemoryStore::default(),
