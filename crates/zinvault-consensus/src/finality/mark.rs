@@ -30,6 +30,8 @@ pub struct VoteMark {
 #[derive(Debug)]
 pub(super) struct SigningGuard {
     mark: VoteMark,
+    /// Whether an abstention has begun or ended since the mark was last stored.
+    has_unsaved_change: bool,
     /// When the mark was last found incomplete.
     abstaining_since_ms: u64,
     /// The tip height when the node was first synced after that. No clock can make a higher block look old.
@@ -39,11 +41,17 @@ pub(super) struct SigningGuard {
 impl SigningGuard {
     pub fn new(now_ms: u64, mark: Option<VoteMark>) -> Self {
         let mark = mark.unwrap_or(VoteMark { is_incomplete: true, ..VoteMark::default() });
-        Self { mark, abstaining_since_ms: now_ms, abstaining_since_height: None }
+        Self { mark, has_unsaved_change: false, abstaining_since_ms: now_ms, abstaining_since_height: None }
     }
 
-    pub fn mark(&self) -> &VoteMark {
-        &self.mark
+    pub fn has_unsaved_change(&self) -> bool {
+        self.has_unsaved_change
+    }
+
+    /// Returns the mark, which the caller must store.
+    pub fn export_mark(&mut self) -> VoteMark {
+        self.has_unsaved_change = false;
+        self.mark.clone()
     }
 
     pub fn list_votes(&self) -> &[MarkedVote] {
@@ -57,6 +65,7 @@ impl SigningGuard {
     pub fn abstain(&mut self, now_ms: u64) {
         if !self.mark.is_incomplete {
             self.mark.is_incomplete = true;
+            self.has_unsaved_change = true;
             self.abstaining_since_ms = now_ms;
             self.abstaining_since_height = None;
         }
@@ -93,6 +102,7 @@ impl SigningGuard {
             let next_round = (certificate.set_id, certificate.round.saturating_add(1));
             self.mark.lowest_open_round = self.mark.lowest_open_round.max(next_round);
             self.mark.is_incomplete = false;
+            self.has_unsaved_change = true;
         }
     }
 }

@@ -34,6 +34,7 @@ pub(super) struct Protocol {
 }
 
 /// A node asks a peer for its round before its first new vote, so that a stale mark can be noticed in time.
+/// It always waits for a whole round trip, because any peer could send an early, empty snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Startup {
     Syncing,
@@ -118,12 +119,7 @@ impl Protocol {
                 let pending = PendingCertificate { certificate: certificate.clone(), relay, source };
                 self.certificates.verify_and_insert(context, pending)
             }
-            FinalityMessage::RoundSnapshot(snapshot) => {
-                if self.startup != Startup::Syncing {
-                    self.startup = Startup::Complete;
-                }
-                self.import_snapshot(context, source, snapshot)
-            }
+            FinalityMessage::RoundSnapshot(snapshot) => self.import_snapshot(context, source, snapshot),
         }
     }
 
@@ -151,7 +147,6 @@ impl Protocol {
             && !self.guard.is_abstaining()
         {
             self.guard.abstain(context.now_ms);
-            self.persist(context, self.ancestry.certified());
         }
         Verdict::Accept
     }
@@ -215,7 +210,7 @@ impl Protocol {
 
     fn persist(&mut self, context: &mut Context, block: BlockRef) {
         let snapshot = self.build_snapshot(context, 0, true);
-        context.actions.push_back(FinalityAction::Persist { block, mark: self.guard.mark().clone(), snapshot });
+        context.actions.push_back(FinalityAction::Persist { block, mark: self.guard.export_mark(), snapshot });
     }
 
     /// Does everything that the time and the host's blocks allow.
@@ -229,6 +224,9 @@ impl Protocol {
             if !self.assemble_certificate(context) && !self.cast_vote(context) {
                 break;
             }
+        }
+        if self.guard.has_unsaved_change() {
+            self.persist(context, self.ancestry.certified());
         }
         self.certificates.relay_and_count(context);
         let estimate = self.session.as_ref().and_then(|session| session.get_estimate(context.host, &mut self.ancestry));
@@ -333,6 +331,9 @@ impl Protocol {
     pub fn poll_timeout(&self, config: &FinalityConfig) -> Option<u64> {
         if self.certificates.conflict().is_some() {
             return None;
+        }
+        if self.guard.has_unsaved_change() {
+            return Some(0);
         }
         let startup_deadline = match self.startup {
             Startup::AwaitingSnapshot { deadline_ms } => Some(deadline_ms),

@@ -211,3 +211,20 @@ fn certificate_from_the_keys_of_a_superseded_set_is_ignored() {
     assert_eq!(network.deliver(1, 0, Delivery::Gossip, &certificate), Verdict::Ignore);
     assert_progress(&mut network, 6_000, "after the old certificate");
 }
+
+#[test]
+fn start_and_end_of_an_abstention_are_stored_without_a_vote() {
+    let (mut network, [parent, _]) = start_lone_node(0);
+    network.nodes[0].finality.abstain(0);
+    network.run_for(20);
+    network.restart_node(0);
+    network.run_for(20);
+    assert!(network.nodes[0].finality.is_abstaining());
+
+    let block = network.make_block(parent);
+    network.import_chain(0, block);
+    network.deliver(0, 0, Delivery::Gossip, &make_certificate(&network, block, &[1, 2, 3]));
+    network.run_for(20);
+    network.restart_node(0);
+    assert!(!network.nodes[0].finality.is_abstaining());
+}
