@@ -11,6 +11,9 @@ use crate::header::Header;
 use crate::ids::{Height, NetworkId};
 use crate::voters::{Voter, VoterSet, sum_weights};
 
+/// The most headers in a certificate. One faulty voter could otherwise pad a valid one with a fabricated chain.
+pub const MAX_ANCESTRY_LENGTH: usize = 32;
+
 /// Names one block.
 #[derive(
     Debug,
@@ -90,6 +93,8 @@ pub enum CertificateError {
     NotDescendant { height: Height },
     #[error("certificate has {found} ancestry headers, of which {used} are needed")]
     UnusedAncestry { found: usize, used: usize },
+    #[error("certificate has {found} ancestry headers, above the limit of {MAX_ANCESTRY_LENGTH}")]
+    AncestryTooLong { found: usize },
     #[error("signers have weight {weight}, below the quorum of {quorum_weight}")]
     NoQuorum { weight: u64, quorum_weight: u64 },
     #[error("a precommit signature is invalid")]
@@ -145,6 +150,9 @@ impl Certificate {
     }
 
     fn verify_ancestry(&self) -> Result<(), CertificateError> {
+        if self.ancestry.len() > MAX_ANCESTRY_LENGTH {
+            return Err(CertificateError::AncestryTooLong { found: self.ancestry.len() });
+        }
         let parent_hashes: BTreeMap<_, _> =
             self.ancestry.iter().map(|header| (BlockRef::from(header), header.parent_hash)).collect();
         let mut descendants = BTreeSet::new();

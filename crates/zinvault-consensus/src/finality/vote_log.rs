@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind};
+use zinvault_ledger::certificate::{BlockRef, Certificate, MAX_ANCESTRY_LENGTH, PrecommitGroup, VoteKind};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::voters::VoterSet;
 
@@ -215,14 +215,27 @@ impl RoundLog {
         if target == ancestry.certified() || !ancestry.is_available(host, &target) {
             return None;
         }
-        let (mut groups, mut descendants) = (Vec::new(), BTreeSet::new());
-        for VoteGroup { votes, .. } in &precommits.groups {
-            if let Relation::Descendant(path) = ancestry.relate(host, votes.target)
-                && path.contains(&target)
+        let mut supporters = Vec::new();
+        for group in &precommits.groups {
+            if let Relation::Descendant(mut path) = ancestry.relate(host, group.votes.target)
+                && let Some(distance) = path.iter().position(|block| *block == target)
             {
-                descendants.extend(path.into_iter().take_while(|block| *block != target));
+                path.truncate(distance);
+                supporters.push((path, group));
+            }
+        }
+        // The nearest targets need the fewest headers. If even those need too many, a later round certifies the block.
+        supporters.sort_by_key(|(path, group)| (path.len(), std::cmp::Reverse(group.weight)));
+        let (mut groups, mut descendants, mut total_weight) = (Vec::new(), BTreeSet::new(), 0);
+        for (path, VoteGroup { votes, weight, .. }) in supporters {
+            if total_weight < quorum_weight {
+                total_weight += weight;
+                descendants.extend(path);
                 groups.push(PrecommitGroup { target: votes.target, signatures: votes.signatures.clone() });
             }
+        }
+        if descendants.len() > MAX_ANCESTRY_LENGTH {
+            return None;
         }
         let headers = descendants.iter().filter_map(|block| ancestry.get_header(block));
         Some(Certificate {

@@ -5,7 +5,10 @@ mod network;
 use std::sync::Arc;
 
 use rand::Rng;
-use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
+use zinvault_ledger::certificate::{
+    BlockRef, Certificate, MAX_ANCESTRY_LENGTH, PrecommitGroup, VoteKind, compute_vote_digest,
+};
+use zinvault_ledger::header::Header;
 use zinvault_seal::Hash;
 
 use self::network::*;
@@ -227,4 +230,23 @@ fn start_and_end_of_an_abstention_are_stored_without_a_vote() {
     network.run_for(20);
     network.restart_node(0);
     assert!(!network.nodes[0].finality.is_abstaining());
+}
+
+#[test]
+fn certificate_padded_with_a_long_fabricated_chain_is_rejected() {
+    for (length, expected) in [(MAX_ANCESTRY_LENGTH, Verdict::Accept), (MAX_ANCESTRY_LENGTH + 1, Verdict::Reject)] {
+        let (mut network, [target, _]) = start_lone_node(4);
+        let (mut tip, mut ancestry) = (target, Vec::new());
+        for _ in 0..length {
+            let header = Header { height: tip.height + 1, parent_hash: tip.hash, ..Header::default() };
+            tip = BlockRef::from(&header);
+            ancestry.push(header);
+        }
+        let groups = [(target, &[0, 1, 2][..]), (tip, &[3])].map(|(target, indices)| PrecommitGroup {
+            target,
+            signatures: make_votes(&network, 1, VoteKind::Precommit, target, indices).signatures,
+        });
+        let certificate = Arc::new(Certificate { set_id: 0, round: 1, target, groups: groups.into(), ancestry });
+        assert_eq!(network.deliver(0, 0, Delivery::Gossip, &FinalityMessage::Certificate(certificate)), expected);
+    }
 }
