@@ -2,13 +2,14 @@
 # Usage: scripts/measure-client.sh MEASUREMENT NUMBER [DEVNET_OPTION]...
 # Measures the client side on a new local network. Needs curl, jq and GNU time.
 #   reads COUNT         latency of COUNT gateway reads of 280 KB, also with a frozen holder
+#   receipt-delay COUNT time from the k-th block to the response, for COUNT uploads through the gateway
 #   large-file MIB      time and peak memory of put and get, and the gateway's read rate
 #   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
 #   resume COUNT        put of COUNT files, killed at 60% and run again, then restore
 # STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
-measurement=${1:?expected reads, large-file, interfaces or resume}
+measurement=${1:?expected reads, receipt-delay, large-file, interfaces or resume}
 number=${2:?expected a number after the measurement}
 manifest_path=$(realpath "$(dirname "$0")/../Cargo.toml")
 # shellcheck source=scripts/devnet.sh
@@ -58,6 +59,16 @@ measure_reads() {
     kill -CONT "$holder_pid"
 }
 
+measure_receipt_delay() {
+    for index in $(seq "$number"); do
+        curl -sSf -H "$authorization" --data "file $index" "$files_url?wait_ms=600000" >receipt.json
+        response_ms=$(date +%s%3N)
+        height=$(jq -e '.block_height + .confirmation_depth' receipt.json)
+        block_ms=$(curl -sSf --retry 3 --retry-all-errors "$(jq -r '.nodes[0].url' cluster.json)/v1/blocks/$height" | jq .timestamp_ms)
+        echo "receipt $((response_ms - block_ms)) ms after the timestamp of block $height"
+    done
+}
+
 measure_large_file() {
     head -c "${number}M" /dev/urandom >large
     sha256sum large >large.sha256
@@ -74,8 +85,7 @@ measure_large_file() {
 # Uploads the files in directory $1 through the gateway and fetches their receipts into receipts.json.
 upload_through_gateway() {
     find "$1" -type f -printf "upload-file = %p\nurl = $files_url?wait=false\n" |
-        curl --no-progress-meter -f --fail-early --retry 100 --parallel -X POST -K - 2>retries.log \
-            -H "Authorization: Bearer $(jq -r '.clients[0].token' cluster.json)" |
+        curl --no-progress-meter -f --fail-early --retry 100 --parallel -X POST -H "$authorization" -K - 2>retries.log |
         jq -r --arg url "$files_url" '"url = \($url)/\(.file_id)/receipt?wait_ms=600000"' |
         curl -sSf --fail-early -K - >receipts.json
 }
@@ -130,4 +140,5 @@ declare -F "measure_${measurement//-/_}" >/dev/null || { echo "unknown measureme
 start_devnet "${@:3}"
 cd "$directory"
 files_url=$(jq -r '.gateways[0].url' cluster.json)/v1/files
+authorization="Authorization: Bearer $(jq -r '.clients[0].token' cluster.json)"
 "measure_${measurement//-/_}"

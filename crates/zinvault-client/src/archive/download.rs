@@ -32,7 +32,9 @@ impl Client {
         output_path: &Path,
     ) -> Result<NamedTempFile, ArchiveError> {
         let mut segments = self.open_file(file_id).await?.read_range(0..u64::MAX);
-        let mut file = create_temporary_file(output_path, DEFAULT_MODE).with_path("create", output_path)?;
+        let path = output_path.to_owned();
+        let file = run_blocking(move || create_temporary_file(&path, DEFAULT_MODE)).await;
+        let mut file = file.with_path("create", output_path)?;
         while let Some(bytes) = segments.try_next().await? {
             file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await.with_path("write", output_path)?;
         }
