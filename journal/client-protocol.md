@@ -46,3 +46,9 @@ more than three blocks behind its checkpoint. With 600 operators of which a thir
   clear that this breaks "readable while any one holder is up". The third is now asked too.
 - An upload whose local file had been deleted never failed. Each aborted transfer counted as "possibly accepted" and
   moved the expiry forward. The mock-operator test timed out on it. A transfer that did not send all bytes no longer counts.
+
+## Result
+
+Measured on five operator processes with 1 s blocks, on a busy machine: an HTTP client has its receipt 11 to 33 ms after
+the k-th block's timestamp (six uploads). One `put` with up to 35,000 pending files stored 200,000, was killed once, and
+paid exactly the quoted price. These runs did not reach 300,000 pending uploads.
