@@ -1,0 +1,109 @@
+//! Checks of uploads, their receipts and their charges.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::History;
+use crate::history::{Event, Receipt, Record};
+
+/// Each receipt passes `zinvault verify` and matches its upload and the nodes' blocks.
+pub fn check_receipts(history: &History) -> Vec<String> {
+    let (mut uploads, mut verified, mut violations) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    for entry in history.entries {
+        match &entry.event {
+            Event::Upload { account_id, file_id, sha256, size, .. } => {
+                _ = uploads.insert((account_id, file_id, sha256, size))
+            }
+            Event::Verification { account_id, file_id, error: None } => _ = verified.insert((account_id, file_id)),
+            Event::Verification { .. } => violations.push(format!("{:?}", entry.event)),
+            _ => {}
+        }
+    }
+    for (_, receipt) in history.receipts.values().flatten() {
+        let Receipt { account_id, file_id, sha256, size, .. } = receipt;
+        let operator_ids: BTreeSet<_> = receipt.replicas.iter().map(|replica| &replica.operator_id).collect();
+        let conditions = [
+            (uploads.contains(&(account_id, file_id, sha256, size)), "matches no upload"),
+            (verified.contains(&(account_id, file_id)), "was not verified"),
+            (operator_ids.len() >= super::COPY_COUNT, "has too few distinct operators"),
+            (history.buried_blocks.contains_key(&receipt.block_height), "names a block that no node buried"),
+            (is_recorded(history, receipt), "names a deal or seal record that the blocks lack"),
+        ];
+        let failures = conditions.iter().filter(|(is_met, _)| !is_met);
+        violations.extend(failures.map(|(_, reason)| format!("{receipt:?} {reason}")));
+    }
+    violations
+}
+
+fn is_recorded(history: &History, receipt: &Receipt) -> bool {
+    history.list_deals(&receipt.file_id).iter().any(|deal| {
+        let blocks =
+            history.buried_blocks.range(deal.height + 1..).take_while(|(height, _)| **height <= receipt.block_height);
+        let sealers = blocks.flat_map(|(_, block)| &block.records).filter_map(|record| match record {
+            Record::Seal { operator_id, volume_id } if *volume_id == deal.volume_id => Some(operator_id),
+            _ => None,
+        });
+        let sealers: BTreeSet<_> = sealers.collect();
+        (deal.account_id, deal.price) == (&receipt.account_id, receipt.price)
+            && receipt.replicas.iter().all(|replica| sealers.contains(&replica.operator_id))
+    })
+}
+
+/// A valid upload is accepted or refused as temporary. An accepted one stays known to its gateway, and ends in a
+/// receipt or 410 by the recovery deadline.
+pub fn check_results(history: &History) -> Vec<String> {
+    let (mut accepted, mut ended, mut violations) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    for entry in history.entries {
+        match &entry.event {
+            Event::Upload { gateway, account_id, file_id, status: 201 | 202, .. } => {
+                accepted.entry((gateway, account_id, file_id)).or_insert(entry);
+            }
+            Event::Upload { status: 0 | 429 | 503, .. } => {}
+            Event::Upload { .. } => violations.push(format!("a valid upload was rejected: {entry:?}")),
+            Event::ReceiptPoll { gateway, account_id, file_id, status } => {
+                let key = (gateway, account_id, file_id);
+                let is_accepted = accepted.get(&key).is_some_and(|upload| upload.end_ms < entry.start_ms);
+                match status {
+                    200 | 410 if entry.end_ms <= history.get_recovery_deadline_ms() => _ = ended.insert(key),
+                    404 if is_accepted => violations.push(format!("an accepted upload is unknown: {entry:?}")),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+    accepted.retain(|key, _| !ended.contains(key));
+    violations.extend(accepted.values().map(|upload| format!("no receipt or 410 by the deadline: {upload:?}")));
+    violations
+}
+
+/// An account has one deal for a file, and its balance falls by exactly the prices of its receipts.
+pub fn check_charges(history: &History) -> Vec<String> {
+    let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
+    for entry in history.entries {
+        match &entry.event {
+            Event::Balance { account_id, balance } => balances.entry(account_id).or_default().push(*balance),
+            Event::Upload { account_id, .. } => _ = balances.entry(account_id).or_default(),
+            _ => {}
+        }
+    }
+    for (account_id, balances) in balances {
+        let receipts = history
+            .receipts
+            .values()
+            .filter_map(|receipts| receipts.iter().find(|(_, receipt)| receipt.account_id == *account_id));
+        let expected_charge: u64 = receipts.map(|(_, receipt)| receipt.price).sum();
+        if !matches!(balances[..], [first, .., last] if first == last + expected_charge) {
+            violations.push(format!(
+                "account {account_id} has balances {balances:?}, expected a charge of {expected_charge}"
+            ));
+        }
+        for (file_id, deals) in &history.deals {
+            let heights: Vec<_> =
+                deals.iter().filter(|deal| deal.account_id == account_id).map(|deal| deal.height).collect();
+            if heights.len() > 1 {
+                violations.push(format!("account {account_id} paid for file {file_id} at heights {heights:?}"));
+            }
+        }
+    }
+    violations
+}
