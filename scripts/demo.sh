@@ -6,7 +6,7 @@ set -euo pipefail
 file=$(realpath "${1:-$(dirname "$0")/../README.md}")
 # shellcheck source=scripts/devnet.sh
 source "$(dirname "$0")/devnet.sh"
-start_devnet
+start_devnet --operators 10
 
 config=$directory/clients/0/client.toml
 result=$("$ZINVAULT" put "$file" --config "$config" --receipt-dir "$directory/receipts" --json)
