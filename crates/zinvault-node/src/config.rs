@@ -85,6 +85,7 @@ pub struct ChainConfig {
     /// A checkpoint file from which to verify peers' snapshots. By default they are verified from the founders.
     pub checkpoint: Option<PathBuf>,
     /// The restarts after a lost quorum that the operators have agreed on.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub restarts: Vec<Restart>,
 }
 

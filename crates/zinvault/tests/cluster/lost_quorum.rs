@@ -34,7 +34,7 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
     );
     devnet.kill_nodes(&survivors);
     for path in survivors.iter().map(|&index| &devnet.cluster.nodes[index].config) {
-        let config = std::fs::read_to_string(path).unwrap().replace("restarts = []", "");
+        let config = std::fs::read_to_string(path).unwrap();
         std::fs::write(path, format!("{config}\n{restart}")).unwrap();
     }
     devnet.restart_nodes(&survivors);
