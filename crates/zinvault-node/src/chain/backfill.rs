@@ -24,6 +24,8 @@ const MAX_REQUEST_LENGTH: usize = 64;
 /// A response ends with the item that takes it past this length.
 const TARGET_RESPONSE_LENGTH: usize = 2 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The failures after which the wait between requests reaches its cap of one block interval.
+const MAX_BACKOFF_STEPS: u32 = 32;
 /// The stored headers that one blocking call checks.
 const SCAN_LENGTH: usize = 4096;
 /// Final blocks between two updates of the progress file, which bounds the scan after a restart.
@@ -87,8 +89,8 @@ async fn fill_gaps(context: Arc<NodeContext>) -> Result<()> {
     loop {
         let height = views.wait_for(|view| view.is_synced()).await?.finalized.block.height;
         if let Err(error) = fill_gaps_below(&context, height).await {
-            tracing::debug!("cannot backfill the history below height {height}: {error:#}");
-            tokio::time::sleep(context.block_interval() / 4).await;
+            tracing::warn!("cannot backfill the history below height {height}: {error:#}");
+            tokio::time::sleep(context.block_interval() * 6).await;
             continue;
         }
         let store = &context.chain_store;
@@ -138,19 +140,34 @@ async fn update_progress(
     .await
 }
 
-/// Asks random peers until one has the first item of `request`.
-async fn fetch_items<T: BorshDeserialize>(context: &NodeContext, request: BackfillRequest) -> Result<Vec<T>> {
-    const MAX_ATTEMPT_COUNT: usize = 8;
-    let peers: Vec<_> =
-        context.network.list_peers().choose_multiple(&mut rand::rng(), MAX_ATTEMPT_COUNT).copied().collect();
-    for &peer in &peers {
-        let response = context.network.request(peer, Protocol::Sync, codec::encode(&request), REQUEST_TIMEOUT).await;
-        let items = response.ok().and_then(|response| codec::decode::<Vec<T>>(&response, MAX_BODY_LENGTH).ok());
-        if let Some(items) = items.filter(|items| !items.is_empty()) {
-            return Ok(items);
+/// Asks random peers until `store_items` accepts a response, and returns its result.
+async fn fetch_items<T: BorshDeserialize, R: Send + 'static>(
+    context: &Arc<NodeContext>,
+    request: BackfillRequest,
+    store_items: impl FnOnce(&NodeContext, &[T]) -> Result<R> + Clone + Send + 'static,
+) -> R {
+    let fetch_once = || async {
+        let peer = *context.network.list_peers().choose(&mut rand::rng()).context("no peer is connected")?;
+        anyhow::Ok(context.network.request(peer, Protocol::Sync, codec::encode(&request), REQUEST_TIMEOUT).await?)
+    };
+    let mut failure_count = 0u32;
+    loop {
+        let (response, store_items) = (fetch_once().await, store_items.clone());
+        let result = use_store(context, move |context, _| {
+            let items: Vec<T> = codec::decode(&response?, MAX_BODY_LENGTH)?;
+            ensure!(!items.is_empty(), "the peer lacks the first item");
+            store_items(context, &items)
+        });
+        match result.await {
+            Ok(value) => return value,
+            Err(error) if failure_count == MAX_BACKOFF_STEPS => {
+                tracing::warn!(?request, "old receipts are unavailable until a peer sends the history: {error:#}");
+            }
+            Err(error) => tracing::debug!(?request, "cannot fetch the history: {error:#}"),
         }
+        failure_count = failure_count.saturating_add(1);
+        tokio::time::sleep(context.block_interval() * failure_count.min(MAX_BACKOFF_STEPS) / MAX_BACKOFF_STEPS).await;
     }
-    bail!("none of {} peers answered {request:?}", peers.len())
 }
 
 /// Walks down from the stored header at `last`, so that each header is checked by the hash in its child.
@@ -160,15 +177,17 @@ async fn fill_headers(context: &Arc<NodeContext>, first: Height, last: Height) -
     while child.height > first {
         let last = child.height - 1;
         // Stored headers are written again, since a power loss may have kept them without their accumulator nodes.
-        let mut headers: Vec<SignedHeader> = use_store(context, move |_, store| {
+        let headers: Vec<SignedHeader> = use_store(context, move |_, store| {
             let headers = (first..=last).rev().take(SCAN_LENGTH).map_while(|key| store.read_header(key).transpose());
             Ok(headers.collect::<StoreResult<_>>()?)
         })
         .await?;
-        if headers.is_empty() {
-            headers = fetch_items(context, BackfillRequest::Headers { first, last }).await?;
-        }
-        child = use_store(context, move |context, _| store_ancestors(context, child, &headers)).await?;
+        let store_headers = move |context: &NodeContext, headers: &[_]| store_ancestors(context, child, headers);
+        child = if headers.is_empty() {
+            fetch_items(context, BackfillRequest::Headers { first, last }, store_headers).await
+        } else {
+            use_store(context, move |context, _| store_headers(context, &headers)).await?
+        };
     }
     Ok(())
 }
@@ -193,12 +212,11 @@ async fn fill_proofs(context: &Arc<NodeContext>, first: u64, mut end: u64) -> Re
             end = last;
             continue;
         }
-        let proofs: Vec<FinalityProof> = fetch_items(context, BackfillRequest::Proofs { first, last }).await?;
-        end = end.saturating_sub(proofs.len() as u64);
-        use_store(context, move |context, _| {
-            (first..=last).rev().zip(&proofs).try_for_each(|(set_id, proof)| store_proof(context, set_id, proof))
-        })
-        .await?;
+        let store_proofs = move |context: &NodeContext, proofs: &[FinalityProof]| {
+            (first..=last).rev().zip(proofs).try_for_each(|(set_id, proof)| store_proof(context, set_id, proof))?;
+            Ok(proofs.len() as u64)
+        };
+        end = end.saturating_sub(fetch_items(context, BackfillRequest::Proofs { first, last }, store_proofs).await);
     }
     Ok(())
 }
