@@ -11,6 +11,7 @@ use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
 
+use crate::chain::MAX_STATE_LAG_BLOCKS;
 use crate::config::ClientConfig;
 use crate::key_file::read_key_file;
 use crate::transport::CallError;
@@ -113,7 +114,10 @@ impl Client {
         loop {
             let position = (&self.light_client.get_status().await?).into();
             let submission = match self.get_account(account.id).await {
-                Ok(status) if status.nonce > nonce => return Ok(status),
+                Ok(status) if status.nonce > nonce => {
+                    self.wait_until_state_is_visible().await;
+                    return Ok(status);
+                }
                 Ok(_) => self.submit_batch(Batch::Account(record.clone())).await,
                 Err(error) => Err(error),
             };
@@ -130,6 +134,12 @@ impl Client {
             }
             self.wait_for_chain_change(position).await;
         }
+    }
+
+    /// Waits until no read of the state can return an older one than this client has seen.
+    pub async fn wait_until_state_is_visible(&self) {
+        let height = self.light_client.get_finalized_height() + MAX_STATE_LAG_BLOCKS;
+        self.light_client.wait_for_status(|status| ChainPosition::from(status).finalized_height >= height).await;
     }
 
     /// Makes `manifest_id` the account's newest manifest. Returns `false` if `previous_id` no longer is the newest.

@@ -18,7 +18,7 @@ use zinvault_ledger::light::TrustedVoters;
 pub use checkpoint::{read_checkpoint, write_checkpoint};
 pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
-pub(crate) use state::StateReader;
+pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateReader};
 
 use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};
 use crate::{Network, SetupError};

@@ -20,7 +20,7 @@ use crate::wire::{MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse};
 
 /// How far the state may lag behind the checkpoint. A receipt's seal records lie at least two blocks below the final
 /// block that proves it, so state within this bound shows the charge and the copies of every receipt.
-const MAX_STATE_LAG_BLOCKS: u64 = 1;
+pub(crate) const MAX_STATE_LAG_BLOCKS: u64 = 1;
 const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Batches concurrent reads of the state.

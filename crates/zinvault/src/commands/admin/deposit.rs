@@ -113,6 +113,7 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
         if let Ok(Some(account)) = client.get_account_entry(account_id).await
             && account.last_deposit_sequence >= Some(sequence)
         {
+            client.wait_until_state_is_visible().await;
             return Ok(account_id);
         }
         // This is refused while a block that is not final yet holds the deposit.
