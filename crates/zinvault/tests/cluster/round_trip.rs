@@ -76,7 +76,8 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     let get_time_ms = |height| get_block(height)["timestamp_ms"].as_u64().unwrap();
     let idle_interval_ms = 3 * devnet.cluster.block_interval_ms;
     // A new network first buries its founders' seal records.
-    assert!((2..16).any(|height| get_time_ms(height + 1) - get_time_ms(height) >= idle_interval_ms));
+    let is_idle_after = |height| get_time_ms(height + 1) - get_time_ms(height) >= idle_interval_ms;
+    assert!((2..16).any(|height| is_idle_after(height) && is_idle_after(height + 1)));
 
     let (input, output, config) =
         (devnet.get_path("in.pdf"), devnet.get_path("out.pdf"), &devnet.cluster.clients[0].config);
@@ -97,5 +98,5 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     assert_eq!(block["hash"], receipt["block_hash"]);
     assert!(block["depth"].as_u64().unwrap() >= 6);
     assert!(get_time_ms(height + 6) - get_time_ms(height) < 4 * idle_interval_ms);
-    assert!(get_time_ms(height + 8) - get_time_ms(height + 7) >= idle_interval_ms);
+    assert!(is_idle_after(height + 7));
 }
