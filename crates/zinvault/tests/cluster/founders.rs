@@ -85,7 +85,8 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     site.write_file("charter.txt", "The charter.\n");
     site.run_line(&format!(
         "genesis 1.json 2.json 3.json 4.json {treasury_options} --founding-file charter.txt --output genesis.json \
-         --profile dev --set idle_intervals=1 --set epoch_length=8 --set audit_period_intervals=10"
+         --profile dev --set idle_intervals=1 --set epoch_length=8 --set audit_period_intervals=10 \
+         --set retention_ms=3600000"
     ));
     let mut founder_nodes = Vec::from([1, 2, 3, 4].map(|index| site.start_node(index, index, "key_file = 'node.key'")));
     (1..=4).for_each(wait_until_synced);
@@ -131,6 +132,7 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     let get_status =
         |operator_id: &str| site.run_line(&format!("operator status {operator_id} --config office/client.toml"));
     wait_until("the founder has drained", TIMEOUT, || get_status(&founder_ids[0])["membership"] == "unbonding");
+    assert_ne!(get_status(&founder_ids[0])["storage_earnings"], 0);
     let balance = site.run_line("balance --config 1/client.toml")["balance"].as_u64().unwrap();
     assert!(balance > 0);
     assert_eq!(site.run_line(&format!("withdraw {balance} --reference bank --config 1/client.toml"))["balance"], 0);
