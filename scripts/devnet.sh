@@ -7,14 +7,21 @@ if [[ -z ${ZINVAULT:-} ]]; then
     ZINVAULT=${CARGO_TARGET_DIR:-$repository/target}/release/zinvault
 fi
 
-# Starts `zinvault devnet` with the given options in a new $directory, which is removed on exit.
-start_devnet() {
-    directory=$(mktemp -d)
-    "$ZINVAULT" devnet --data-dir "$directory" "$@" >&2 &
+# Runs `zinvault devnet` until exit on the $directory in the first argument, with the options that follow.
+resume_devnet() {
+    directory=$1
+    rm -f "$directory/cluster.json"
+    "$ZINVAULT" devnet --data-dir "$@" >&2 &
     devnet_pid=$!
-    trap 'kill "$devnet_pid" 2>/dev/null && wait "$devnet_pid"; rm -rf "$directory"' EXIT
+    trap 'kill "$devnet_pid" 2>/dev/null && wait "$devnet_pid"; rm -rf "${temporary_directory:-}"' EXIT
     until [[ -e $directory/cluster.json ]]; do
         kill -0 "$devnet_pid" 2>/dev/null || exit 1
         sleep 0.2
     done
+}
+
+# The same in a new $directory, which is removed on exit.
+start_devnet() {
+    temporary_directory=$(mktemp -d)
+    resume_devnet "$temporary_directory" "$@"
 }
