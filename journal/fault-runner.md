@@ -1,0 +1,45 @@
+# Fault runner
+
+## Problem
+
+The cluster tests inject fixed faults, and were written with the code that they test. The simulator mixes faults at
+random, but has no gateway, file reads or real stores. Nothing checked what a client sees when random faults overlap on
+real processes. A model that wrote none of the product built this runner from the documented promises.
+
+## Decisions
+
+Only the chosen options were built.
+
+| question | choice | rejected option, and why |
+| --- | --- | --- |
+| Dependencies | The binary and its HTTP interface only | The client crate: a bug in it would be in the checker too. `zinvault verify` is product code, so receipts are also compared with the nodes' blocks. |
+| When to check | Afterwards, from a history file | Assertions in the clients: a failure would leave no evidence, and the checks could not be tested on bad histories. |
+| Fault choice | A shuffled list of all ten kinds, two at a time | Independent draws: ten draws miss 3.5 kinds on average (calculated). |
+| Data loss | Two fixed nodes for each run | Any node after each repair: the schedule would depend on timing, and on the product's own claim of repair. |
+| Retries | Until the first 202, never after | Resending an accepted upload would hide one that a gateway crash lost. |
+
+A tenth of the uploads repeat recent bytes through either gateway, which tests "charged once" across gateways.
+
+## Results
+
+Measured on real processes: release build of a40869f, dev profile, `--duration 120`, two runs at a time on 8 cores that
+other builds overloaded. The runs say nothing about latency.
+
+| `--seed` | `--operators` | `--rate` | saved files | successful reads | buried heights | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 7 | 400 | 844 | 3,594 | 108 | 0 |
+| 2 | 7 | 400 | 842 | 3,393 | 122 | 0 |
+| 3 | 10 | 2,000 | 4,149 | 6,982 | 126 | 0 |
+| 4 | 7 | 1,000 | 2,235 | 5,134 | 141 | 0 |
+| 5 | 7 | 1,000 | 1,918 | 4,133 | 111 | 0 |
+| 6 | 10 | 1,000 | 1,925 | 4,014 | 120 | 0 |
+
+Each seed ran once, and no check changed after a run. Seeds 1 and 2 were recorded before the checks were written, and
+checked with `--check-history`. Their logs show that the faults took effect: paused receipts, loss reports, and
+timestamps an hour ahead on the skewed node.
+
+## Gaps
+
+- No upload got 410 or 429, so these runs do not show that a failed or refused upload costs nothing.
+- Unit tests show that each check fails on a bad history. The runner has not been tried on a deliberately broken binary.
+- Seed 3 drew both partitions in one pair, so its two-way partition lasted only until the next command.
