@@ -36,3 +36,22 @@ only. Many accounts of one owner defeat the rule; each needs a deposit.
 
 The same reservations count pending prices against the balance and pending bytes against the disk. They are local: an
 account can overcommit across operators, and the ledger then skips the unpaid deals.
+
+## Under overload
+
+Measured with 20 operators, production timing, one sealing round, 0 to 200 ms delays and 60 s of uploads, on 32 cores of
+an AMD EPYC. Each cell has two runs, before and after the change of the batch interval, which is the same at this size.
+
+| offered a minute | receipts a minute | receipt p99 | refusals | mean block interval | largest node | sealing cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 99,709; 89,621 | 83 s; 92 s | 0; 0 | 10.4 s; 10.3 s | 260; 290 MiB | 8.7; 8.7 |
+| 200,000 | 136,496; 142,493 | 137 s; 146 s | 176,962; 698,359 | 10.1 s; 10.4 s | 651; 693 MiB | 16.5; 12.9 |
+
+Refused uploads were retried and are timed from their first attempt. At 200,000, 55 and 1,487 uploads had no receipt
+within the run's timeout of 150 s and are missing from the percentiles. The block pace held and refusals took 0.22 s at
+p99, but memory is bounded rather than flat.
+
+The sealing threads did 18 to 19 MB/s per core, the AVX2 kernel's rate; a machine of the same pool had no AVX-512. At that
+rate 200,000 a minute (320 MB/s of copies) needs 17 cores for sealing alone, and the first run had no idle CPU. The second
+spent a third of its time waiting for the disk, which takes every byte six times, staged and sealed. Everything outside
+sealing costs about 3 ms of CPU per upload over all 20 nodes (calculated from the runs at 100,000); it is not profiled.
