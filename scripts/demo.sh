@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Usage: scripts/demo.sh [FILE]
-# Starts ten operators, stores FILE, verifies its receipt, reads it back and stops the network.
+# Usage: scripts/demo.sh [FILE [DEVNET_OPTION...]]
+# Starts a local network, stores FILE, verifies its receipt, reads it back and stops the network.
 set -euo pipefail
 
 file=$(realpath "${1:-$(dirname "$0")/../README.md}")
 # shellcheck source=scripts/devnet.sh
 source "$(dirname "$0")/devnet.sh"
-start_devnet --operators 10
+start_devnet "${@:2}"
 
 config=$directory/clients/0/client.toml
 result=$("$ZINVAULT" put "$file" --config "$config" --receipt-dir "$directory/receipts" --json)
