@@ -40,7 +40,7 @@ use self::tree::TreeNode;
 use crate::action::{Action, PeerId};
 use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
-use crate::finality::{Delivery, Finality, FinalityStatus, RoundSnapshot};
+use crate::finality::{Delivery, Finality, RoundSnapshot};
 use crate::message::{Message, MessageError, Verdict};
 use crate::storage::SigningMark;
 use crate::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};
@@ -169,11 +169,6 @@ impl<B: Backend> Engine<B> {
     /// Returns the size of the batches that wait for a block.
     pub fn get_pool_usage(&self) -> PoolUsage {
         self.pool.get_usage()
-    }
-
-    /// Summarizes the current finality round.
-    pub fn get_finality_status(&self) -> FinalityStatus {
-        self.finality.get_status()
     }
 
     fn dispatch_message(
