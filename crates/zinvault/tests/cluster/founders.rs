@@ -132,7 +132,7 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     let get_status =
         |operator_id: &str| site.run_line(&format!("operator status {operator_id} --config office/client.toml"));
     wait_until("the founder has drained", TIMEOUT, || get_status(&founder_ids[0])["membership"] == "unbonding");
-    assert_ne!(get_status(&founder_ids[0])["storage_earnings"], 0);
+    assert!(get_status(&founder_ids[0])["storage_earnings"].as_u64().unwrap() > 0);
     let balance = site.run_line("balance --config 1/client.toml")["balance"].as_u64().unwrap();
     assert!(balance > 0);
     assert_eq!(site.run_line(&format!("withdraw {balance} --reference bank --config 1/client.toml"))["balance"], 0);
