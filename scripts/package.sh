@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds dist/zinvault-VERSION-ARCHITECTURE.tar.gz with the binary, the manual and the systemd unit.
+# Builds dist/zinvault-VERSION-ARCHITECTURE.tar.gz with the binary, the manual, the journal and the systemd unit.
 set -euo pipefail
 
 # shellcheck source=scripts/devnet.sh
@@ -9,6 +9,6 @@ cd "$(dirname "$0")/.."
 name=$("$binary" --version | tr ' ' -)-$(uname -m)
 mkdir -p "dist/$name"
 install "$binary" "dist/$name/zinvault"
-cp -r README.md LICENSE docs deploy "dist/$name"
+cp -r README.md LICENSE docs journal deploy "dist/$name"
 tar -czf "dist/$name.tar.gz" -C dist --remove-files "$name"
 echo "dist/$name.tar.gz"
