@@ -50,7 +50,7 @@ a busy volume grows during its backfill, so the count might never catch up.
 Holders come first. Alone they are not enough, because one volume with three dead holders would keep every new node
 incomplete. For such volumes only, two operators' indexes must agree.
 
-## Two cases found while reading the design
+## Holders that miss finality
 
 - A holder that is cut off has sealed files whose finality it never saw, while their clients have receipts. It may be the
   only holder left. So a read that misses the index also searches the holder's unindexed deals.
