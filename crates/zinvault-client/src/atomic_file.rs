@@ -20,7 +20,7 @@ pub fn get_parent_directory(path: &Path) -> &Path {
 /// Creates a temporary file in the directory of `path`, which it creates too. Dropping the result deletes the file.
 pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
     let directory = get_parent_directory(path);
-    std::fs::create_dir_all(directory)?;
+    create_directory(directory)?;
     tempfile::Builder::new().prefix(".zinvault-").permissions(Permissions::from_mode(mode)).tempfile_in(directory)
 }
 
@@ -54,7 +54,7 @@ pub fn commit_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
 
 /// Creates `directory` and locks it against other processes until the result is dropped.
 pub fn lock_directory(directory: &Path) -> io::Result<File> {
-    std::fs::create_dir_all(directory)?;
+    create_directory(directory)?;
     let file = File::create(directory.join("lock"))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
@@ -68,4 +68,16 @@ pub fn lock_directory(directory: &Path) -> io::Result<File> {
 /// Makes the entries of `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Durably creates `directory` and its missing ancestors.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    let parent = get_parent_directory(directory);
+    if directory.is_dir() || parent == directory {
+        return Ok(());
+    }
+    create_directory(parent)?;
+    // Unlike `create_dir`, this succeeds if another thread has just created it.
+    std::fs::create_dir_all(directory)?;
+    sync_directory(parent)
 }

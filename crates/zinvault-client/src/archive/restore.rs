@@ -24,7 +24,7 @@ impl Archive {
         output_directory: &Path,
         report_file: impl Fn(FileReport),
     ) -> Result<(), ArchiveError> {
-        std::fs::create_dir_all(output_directory).with_path("create", output_directory)?;
+        crate::atomic_file::create_directory(output_directory).with_path("create", output_directory)?;
         let report_file = &report_file;
         let restore_entry = |entry: ManifestEntry| async move {
             let result = self.restore_file(&entry, output_directory).await;

@@ -29,7 +29,7 @@ const EXTENSION: &str = "spool";
 
 /// Creates `directory` if needed, deletes the temporary files that a crash left in it, and lists the others.
 fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
-    std::fs::create_dir_all(directory)?;
+    zinvault_client::atomic_file::create_directory(directory)?;
     sync_directory(get_parent_directory(directory))?;
     let mut paths = Vec::new();
     for entry in std::fs::read_dir(directory)? {
