@@ -43,7 +43,7 @@ their samples are pooled: 1,295 blocks took 10 minutes on a busy 32-core machine
 | finding | evidence | change |
 | --- | --- | --- |
 | Finality's waits assumed that gossip takes one link delay. | Retries in healthy rounds at 1,000 nodes. | See `journal/finality.md`. |
-| Honest replacements missed their deadlines. A deadline allows for the backlog assigned before it, but repairs ran in order of volume id. | `mass-failure` with 60 operators: 21 and 12 late cancellations in two seeds. At full size `repair_s` was 907 and 1,304, above the 900 allowed. | Repairs run in order of deadline. With 60 operators: no late cancellation, and 883 and 886 s became 875 and 876 s. At full size, 1,304 s became 887 s. |
+| Honest replacements missed their deadlines. A deadline allows for the backlog assigned before it, but repairs ran in order of volume id. | `mass-failure` with 60 operators: 21 and 12 late cancellations in two seeds. At full size `repair_s` was 907 and 1,304, above the 900 allowed. | Repairs run in order of deadline. With 60 operators: no late cancellation, and 883 and 886 s became 875 and 876 s. At full size, 1,304 s became 887 s. After later engine changes the same seed took 913 s, and seed 0 passed, so the deadline is still not met reliably. |
 | A partition moves weight. Operators that are cut off for longer than the audit deadline are replaced, and a replaced founder loses its starting weight. | `double-signing --seed 170`: a coalition with 32.3% rose to 33.33337% and certified rival blocks. Every honest node halted, and none disagreed. | None. The bound of a third must hold in every voter set, so a coalition just under it that can also cut links can cross it. The seed still fails. |
 | The same in a network of four: three voters are left, and one more failure stops finality. | `random-faults --seed 434` at the time. | The scenario had stopped an operator that was about to hold a third of the weight. Its choice now discounts weight that is about to lapse. |
 
