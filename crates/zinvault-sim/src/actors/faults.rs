@@ -35,16 +35,17 @@ pub enum Fault {
 }
 
 /// Returns whether `nodes` hold at most about a quarter of the weight, now and in the next voter set. The margin to a third
-/// allows for weight that moves meanwhile.
-pub fn has_spare_weight(world: &World, nodes: &[NodeIndex]) -> bool {
+/// allows for weight that moves meanwhile. A permanent loss must also be spare once lapsing weight is gone.
+pub fn has_spare_weight(world: &World, nodes: &[NodeIndex], is_permanent: bool) -> bool {
     world.final_state.next_voters().into_iter().chain([world.final_state.voters()]).all(|set| {
         let voters = set.voters.iter().filter(|voter| nodes.contains(&world.get_operator_index(&voter.operator_id)));
         // A founder whose founding copies have all been replaced is about to lose its starting weight.
         let lasting_voters = set.voters.iter().filter(|voter| {
-            world
-                .final_state
-                .get_operator(&voter.operator_id)
-                .is_some_and(|operator| operator.usage.founding_copy_count > 0)
+            !is_permanent
+                || world
+                    .final_state
+                    .get_operator(&voter.operator_id)
+                    .is_some_and(|operator| operator.usage.founding_copy_count > 0)
         });
         sum_weights(voters) * 100 <= sum_weights(lasting_voters) * 26
     })
@@ -121,7 +122,7 @@ impl RandomFaults {
             let mut damaged_nodes = self.damaged_nodes.clone();
             damaged_nodes.retain(|&damaged| damaged != index);
             damaged_nodes.push(index);
-            if damaged_nodes.len() > MAX_DAMAGED_NODE_COUNT || !has_spare_weight(world, &damaged_nodes) {
+            if damaged_nodes.len() > MAX_DAMAGED_NODE_COUNT || !has_spare_weight(world, &damaged_nodes, false) {
                 return;
             }
             self.damaged_nodes = damaged_nodes;

@@ -84,7 +84,9 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
     // One run in four goes on to lose an operator for good.
     let world = &mut simulation.world;
     let index = world.random.random_range(0..world.config.operator_count);
-    if world.metrics.violation_counts.is_empty() && world.random.random_bool(0.25) && has_spare_weight(world, &[index])
+    if world.metrics.violation_counts.is_empty()
+        && world.random.random_bool(0.25)
+        && has_spare_weight(world, &[index], true)
     {
         world.stop_node(index);
         check_recovery(&mut simulation);

@@ -64,7 +64,7 @@ fn assert_first_node_votes(devnet: &Devnet) {
 }
 
 #[test]
-fn node_with_an_empty_disk_installs_a_snapshot_votes_and_proves_old_blocks() {
+fn node_votes_again_after_an_empty_disk_a_lost_mark_and_an_old_disk() {
     let mut devnet = Devnet::start(FAST_NETWORK);
     // Peers that have pruned the first blocks force a snapshot on the node that catches up.
     for node in &devnet.cluster.nodes {
@@ -85,11 +85,7 @@ fn node_with_an_empty_disk_installs_a_snapshot_votes_and_proves_old_blocks() {
     let proof = call_node(&devnet, 0, &ChainProofRequest { seal_height: 1, outcome_height: 3 });
     proof.verify(network.founders(), network.confirmation_depth()).unwrap();
     network.founders().verify_finality(&call_node(&devnet, 0, &FinalityRequest { set_id: Some(0) })).unwrap();
-}
 
-#[test]
-fn node_without_its_mark_or_with_an_old_disk_catches_up_and_votes() {
-    let mut devnet = Devnet::start(FAST_NETWORK);
     let (data_directory, old_copy) = (devnet.cluster.nodes[0].data_dir.clone(), devnet.get_path("old-disk"));
     assert_progress(&devnet, &[0, 1, 2, 3], 4);
     devnet.kill_nodes(&[0]);
@@ -97,7 +93,7 @@ fn node_without_its_mark_or_with_an_old_disk_catches_up_and_votes() {
     std::fs::remove_file(data_directory.with_file_name("node.key.mark")).unwrap();
     devnet.restart_nodes(&[0]);
     assert_first_node_votes(&devnet);
-    assert_progress(&devnet, &[0, 1, 2, 3], 24);
+    assert_progress(&devnet, &[0, 1, 2, 3], 74);
 
     devnet.kill_nodes(&[0]);
     std::fs::remove_dir_all(&data_directory).unwrap();
