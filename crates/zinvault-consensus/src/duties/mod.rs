@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod audit;
+pub mod batching;
 pub mod interim;
 pub mod retention;
 pub mod sealing;

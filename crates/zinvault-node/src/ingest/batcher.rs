@@ -5,16 +5,12 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout_at};
+use zinvault_consensus::duties::batching::compute_batch_interval_ms;
 
 use super::Ingest;
 use super::messages::MAX_REQUEST_DEALS;
 use super::replication::{Upload, replicate_uploads};
 
-/// Every node receives and verifies every batch, so all operators together aim at no more than this rate.
-const NETWORK_BATCHES_PER_SECOND: u32 = 80;
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the latency that batching adds in a large network.
-const MIN_BATCHES_PER_BLOCK: u32 = 3;
 /// A batch is sent early at this size.
 const TARGET_BATCH_BYTES: u64 = 3 << 20;
 
@@ -37,7 +33,8 @@ pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<Q
             batch_bytes += next.upload.get_size();
             batch.push(next);
         }
-        send_time = Instant::now() + compute_batch_interval(&ingest);
+        let interval_ms = compute_batch_interval_ms(&ingest.context.chain.get_view().tip.state);
+        send_time = Instant::now() + Duration::from_millis(interval_ms);
         let (uploads, buffer_permits): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|queued| (queued.upload, queued.buffer_permit)).unzip();
         let ingest = ingest.clone();
@@ -47,10 +44,4 @@ pub(super) async fn run_batcher(ingest: Arc<Ingest>, mut queue: mpsc::Receiver<Q
         });
     }
     Ok(())
-}
-
-fn compute_batch_interval(ingest: &Ingest) -> Duration {
-    let operator_count = ingest.context.chain.get_view().tip.state.voters().voters.len();
-    let interval = Duration::from_secs(operator_count as u64) / NETWORK_BATCHES_PER_SECOND;
-    interval.min(ingest.context.block_interval() / MIN_BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL)
 }

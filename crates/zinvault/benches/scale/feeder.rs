@@ -26,7 +26,7 @@ const DUPLICATE_DELAY: Duration = Duration::from_millis(LINK_DELAY_MS / 2);
 /// A message and its offset in the block interval.
 pub type ScheduledMessage = (Duration, Topic, Vec<u8>);
 
-/// Schedules one interval: the votes for the tip, the batches of its child, and that child.
+/// Schedules one interval: the votes for the tip, audit answers, the batches of its child, and that child.
 pub fn schedule_interval(
     generator: &mut Generator,
     parent: &mut Option<Arc<ChainBlock>>,
@@ -51,11 +51,19 @@ pub fn schedule_interval(
         spread_messages(4.2, 4.2, Topic::Blocks, vec![Message::Finality(FinalityMessage::Certificate(certificate))]);
     }
     let child = parent.insert(generator.produce_block(deal_count));
+    for batches in [&child.batches, &generator.sign_audit_answers(child)] {
+        spread_messages(
+            0.0,
+            9.0,
+            Topic::Batches,
+            batches.iter().map(|batch| Message::Batch(batch.to_shared())).collect(),
+        );
+    }
     spread_messages(
-        0.0,
-        9.5,
-        Topic::Batches,
-        child.batches.iter().map(|batch| Message::Batch(batch.to_shared())).collect(),
+        9.3,
+        9.3,
+        Topic::Blocks,
+        vec![Message::Candidate { block: child.block.clone(), batches: Vec::new() }],
     );
     let block = Message::Block { block: child.block.clone(), witness: generator.witness_tip() };
     spread_messages(9.8, 9.8, Topic::Blocks, vec![block]);

@@ -1,7 +1,8 @@
 //! Plays 600 operators and 9,000 accounts, and signs everything that they would.
 //!
 //! Files are one chunk long, which changes no record's size. One operator seals its copies and produces every block;
-//! the others sign made-up replica roots. Scheduled audits are off, because made-up copies cannot answer them.
+//! the others sign made-up replica roots. Made-up copies cannot answer scheduled audits, so those are off, and answers
+//! of the real size and rate name unknown obligations: the node checks their signatures, pools them and relays them.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,6 +12,7 @@ use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use zinvault_client::receipt::get_current_time_ms;
+use zinvault_consensus::duties::batching::compute_batch_interval_ms;
 use zinvault_consensus::finality::VoteBatch;
 use zinvault_consensus::{ChainBlock, Snapshot, SnapshotAnchor, StoreWrite};
 use zinvault_ledger::Hash;
@@ -19,7 +21,7 @@ use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKi
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::SealRecord;
+use zinvault_ledger::records::{AuditAnswer, OperatorAction, SealRecord};
 use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
 use zinvault_store::chain::ChainStore;
@@ -27,6 +29,8 @@ use zinvault_store::chain::ChainStore;
 const OPERATOR_COUNT: usize = 600;
 const ACCOUNT_COUNT: usize = 9_000;
 const VOLUME_COUNT: usize = 40_000;
+/// The hashes in a chunk proof's paths: 9 in a 280 KB file, 12 among a volume's deals and 20 in its replica.
+const PROOF_PATH_LENGTH: usize = 41;
 /// The uploads of one block at 2,000 a minute.
 pub const AVERAGE_DEAL_COUNT: usize = 333;
 /// The most blocks that lie above a node's latest snapshot.
@@ -36,13 +40,11 @@ const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
 
 pub struct Generator {
     pub chain: TestChain,
-    /// How often in a block interval an operator sends its waiting deals as one batch.
-    batch_slot_count: usize,
     rng: StdRng,
 }
 
 impl Generator {
-    pub fn new(batch_slot_count: usize) -> Self {
+    pub fn new() -> Self {
         let parameters =
             Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..Parameters::production() };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
@@ -51,7 +53,7 @@ impl Generator {
         genesis.founders.iter_mut().for_each(|founder| founder.profile.p2p_address = "none".to_owned());
         let mut chain = TestChain::from_genesis(genesis);
         chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, VOLUME_COUNT);
-        Self { chain, batch_slot_count, rng: StdRng::seed_from_u64(1) }
+        Self { chain, rng: StdRng::seed_from_u64(1) }
     }
 
     /// Writes what a pruned node holds of a chain of `block_count` blocks, just before its next snapshot.
@@ -126,12 +128,14 @@ impl Generator {
 
     /// Spreads uploads evenly over operators and time, which gives the most batches.
     fn sign_deals(&mut self, deal_count: usize) -> Vec<VerifiedBatch> {
+        let batch_slot_count =
+            self.chain.genesis.parameters.block_interval_ms() / compute_batch_interval_ms(&self.chain.state);
         let mut deals_by_batch = BTreeMap::<_, Vec<_>>::new();
         for _ in 0..deal_count {
             let account_key = self.chain.genesis.accounts[self.rng.random_range(0..ACCOUNT_COUNT)].key;
             let account_id = zinvault_ledger::ids::AccountId::from_first_key(&account_key);
             let deal = self.chain.build_deal(account_id, &self.rng.random::<[u8; 32]>());
-            let batch_key = (self.rng.random_range(0..self.batch_slot_count), self.rng.random_range(0..OPERATOR_COUNT));
+            let batch_key = (self.rng.random_range(0..batch_slot_count), self.rng.random_range(0..OPERATOR_COUNT));
             deals_by_batch.entry(batch_key).or_default().push(self.chain.sign_deal(deal));
         }
         let volume_ids: Vec<_> = self.chain.state.list_open_volumes().map(|volume| volume.id).collect();
@@ -141,6 +145,28 @@ impl Generator {
             })
             .map(|batch| VerifiedBatch::assume_verified(Batch::Deals(batch)))
             .collect()
+    }
+
+    /// Signs as many answers as production's scheduled audits need in one block, each as large as a real one.
+    pub fn sign_audit_answers(&mut self, tip: &ChainBlock) -> Vec<VerifiedBatch> {
+        let parameters = Parameters::production();
+        // An audited run starts inside a copy, so it touches one more than it covers.
+        let answers_per_period = 3 * VOLUME_COUNT / parameters.audits_per_scan as usize + OPERATOR_COUNT;
+        let mut proof = tip.block.ticket.proof.clone();
+        proof.deal.path.clear();
+        proof.replica_path = vec![Hash::ZERO; PROOF_PATH_LENGTH];
+        let sign_answer = |_| {
+            let volume_id = self.rng.random_range(0..VOLUME_COUNT) as u32;
+            let holder_id = self.chain.state.get_volume(volume_id).expect("the volume exists").holder_ids()[0];
+            let answer = AuditAnswer {
+                volume_id,
+                obligation_id: u64::MAX,
+                samples: vec![proof.clone(); parameters.audit_sample_count as usize],
+                hits: vec![proof.clone(); parameters.audit_required_hits as usize],
+            };
+            self.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(answer))
+        };
+        (0..answers_per_period.div_ceil(parameters.audit_period_intervals as usize)).map(sign_answer).collect()
     }
 
     pub fn witness_tip(&self) -> WitnessProof {

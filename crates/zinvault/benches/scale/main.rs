@@ -45,9 +45,6 @@ struct Arguments {
     traffic_blocks: u32,
     #[arg(long, default_value_t = 40_000)]
     uploads_per_minute: usize,
-    /// How often in a block interval an operator sends a batch of deals.
-    #[arg(long, default_value_t = 40)]
-    batch_slots: usize,
     /// Passed by Cargo.
     #[arg(long, hide = true)]
     bench: bool,
@@ -135,7 +132,7 @@ impl NodeProcess {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
-    let mut generator = Generator::new(arguments.batch_slots);
+    let mut generator = Generator::new();
     std::fs::write(directory.path().join("genesis.json"), generator.chain.genesis.to_json())?;
     eprintln!("generating {} blocks in {}", arguments.chain_blocks, directory.path().display());
     generator.write_chain_store(&directory.path().join("source/chain"), arguments.chain_blocks)?;

@@ -1,0 +1,15 @@
+//! How often an operator sends its waiting uploads as one batch of deals.
+
+use zinvault_ledger::state::State;
+
+/// Every node receives and verifies every batch, so all operators together aim at no more than this rate.
+const NETWORK_BATCHES_PER_SECOND: u64 = 80;
+const MIN_BATCH_INTERVAL_MS: u64 = 100;
+/// Bounds the latency that batching adds in a large network.
+const MIN_BATCHES_PER_BLOCK: u64 = 3;
+
+/// Computes the least time between two of an operator's batches that are not full.
+pub fn compute_batch_interval_ms(state: &State) -> u64 {
+    let interval_ms = state.voters().voters.len() as u64 * 1000 / NETWORK_BATCHES_PER_SECOND;
+    interval_ms.min(state.parameters().block_interval_ms() / MIN_BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL_MS)
+}
