@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use zinvault_client::receipt::get_current_time_ms;
 use zinvault_consensus::{Delivery, Engine, Message, Verdict};
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_net::{self as net, InboundMessage, Topic};
+use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 
 use super::executor::{EngineOutput, get_topic};
+use super::gossip_groups::stream_groups;
 use super::handle::LocalInput;
 use super::verifier::GossipedBatch;
 use crate::NodeContext;
@@ -23,7 +25,8 @@ const PEER_POLLS_PER_INTERVAL: u32 = 20;
 enum Input {
     /// The topic is `None` for a direct message.
     Message(Option<Topic>, InboundMessage),
-    Batch(GossipedBatch),
+    Votes(Vec<InboundMessage>),
+    Batches(Vec<GossipedBatch>),
     Local(LocalInput),
     PeerPoll,
     Timeout,
@@ -33,10 +36,12 @@ pub(super) struct Driver {
     context: Arc<NodeContext>,
     engine: Engine,
     local_inputs: mpsc::Receiver<LocalInput>,
-    gossiped_batches: mpsc::Receiver<GossipedBatch>,
+    gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
     outputs: mpsc::Sender<EngineOutput>,
     /// The peers that the engine knows as connected.
     peers: BTreeSet<PublicKey>,
+    /// The verdicts on the current input. They are reported together, so that a group is relayed together.
+    verdicts: Vec<(GossipValidation, net::Verdict)>,
     input_seconds: Histogram,
 }
 
@@ -45,7 +50,7 @@ impl Driver {
         context: &Arc<NodeContext>,
         engine: Engine,
         local_inputs: mpsc::Receiver<LocalInput>,
-        gossiped_batches: mpsc::Receiver<GossipedBatch>,
+        gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
         outputs: mpsc::Sender<EngineOutput>,
     ) -> Self {
         let input_seconds = context.metrics.register_histogram("engine_input_seconds", "Engine time for one input");
@@ -56,6 +61,7 @@ impl Driver {
             gossiped_batches,
             outputs,
             peers: BTreeSet::new(),
+            verdicts: Vec::new(),
             input_seconds,
         }
     }
@@ -65,6 +71,7 @@ impl Driver {
         let network = &context.network;
         let mut peer_timer = tokio::time::interval(context.block_interval() / PEER_POLLS_PER_INTERVAL);
         peer_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut vote_groups = std::pin::pin!(stream_groups(&context, Topic::Votes));
         loop {
             let output = EngineOutput {
                 actions: std::iter::from_fn(|| self.engine.poll_action()).collect(),
@@ -81,8 +88,8 @@ impl Driver {
                 () = context.shutdown.cancelled() => return Ok(()),
                 message = network.next_direct_message() => Input::Message(None, message),
                 message = network.next_gossip(Topic::Blocks) => Input::Message(Some(Topic::Blocks), message),
-                message = network.next_gossip(Topic::Votes) => Input::Message(Some(Topic::Votes), message),
-                Some(batch) = self.gossiped_batches.recv() => Input::Batch(batch),
+                Some(messages) = vote_groups.next() => Input::Votes(messages),
+                Some(batches) = self.gossiped_batches.recv() => Input::Batches(batches),
                 Some(input) = self.local_inputs.recv() => Input::Local(input),
                 _ = peer_timer.tick() => Input::PeerPoll,
                 () = tokio::time::sleep(timeout) => Input::Timeout,
@@ -96,8 +103,14 @@ impl Driver {
     fn handle_input(&mut self, now_ms: u64, input: Input) {
         match input {
             Input::Message(topic, message) => self.handle_message(now_ms, topic, message),
-            Input::Batch((batch, validation)) => {
-                validation.report(convert_verdict(&self.engine.handle_gossiped_batch(now_ms, batch)));
+            Input::Votes(messages) => {
+                messages.into_iter().for_each(|message| self.handle_message(now_ms, Some(Topic::Votes), message));
+            }
+            Input::Batches(batches) => {
+                for (batch, validation) in batches {
+                    self.verdicts
+                        .push((validation, convert_verdict(&self.engine.handle_gossiped_batch(now_ms, batch))));
+                }
             }
             Input::Local(LocalInput::Batch(batch, reply)) => match (self.engine.submit_batch(now_ms, batch), reply) {
                 (result, Some(reply)) => drop(reply.send(result)),
@@ -108,6 +121,7 @@ impl Driver {
             Input::PeerPoll => self.report_peer_changes(now_ms),
             Input::Timeout => {}
         }
+        self.verdicts.drain(..).for_each(|(validation, verdict)| validation.report(verdict));
         if self.engine.poll_timeout() <= now_ms {
             self.engine.handle_timeout(now_ms);
         }
@@ -128,7 +142,7 @@ impl Driver {
             Some(Verdict::Accept | Verdict::Ignore) => {}
         }
         match (verdict.as_ref().map_or(net::Verdict::Reject, convert_verdict), validation) {
-            (verdict, Some(validation)) => validation.report(verdict),
+            (verdict, Some(validation)) => self.verdicts.push((validation, verdict)),
             (net::Verdict::Reject, None) => self.context.network.report_misbehavior(peer),
             (net::Verdict::Accept | net::Verdict::Ignore, None) => {}
         }

@@ -9,6 +9,7 @@
 mod backfill;
 mod driver;
 mod executor;
+mod gossip_groups;
 mod handle;
 mod monitor;
 mod peers;

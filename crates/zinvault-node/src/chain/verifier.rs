@@ -1,59 +1,40 @@
 //! Checks the signatures of gossiped batches off the engine's thread.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::StreamExt;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
 use zinvault_consensus::Message;
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::ids::NetworkId;
 use zinvault_net::{GossipValidation, InboundMessage, Topic, Verdict};
 
+use super::gossip_groups::stream_groups;
 use crate::{NodeContext, run_blocking};
 
-/// Verified batches that wait for the engine. When it is full, gossip waits in the network's per-peer queues.
-const QUEUE_LENGTH: usize = 256;
-/// The most messages that share one hand-off to a blocking thread.
-const MAX_GROUP_LENGTH: usize = 64;
-/// Thread wake-ups cost more than the signatures of a small batch, so arrivals wait for one another: at most 25 ms
-/// with 10 s blocks. See journal/node-threads.md.
-const GROUPS_PER_BLOCK: u32 = 400;
+/// Verified groups that wait for the engine. When it is full, gossip waits in the network's per-peer queues.
+const QUEUE_LENGTH: usize = 16;
 
 /// A batch whose verdict the engine still has to give.
 pub(super) type GossipedBatch = (VerifiedBatch, GossipValidation);
 
 /// Starts the verifier, and returns its output.
-pub(super) fn spawn(context: &Arc<NodeContext>) -> mpsc::Receiver<GossipedBatch> {
+pub(super) fn spawn(context: &Arc<NodeContext>) -> mpsc::Receiver<Vec<GossipedBatch>> {
     let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
     context.spawn_service("batch-verifier", verify_batches(context.clone(), sender));
     receiver
 }
 
-async fn verify_batches(context: Arc<NodeContext>, output: mpsc::Sender<GossipedBatch>) -> anyhow::Result<()> {
-    let (network, network_id) = (&context.network, context.network_id);
-    let group_interval = context.block_interval() / GROUPS_PER_BLOCK;
-    let groups = stream::unfold(Instant::now(), |start_time| async move {
-        sleep_until(start_time).await;
-        let mut messages = vec![network.next_gossip(Topic::Batches).await];
-        let queued_messages = std::iter::from_fn(|| network.next_gossip(Topic::Batches).now_or_never());
-        messages.extend(queued_messages.take(MAX_GROUP_LENGTH - 1));
-        let delay = if messages.len() < MAX_GROUP_LENGTH { group_interval } else { Duration::ZERO };
-        Some((messages, Instant::now() + delay))
-    });
+async fn verify_batches(context: Arc<NodeContext>, output: mpsc::Sender<Vec<GossipedBatch>>) -> anyhow::Result<()> {
+    let (groups, network_id) = (stream_groups(&context, Topic::Batches), context.network_id);
     let verify_group = |messages: Vec<InboundMessage>| {
         let batches = messages.into_iter().filter_map(move |message| verify_batch(&network_id, message));
         run_blocking(move || batches.collect::<Vec<_>>())
     };
     let mut verified_groups = groups.map(verify_group).buffered(context.config.threads.network.get()).boxed();
-    while let Some(batches) = verified_groups.next().await {
-        for batch in batches {
-            if output.send(batch).await.is_err() {
-                return Ok(());
-            }
-        }
-    }
+    while let Some(batches) = verified_groups.next().await
+        && output.send(batches).await.is_ok()
+    {}
     Ok(())
 }
 
