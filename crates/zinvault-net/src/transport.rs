@@ -12,6 +12,7 @@ use libp2p::{Multiaddr, PeerId, Transport, multiaddr, noise, tcp, yamux};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::NetworkId;
 
+use crate::coalescing_stream::CoalescingUpgrade;
 use crate::config::HANDSHAKE_TIMEOUT;
 use crate::counted_stream::CountedStream;
 use crate::faults::FaultInjector;
@@ -41,7 +42,7 @@ pub(crate) fn build_transport(
         })
         .upgrade(Version::V1Lazy)
         .authenticate(noise)
-        .multiplex(yamux)
+        .multiplex(CoalescingUpgrade(yamux))
         .timeout(HANDSHAKE_TIMEOUT)
         .boxed()
 }

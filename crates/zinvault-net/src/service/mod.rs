@@ -104,7 +104,10 @@ impl Service {
                     Some(Command::Connect(peer, waiter)) => self.connect_peer(peer, waiter),
                     None => return,
                 },
-                Some(report) = reports.recv() => self.apply_verdict(report),
+                Some(report) = reports.recv() => {
+                    self.apply_verdict(report);
+                    std::iter::from_fn(|| reports.try_recv().ok()).for_each(|report| self.apply_verdict(report));
+                }
                 event = self.swarm.select_next_some() => self.handle_swarm_event(event, &report_sender),
                 Some((target, address)) = self.dialer.lookups.next() => self.dial_address(target, address),
                 _ = maintenance_timer.tick() => self.maintain_connections(),
