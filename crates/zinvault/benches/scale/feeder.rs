@@ -13,12 +13,12 @@ use zinvault_ledger::test_utils::derive_operator_keyring;
 use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_node::config::NodeConfig;
 
-use crate::generator::Generator;
+use crate::common::generator::Generator;
+use crate::common::node_process::LINK_DELAY_MS;
 
 pub const BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 /// A mesh has 3 to 6 peers.
 pub const NEIGHBOR_COUNT: usize = 5;
-pub const LINK_DELAY_MS: u64 = 200;
 /// One neighbor has each message first. The node's relayed copies cross those of the others on the link, so every
 /// link carries every message in both directions, which is the worst case.
 const DUPLICATE_DELAY: Duration = Duration::from_millis(LINK_DELAY_MS / 2);

@@ -21,7 +21,7 @@ use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKi
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{AuditAnswer, OperatorAction, SealRecord};
+use zinvault_ledger::records::{AuditAnswer, KeyedDeal, OperatorAction, SealRecord};
 use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
 use zinvault_store::chain::ChainStore;
@@ -34,35 +34,50 @@ const PROOF_PATH_LENGTH: usize = 41;
 /// The uploads of one block at 2,000 a minute.
 pub const AVERAGE_DEAL_COUNT: usize = 333;
 /// The most blocks that lie above a node's latest snapshot.
-const BLOCKS_ABOVE_SNAPSHOT: u64 = 63;
+pub const BLOCKS_ABOVE_SNAPSHOT: u64 = 63;
 /// A lone producer's tickets are due late, so the chain starts early enough to keep all timestamps in the past.
 const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
 
 pub struct Generator {
     pub chain: TestChain,
+    /// Stamps new blocks with the clock instead of their due time. The child of such a block is due in the future.
+    pub uses_current_time: bool,
     rng: StdRng,
 }
 
 impl Generator {
     pub fn new() -> Self {
-        let parameters =
-            Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..Parameters::production() };
+        Self::with_volumes(VOLUME_COUNT, Parameters::production())
+    }
+
+    /// Starts from a state with `volume_count` full volumes of `parameters.volume_bytes`.
+    pub fn with_volumes(volume_count: usize, parameters: Parameters) -> Self {
+        let parameters = Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
         // An address without a port is never resolved or dialed.
         genesis.founders.iter_mut().for_each(|founder| founder.profile.p2p_address = "none".to_owned());
         let mut chain = TestChain::from_genesis(genesis);
-        chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, VOLUME_COUNT);
-        Self { chain, rng: StdRng::seed_from_u64(1) }
+        chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, volume_count);
+        Self { chain, uses_current_time: false, rng: StdRng::seed_from_u64(1) }
     }
 
     /// Writes what a pruned node holds of a chain of `block_count` blocks, just before its next snapshot.
     pub fn write_chain_store(&mut self, directory: &Path, block_count: u64) -> Result<()> {
         let (store, _) = ChainStore::open(directory, &self.chain.genesis, None)?;
+        self.write_pruned_blocks(&store, block_count - BLOCKS_ABOVE_SNAPSHOT)?;
+        for _ in 0..BLOCKS_ABOVE_SNAPSHOT {
+            let block = self.produce_block(AVERAGE_DEAL_COUNT);
+            self.finalize_tip(&store, block)?;
+        }
+        Ok(store.sync()?)
+    }
+
+    /// Extends the chain by empty blocks up to `snapshot_height`, and writes their headers and proofs and a snapshot.
+    pub fn write_pruned_blocks(&mut self, store: &ChainStore, snapshot_height: u64) -> Result<()> {
         // Nobody sees more of a pruned block than its header, so all of them carry the same ticket.
         let template = self.draw_ticket();
-        let snapshot_height = block_count - BLOCKS_ABOVE_SNAPSHOT;
-        for height in 1..=snapshot_height {
+        for height in self.chain.state.height() + 1..=snapshot_height {
             let (parent_witness, timestamp_ms) = (self.chain.witness_tip(0), self.chain.state.timestamp_ms() + 1);
             let template = BlockTemplate { parent_witness, timestamp_ms, ..template.clone() };
             let block = self.adopt_block(self.chain.build_block(template, Vec::new()));
@@ -76,25 +91,36 @@ impl Generator {
                 store.write_old_proof(&self.certify_tip(&block))?;
             }
         }
-        for _ in 0..BLOCKS_ABOVE_SNAPSHOT {
-            let block = self.produce_block(AVERAGE_DEAL_COUNT);
-            let proof = self.certify_tip(&block);
-            store.apply_write(&StoreWrite::Finalize { blocks: vec![(block, self.witness_tip())], proof })?;
-        }
-        Ok(store.sync()?)
+        Ok(())
+    }
+
+    /// Writes the tip `block` as final.
+    pub fn finalize_tip(&self, store: &ChainStore, block: Arc<ChainBlock>) -> Result<()> {
+        let proof = self.certify_tip(&block);
+        Ok(store.apply_write(&StoreWrite::Finalize { blocks: vec![(block, self.witness_tip())], proof })?)
     }
 
     /// Extends the chain by a valid block with `deal_count` new deals and the seal records for the previous ones.
     pub fn produce_block(&mut self, deal_count: usize) -> Arc<ChainBlock> {
+        let deal_batches = self.sign_deals(deal_count);
+        let block = self.produce_block_with(deal_batches);
+        assert_eq!(block.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>(), deal_count);
+        block
+    }
+
+    /// Does [`Self::produce_block`] with the deals of `deal_batches`.
+    pub fn produce_block_with(&mut self, deal_batches: Vec<VerifiedBatch>) -> Arc<ChainBlock> {
         let mut template = self.draw_ticket();
+        if self.uses_current_time {
+            template.timestamp_ms = template.timestamp_ms.max(get_current_time_ms());
+        }
         let mut batches = match self.chain.record_ticket(&mut template) {
             Some(seal_batch) => vec![seal_batch],
             None => self.chain.perform_duties(template.producer_id, template.ticket.proof.chunk.salt),
         };
         batches.extend(self.sign_other_seals(&template));
-        batches.extend(self.sign_deals(deal_count));
+        batches.extend(deal_batches);
         let built = self.chain.build_block(template, batches);
-        assert_eq!(built.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>(), deal_count);
         assert_eq!(built.skipped.first(), None);
         self.adopt_block(built)
     }
@@ -126,17 +152,22 @@ impl Generator {
         batches
     }
 
+    /// Signs a deal for a new file, by a random account.
+    pub fn sign_random_deal(&mut self) -> KeyedDeal {
+        let account_key = self.chain.genesis.accounts[self.rng.random_range(0..ACCOUNT_COUNT)].key;
+        let account_id = zinvault_ledger::ids::AccountId::from_first_key(&account_key);
+        let deal = self.chain.build_deal(account_id, &self.rng.random::<[u8; 32]>());
+        self.chain.sign_deal(deal)
+    }
+
     /// Spreads uploads evenly over operators and time, which gives the most batches.
-    fn sign_deals(&mut self, deal_count: usize) -> Vec<VerifiedBatch> {
+    pub fn sign_deals(&mut self, deal_count: usize) -> Vec<VerifiedBatch> {
         let batch_slot_count =
             self.chain.genesis.parameters.block_interval_ms() / compute_batch_interval_ms(&self.chain.state);
         let mut deals_by_batch = BTreeMap::<_, Vec<_>>::new();
         for _ in 0..deal_count {
-            let account_key = self.chain.genesis.accounts[self.rng.random_range(0..ACCOUNT_COUNT)].key;
-            let account_id = zinvault_ledger::ids::AccountId::from_first_key(&account_key);
-            let deal = self.chain.build_deal(account_id, &self.rng.random::<[u8; 32]>());
             let batch_key = (self.rng.random_range(0..batch_slot_count), self.rng.random_range(0..OPERATOR_COUNT));
-            deals_by_batch.entry(batch_key).or_default().push(self.chain.sign_deal(deal));
+            deals_by_batch.entry(batch_key).or_default().push(self.sign_random_deal());
         }
         let volume_ids: Vec<_> = self.chain.state.list_open_volumes().map(|volume| volume.id).collect();
         (deals_by_batch.into_iter())
