@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zinvault_ledger::ids::AccountId;
 
-use crate::atomic_file::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
+use zinvault_fs::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
 
 /// Why a configuration file was not read or written.
 #[derive(Debug, thiserror::Error)]
@@ -24,7 +24,7 @@ pub enum ConfigError {
 
 /// Parses the TOML file at `path`. An error does not quote the offending line, which may hold a token.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    let text = zinvault_fs::read_text_file(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
     toml::from_str(&text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();

@@ -1,16 +1,15 @@
 //! The file that holds the secret seed of an account, an operator or a treasury key.
 
-use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use zinvault_ledger::crypto::Keyring;
 
-use crate::atomic_file::{OWNER_ONLY_MODE, create_new_file};
+use zinvault_fs::{OWNER_ONLY_MODE, create_new_file};
 
 const KEY_FILE_VERSION: u32 = 1;
-const MAX_KEY_FILE_LENGTH: u64 = 4096;
+const MAX_KEY_FILE_LENGTH: usize = 4096;
 
 /// Why a key file was not read or written. No variant carries any of the file's content.
 #[derive(Debug, thiserror::Error)]
@@ -59,9 +58,7 @@ pub fn read_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
     if mode & 0o077 != 0 {
         return Err(KeyFileError::NotOwnerOnly { path: path.to_owned(), mode });
     }
-    let mut content = Vec::new();
-    file.take(MAX_KEY_FILE_LENGTH).read_to_end(&mut content).map_err(to_error)?;
-    match serde_json::from_slice(&content) {
+    match serde_json::from_str(&zinvault_fs::read_text(file, MAX_KEY_FILE_LENGTH).map_err(to_error)?) {
         Ok(KeyFile { version: KEY_FILE_VERSION, secret_seed }) => Ok(Keyring::from_seed(&secret_seed)),
         _ => Err(KeyFileError::Malformed { path: path.to_owned() }),
     }

@@ -16,7 +16,6 @@
 
 mod account;
 pub mod archive;
-pub mod atomic_file;
 mod audit;
 mod chain;
 mod client;
@@ -41,7 +40,7 @@ pub use client::Client;
 pub use error::{ClientError, SetupError};
 pub use file_status::{FileDeal, FileState, FileStatus, ReplicaStatus};
 pub use history::{FileHistory, HistoryDeal, HistoryEvent};
-pub use network::Network;
+pub use network::{Network, read_genesis};
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;
 pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};

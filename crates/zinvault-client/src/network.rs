@@ -14,6 +14,13 @@ use crate::receipt::ReceiptVerifier;
 use crate::transport::OperatorUrls;
 use crate::wire::{ErrorCode, WireError};
 
+/// Reads and validates the genesis document at `path`.
+pub fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
+    let to_error = |cause: String| SetupError::Genesis { path: path.to_owned(), cause };
+    let json = zinvault_fs::read_text_file(path).map_err(|error| to_error(error.to_string()))?;
+    Genesis::from_json(&json).map_err(|error| to_error(error.to_string()))
+}
+
 /// What a client trusts without proof. Clones share it.
 #[derive(Debug, Clone)]
 pub struct Network {
@@ -36,9 +43,7 @@ impl From<&Genesis> for Network {
 impl Network {
     /// Reads the genesis document at `path`.
     pub fn read_genesis_file(path: &Path) -> Result<Self, SetupError> {
-        let to_error = |cause: String| SetupError::Genesis { path: path.to_owned(), cause };
-        let json = std::fs::read_to_string(path).map_err(|error| to_error(error.to_string()))?;
-        Ok(Self::from(&Genesis::from_json(&json).map_err(|error| to_error(error.to_string()))?))
+        Ok(Self::from(&read_genesis(path)?))
     }
 
     /// Returns the network id.

@@ -11,9 +11,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use zinvault_client::atomic_file::lock_directory;
 use zinvault_client::config::GatewayConfig;
 use zinvault_client::{Client, Network, SetupError};
+use zinvault_fs::lock_directory;
 
 use crate::accounts::Accounts;
 use crate::http::{Services, build_router};

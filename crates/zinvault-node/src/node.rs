@@ -1,12 +1,12 @@
 //! Starts and stops a node.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use zinvault_client::key_file::read_key_file;
 use zinvault_ledger::genesis::Genesis;
@@ -35,11 +35,11 @@ pub struct Node {
 impl Node {
     /// Opens the stores and the sockets and starts every service. It blocks, and needs a Tokio runtime's context.
     pub fn start(config: NodeConfig) -> Result<Self> {
-        let genesis = Arc::new(read_genesis(&config.genesis)?);
+        let genesis = Arc::new(zinvault_client::read_genesis(&config.genesis)?);
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
         durable::create_directory(&config.data_dir)?;
-        let locks = [lock_path("data_dir", &config.data_dir)?, lock_path("key_file", &config.key_file)?];
+        let locks = [lock_setting("data_dir", &config.data_dir)?, lock_setting("key_file", &config.key_file)?];
         let listener = bind_listener(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
         let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
@@ -112,20 +112,9 @@ impl Node {
     }
 }
 
-fn read_genesis(path: &Path) -> Result<Genesis> {
-    let describe_failure = || format!("cannot read genesis file {}", path.display());
-    Genesis::from_json(&std::fs::read_to_string(path).with_context(describe_failure)?).with_context(describe_failure)
-}
-
-/// Locks a file or directory until the result is dropped or the process ends.
-fn lock_path(setting: &str, path: &Path) -> Result<File> {
-    let describe_failure = || format!("cannot lock {setting} {}", path.display());
-    let file = File::open(path).with_context(describe_failure)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!("{setting} {} is in use by another node", path.display()),
-        Err(TryLockError::Error(error)) => Err(error).with_context(describe_failure),
-    }
+/// Locks the `path` that the configuration key `setting` names.
+fn lock_setting(setting: &str, path: &Path) -> Result<File> {
+    zinvault_fs::lock_path(path).with_context(|| format!("cannot lock {setting} {}", path.display()))
 }
 
 fn build_network_config(config: &NodeConfig, genesis: &Genesis, network_id: NetworkId) -> NetworkConfig {

@@ -1,7 +1,7 @@
-//! File operations whose effect survives a power loss, and checksummed frames for append-only logs.
+//! File operations that fail with a [`crate::StoreError`], and checksummed frames for append-only logs.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::fs;
+use std::io::{self, Read};
 use std::path::Path;
 
 use crate::{IoContext, StoreResult};
@@ -13,29 +13,22 @@ pub const FRAME_HEADER_LENGTH: usize = 4 + CHECKSUM_LENGTH;
 
 /// Makes the entries of the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> StoreResult<()> {
-    File::open(path).and_then(|directory| directory.sync_all()).with_path("sync directory", path)
+    zinvault_fs::sync_directory(path).with_path("sync directory", path)
 }
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> StoreResult<()> {
-    sync_directory(path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new(".")))
+    sync_directory(zinvault_fs::get_parent_directory(path))
 }
 
 /// Durably creates the directory at `path` and its missing ancestors.
 pub fn create_directory(path: &Path) -> StoreResult<()> {
-    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.is_dir();
-    let missing_directories: Vec<&Path> = path.ancestors().take_while(is_missing).collect();
-    fs::create_dir_all(path).with_path("create directory", path)?;
-    missing_directories.into_iter().try_for_each(sync_parent_directory)
+    zinvault_fs::create_directory(path).with_path("create directory", path)
 }
 
 /// Durably replaces the content of `path`. After a crash the file has either its old or its new content.
 pub fn replace_file(path: &Path, content: &[u8]) -> StoreResult<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let mut file = File::create(&temporary_path).with_path("create", &temporary_path)?;
-    file.write_all(content).and_then(|()| file.sync_all()).with_path("write", &temporary_path)?;
-    fs::rename(&temporary_path, path).with_path("rename a file to", path)?;
-    sync_parent_directory(path)
+    zinvault_fs::replace_single_writer_file(path, content).with_path("replace", path)
 }
 
 /// Reads the whole file at `path`, or returns `None` if it does not exist.

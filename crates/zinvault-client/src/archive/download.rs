@@ -10,7 +10,7 @@ use zinvault_ledger::ids::FileId;
 
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::Client;
-use crate::atomic_file::{DEFAULT_MODE, commit_file, create_temporary_file};
+use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file};
 
 impl Client {
     /// Writes the file to `output_path` and returns its size. After a failure, `output_path` is unchanged.

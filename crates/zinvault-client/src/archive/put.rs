@@ -95,8 +95,7 @@ impl Archive {
         progress: &PutProgress,
         report_file: impl Fn(FileReport) + Send + Sync + 'static,
     ) -> Result<PutSummary, ArchiveError> {
-        crate::atomic_file::create_directory(self.receipts.directory())
-            .with_path("create", self.receipts.directory())?;
+        zinvault_fs::create_directory(self.receipts.directory()).with_path("create", self.receipts.directory())?;
         let (scan, mut manifest) = self.prepare_scan(paths, options)?;
         let file_count = scan.clone().count_files().await;
         progress.0.lock().file_count = file_count;

@@ -1,7 +1,7 @@
 //! Receipts on the local disk. A compact receipt's chain proof lies in the `proofs` directory beside it.
 
 use std::collections::HashSet;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,8 +11,8 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::{ArchiveError, IoContext, run_blocking};
-use crate::atomic_file::{DEFAULT_MODE, get_parent_directory, replace_file};
 use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
+use zinvault_fs::{DEFAULT_MODE, get_parent_directory, replace_file};
 
 /// Enough for the file system to merge their syncs.
 const MAX_CONCURRENT_WRITES: usize = 32;
@@ -22,12 +22,7 @@ fn get_proof_path(receipt_directory: &Path, chain_hash: &Hash) -> PathBuf {
 }
 
 fn read_bounded_text(path: &Path) -> io::Result<String> {
-    let mut reader = std::fs::File::open(path)?.take(MAX_RECEIPT_LENGTH as u64 + 1);
-    let text = io::read_to_string(&mut reader)?;
-    if reader.limit() == 0 {
-        return Err(io::Error::other(format!("the file exceeds the limit of {MAX_RECEIPT_LENGTH} bytes")));
-    }
-    Ok(text)
+    zinvault_fs::read_text(std::fs::File::open(path)?, MAX_RECEIPT_LENGTH)
 }
 
 fn write_document(path: &Path, receipt: &Receipt, form: ReceiptForm) -> Result<(), ArchiveError> {

@@ -8,8 +8,8 @@ use zinvault_ledger::ids::FileId;
 
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, ManifestEntry, StoredFile, run_blocking};
 use crate::FileDigest;
-use crate::atomic_file::commit_new_file;
 use crate::receipt::ReceiptForm;
+use zinvault_fs::commit_new_file;
 
 /// High enough to fill look-up batches. [`Archive::reserve_download`] bounds the memory.
 const MAX_CONCURRENT_FILES: usize = 1024;
@@ -24,7 +24,7 @@ impl Archive {
         output_directory: &Path,
         report_file: impl Fn(FileReport),
     ) -> Result<(), ArchiveError> {
-        crate::atomic_file::create_directory(output_directory).with_path("create", output_directory)?;
+        zinvault_fs::create_directory(output_directory).with_path("create", output_directory)?;
         let report_file = &report_file;
         let restore_entry = |entry: ManifestEntry| async move {
             let result = self.restore_file(&entry, output_directory).await;

@@ -9,10 +9,10 @@ use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 
 use super::LightClient;
-use crate::atomic_file::{DEFAULT_MODE, replace_file};
 use crate::transport::{CallError, Node, OperatorUrls};
 use crate::wire::FinalityRequest;
 use crate::{ClientError, Network, SetupError};
+use zinvault_fs::{DEFAULT_MODE, replace_file};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.json";
 const OPERATORS_FILE_NAME: &str = "operators.json";
@@ -23,8 +23,8 @@ const FIRST_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reads a checkpoint file of `network`.
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<TrustedVoters, SetupError> {
     let to_error = |cause: String| SetupError::Checkpoint { path: path.to_owned(), cause };
-    let content = std::fs::read(path).map_err(|error| to_error(error.to_string()))?;
-    let checkpoint: TrustedVoters = serde_json::from_slice(&content).map_err(|error| to_error(error.to_string()))?;
+    let content = zinvault_fs::read_text_file(path).map_err(|error| to_error(error.to_string()))?;
+    let checkpoint: TrustedVoters = serde_json::from_str(&content).map_err(|error| to_error(error.to_string()))?;
     if checkpoint.network_id != network.id() {
         return Err(to_error(format!("network_id is {}, expected {}", checkpoint.network_id, network.id())));
     }

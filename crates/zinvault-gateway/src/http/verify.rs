@@ -28,7 +28,8 @@ pub(super) async fn verify_receipt(
     };
     let verification = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        services.client.network().create_verifier().verify_json(&json)
+        let json = zinvault_fs::decode_text(&json).map_err(|error| error.to_string())?;
+        services.client.network().create_verifier().verify_json(json.as_bytes()).map_err(|error| error.to_string())
     });
     let result = verification.await.map_err(|error| WireError::new(ErrorCode::Unavailable, error))?;
     Ok(Json(result.map_err(|error| WireError::new(ErrorCode::InvalidReceipt, error))?.to_summary()))

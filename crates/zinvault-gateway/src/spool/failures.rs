@@ -5,8 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file, sync_directory};
 use zinvault_client::wire::WireError;
+use zinvault_fs::{DEFAULT_MODE, replace_file, sync_directory};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 /// The content of one marker.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use zinvault_client::FileDigest;
-use zinvault_client::atomic_file::sync_directory;
+use zinvault_fs::sync_directory;
 use zinvault_ledger::ids::AccountId;
 
 use super::format::{HEADER_LENGTH, RecordHeader};

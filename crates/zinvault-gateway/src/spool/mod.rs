@@ -16,10 +16,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
-use zinvault_client::atomic_file::{
-    DEFAULT_MODE, commit_file, create_temporary_file, get_parent_directory, sync_directory,
-};
 use zinvault_client::{Content, FileDigest, FileHasher};
+use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, get_parent_directory, sync_directory};
 use zinvault_ledger::ids::AccountId;
 
 pub(crate) use failures::{Failure, FailureStore};
@@ -29,7 +27,7 @@ const EXTENSION: &str = "spool";
 
 /// Creates `directory` if needed, deletes the temporary files that a crash left in it, and lists the others.
 fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
-    zinvault_client::atomic_file::create_directory(directory)?;
+    zinvault_fs::create_directory(directory)?;
     sync_directory(get_parent_directory(directory))?;
     let mut paths = Vec::new();
     for entry in std::fs::read_dir(directory)? {

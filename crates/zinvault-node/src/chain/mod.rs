@@ -72,7 +72,7 @@ pub(crate) fn restore_chain(
     }
     let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
     if let Some(path) = &config.chain.checkpoint {
-        let network = zinvault_client::Network::read_genesis_file(&config.genesis)?;
+        let network = zinvault_client::Network::from(&**genesis);
         engine_config.checkpoint = Some(zinvault_client::read_checkpoint(path, &network)?);
     }
     engine_config.restarts.clone_from(&config.chain.restarts);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use zinvault_client::atomic_file::{OWNER_ONLY_MODE, replace_file};
+use zinvault_fs::{OWNER_ONLY_MODE, replace_file};
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_node::config::Role;
 

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file};
 use zinvault_client::config::{ClientConfig, GatewayAccount, GatewayConfig, write_toml_file};
 use zinvault_client::key_file::{generate_key_file, read_key_file};
 use zinvault_client::receipt::get_current_time_ms;
+use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_ledger::Hash;
 use zinvault_ledger::codec::FORMAT_VERSION;
 use zinvault_ledger::crypto::{Keyring, PublicKey};

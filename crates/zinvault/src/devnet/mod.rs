@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use zinvault_client::atomic_file::{OWNER_ONLY_MODE, lock_directory, replace_file};
+use zinvault_fs::{OWNER_ONLY_MODE, lock_directory, replace_file};
 use zinvault_store::durable::{read_optional_file, remove_optional_file};
 
 use self::cluster::Cluster;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file};
+use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_net::faults::{PARTITION_POLL_INTERVAL, Partition};
 
 use super::Definition;

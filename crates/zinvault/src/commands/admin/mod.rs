@@ -11,8 +11,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zinvault_client::atomic_file::{DEFAULT_MODE, replace_file};
 use zinvault_client::{AccountKey, AccountStatus};
+use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_ledger::records::AccountAction;
 
 use super::client::session::ConfigArguments;
@@ -61,9 +61,8 @@ fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<Acco
 }
 
 fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes)
-        .with_context(|| format!("{} is not valid UTF-8 JSON of the expected form", path.display()))
+    let json = zinvault_fs::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| format!("{} is not JSON of the expected form", path.display()))
 }
 
 fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {

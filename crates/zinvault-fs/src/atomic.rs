@@ -1,21 +1,18 @@
 //! Files that appear complete and durable, or not at all.
 
-use std::fs::{File, Permissions, TryLockError};
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::NamedTempFile;
 
+use crate::{create_directory, get_parent_directory, sync_directory};
+
 /// The mode of a file that holds a secret.
 pub const OWNER_ONLY_MODE: u32 = 0o600;
 /// The mode of any other file, before the umask.
 pub const DEFAULT_MODE: u32 = 0o666;
-
-/// Returns the directory that contains `path`.
-pub fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
 
 /// Creates a temporary file in the directory of `path`, which it creates too. Dropping the result deletes the file.
 pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
@@ -38,6 +35,17 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     commit_file(file, path)
 }
 
+/// Like [`replace_file`], for a file that one thread writes, in a directory that exists.
+///
+/// The temporary file is always `path` with `.tmp` appended, so repeated crashes leave at most one behind.
+pub fn replace_single_writer_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(path.file_name().unwrap_or_default()).rand_bytes(0).suffix(".tmp");
+    let mut file = builder.make_in(get_parent_directory(path), |path| File::create(path))?;
+    file.as_file_mut().write_all(content)?;
+    commit_file(file, path)
+}
+
 /// Creates the file at `path`, and fails if it exists.
 pub fn create_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let mut file = create_temporary_file(path, mode)?;
@@ -52,32 +60,17 @@ pub fn commit_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
     sync_directory(get_parent_directory(path))
 }
 
-/// Creates `directory` and locks it against other processes until the result is dropped.
-pub fn lock_directory(directory: &Path) -> io::Result<File> {
-    create_directory(directory)?;
-    let file = File::create(directory.join("lock"))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            Err(io::Error::new(io::ErrorKind::ResourceBusy, "the directory is in use by another process"))
-        }
-        Err(TryLockError::Error(error)) => Err(error),
-    }
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Makes the entries of `directory` durable.
-pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
-/// Durably creates `directory` and its missing ancestors.
-pub fn create_directory(directory: &Path) -> io::Result<()> {
-    let parent = get_parent_directory(directory);
-    if directory.is_dir() || parent == directory {
-        return Ok(());
+    #[test]
+    fn single_writer_overwrites_the_temporary_file_of_a_crash() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("snapshot");
+        std::fs::write(path.with_added_extension("tmp"), "an interrupted write").unwrap();
+        replace_single_writer_file(&path, b"new").unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), b"new");
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
     }
-    create_directory(parent)?;
-    // Unlike `create_dir`, this succeeds if another thread has just created it.
-    std::fs::create_dir_all(directory)?;
-    sync_directory(parent)
 }

@@ -1,0 +1,27 @@
+//! Directories whose entries survive a power loss.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+/// Returns the directory that contains `path`.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Makes the entries of `directory` durable.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// Durably creates `directory` and its missing ancestors.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    let parent = get_parent_directory(directory);
+    if directory.is_dir() || parent == directory {
+        return Ok(());
+    }
+    create_directory(parent)?;
+    // Unlike `create_dir`, this succeeds if another thread has just created it.
+    std::fs::create_dir_all(directory)?;
+    sync_directory(parent)
+}

@@ -1,0 +1,14 @@
+//! The file operations that clients, gateways and nodes share: durable writes, locks and text input.
+
+mod atomic;
+mod directory;
+mod lock;
+mod text;
+
+pub use atomic::{
+    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, commit_new_file, create_new_file, create_temporary_file, replace_file,
+    replace_single_writer_file,
+};
+pub use directory::{create_directory, get_parent_directory, sync_directory};
+pub use lock::{lock_directory, lock_path};
+pub use text::{decode_text, read_text, read_text_file};
