@@ -101,6 +101,10 @@ impl<B: Backend> FinalityHost for Chain<B> {
         Some(self.tree.get(block)?.state().child_voters().clone())
     }
 
+    fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
+        self.find_voter_set(set_id).cloned()
+    }
+
     fn is_synced(&self) -> bool {
         self.is_synced
     }

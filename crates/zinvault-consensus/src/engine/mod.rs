@@ -122,7 +122,7 @@ impl<B: Backend> Engine<B> {
     /// Handles the loss of the last connection to `peer`.
     pub fn handle_peer_disconnected(&mut self, now_ms: u64, peer: PeerId) {
         self.handle_input(now_ms, |engine| {
-            engine.peers.by_id.remove(&peer);
+            engine.remove_peer(peer);
             engine.wake_now();
         });
     }

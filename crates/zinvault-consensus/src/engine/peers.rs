@@ -19,8 +19,10 @@ pub(crate) struct Peer {
     pub proof_request: Option<(u64, u64)>,
     /// When a download from the peer last failed.
     pub failure_ms: Option<u64>,
-    /// The latest `failure_ms` of any peer when this one connected.
-    inherited_failure_ms: Option<u64>,
+    /// The order of download sources, lowest first.
+    pub source_rank: u64,
+    /// How long the node has waited for the peer's responses since `source_rank` was set.
+    pub download_wait_ms: u64,
     /// The height of the final block that the peer last reported as unavailable.
     pub pruned_height: Option<Height>,
     /// Whether the last failed download was that of a snapshot.
@@ -30,11 +32,6 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn claimed_height(&self) -> Height {
         self.status.map_or(0, |status| status.finalized.height)
-    }
-
-    /// Returns the key by which download sources are ordered, lowest first.
-    fn get_source_rank(&self) -> Option<u64> {
-        self.failure_ms.or(self.inherited_failure_ms)
     }
 }
 
@@ -52,18 +49,31 @@ pub(crate) struct VoterWeights {
 pub(crate) struct Peers {
     pub by_id: BTreeMap<PeerId, Peer>,
     pub voter_weights: VoterWeights,
+    /// The highest `source_rank` so far.
+    pub last_source_rank: u64,
     random_state: Hash,
 }
 
 impl Peers {
     pub fn new(seed: Hash, voter_weights: VoterWeights) -> Self {
-        Self { by_id: BTreeMap::new(), voter_weights, random_state: seed }
+        Self { by_id: BTreeMap::new(), voter_weights, last_source_rank: 0, random_state: seed }
     }
 
     /// Adds `peer` with the last rank among download sources, so that reconnecting does not erase a failure.
     pub fn insert_peer(&mut self, peer: PeerId) {
-        let inherited_failure_ms = self.by_id.values().filter_map(Peer::get_source_rank).max();
-        self.by_id.entry(peer).or_insert(Peer { inherited_failure_ms, ..Peer::default() });
+        let is_slice_running =
+            self.count_peers(|peer| peer.source_rank == self.last_source_rank && peer.download_wait_ms > 0) > 0;
+        self.last_source_rank += u64::from(is_slice_running);
+        let source_rank = self.last_source_rank;
+        self.by_id.entry(peer).or_insert(Peer { source_rank, ..Peer::default() });
+    }
+
+    /// Ranks `peer` behind all other download sources.
+    pub fn demote_source(&mut self, peer: &PeerId) {
+        self.last_source_rank += 1;
+        if let Some(peer) = self.by_id.get_mut(peer) {
+            (peer.source_rank, peer.download_wait_ms) = (self.last_source_rank, 0);
+        }
     }
 
     /// Returns whether this node and the peers that have sent a status hold a quorum.
@@ -73,16 +83,20 @@ impl Peers {
         own_weight + heard_peers.filter_map(|(id, _)| by_peer.get(id)).sum::<u64>() >= *quorum_weight
     }
 
+    pub fn count_peers(&self, is_counted: impl Fn(&Peer) -> bool) -> usize {
+        self.by_id.values().filter(|peer| is_counted(peer)).count()
+    }
+
     /// Draws a peer, and prefers one that votes.
     pub fn sample_voter(&mut self) -> Option<PeerId> {
         let voters = self.by_id.keys().filter(|id| self.voter_weights.by_peer.contains_key(id)).copied().collect();
         self.draw_distinct(1, voters).pop().or_else(|| self.sample_peers(1, |_, _| true).pop())
     }
 
-    /// Draws an eligible peer from which no download has failed, or else takes the one whose failure is oldest.
+    /// Draws one of the eligible peers with the lowest rank.
     pub fn choose_source(&mut self, is_eligible: impl Fn(&Peer) -> bool) -> Option<PeerId> {
-        let rank = self.by_id.values().filter(|peer| is_eligible(peer)).map(Peer::get_source_rank).min()?;
-        self.sample_peers(1, |_, peer| is_eligible(peer) && peer.get_source_rank() == rank).pop()
+        let rank = self.by_id.values().filter(|peer| is_eligible(peer)).map(|peer| peer.source_rank).min()?;
+        self.sample_peers(1, |_, peer| is_eligible(peer) && peer.source_rank == rank).pop()
     }
 
     /// Draws up to `count` distinct peers among those that satisfy `is_eligible`.

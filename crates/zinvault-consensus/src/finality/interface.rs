@@ -20,6 +20,8 @@ pub trait FinalityHost {
     fn find_best_descendant(&self, base: &BlockRef) -> BlockRef;
     /// Returns the set that finalizes the children of `block`.
     fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>>;
+    /// Returns the voter set `set_id` if the last final block determines it.
+    fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>>;
     /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
     fn is_synced(&self) -> bool;
     /// Signs with `key`, one of [`FinalityConfig::signing_keys`].

@@ -11,6 +11,7 @@ mod grandpa;
 mod interface;
 mod mark;
 mod message;
+mod next_set;
 mod protocol;
 mod recovery;
 mod rounds;

@@ -12,11 +12,9 @@ use super::certificates::{CertificateTracker, PendingCertificate, Relay};
 use super::interface::{Context, Delivery, FinalityAction, FinalityConfig, FinalityStart, Verdict};
 use super::mark::SigningGuard;
 use super::message::{FinalityMessage, RoundRequest, RoundSnapshot, VoteBatch};
+use super::next_set::NextSetBuffer;
 use super::recovery::RecoveryTimers;
 use super::session::Session;
-
-/// The bytes of unverified messages of the next voter set that are held until the handover. More are dropped.
-const MAX_EARLY_MESSAGE_BYTES: usize = 512 * 1024;
 
 /// The state behind [`super::Finality`].
 pub(super) struct Protocol {
@@ -29,8 +27,7 @@ pub(super) struct Protocol {
     pub estimate: Option<(BlockRef, bool)>,
     timers: RecoveryTimers,
     startup: Startup,
-    early_messages: Vec<(Option<PublicKey>, FinalityMessage)>,
-    early_message_bytes: usize,
+    next_set: Option<NextSetBuffer>,
 }
 
 /// A node asks a peer for its round before its first new vote, so that a stale mark can be noticed in time.
@@ -56,8 +53,7 @@ impl Protocol {
             estimate: None,
             timers: RecoveryTimers::default(),
             startup: Startup::Syncing,
-            early_messages: Vec::new(),
-            early_message_bytes: 0,
+            next_set: None,
         };
         protocol.start_session(context);
         if let Some(snapshot) = &start.snapshot {
@@ -88,8 +84,7 @@ impl Protocol {
             }
             session.catch_up(context.host, &mut self.ancestry);
         }
-        self.early_message_bytes = 0;
-        for (source, message) in std::mem::take(&mut self.early_messages) {
+        for (source, message) in self.next_set.take().into_iter().flat_map(NextSetBuffer::into_messages) {
             self.handle_message(context, source, Delivery::Direct, &message);
         }
     }
@@ -105,12 +100,16 @@ impl Protocol {
         match message {
             FinalityMessage::RoundRequest(request) => self.answer_request(context, source, request),
             _ if self.certificates.conflict().is_some() => Verdict::Ignore,
-            FinalityMessage::Votes(batch) if batch.set_id == next_set_id => self.hold_message(source, message),
+            FinalityMessage::Votes(batch) if batch.set_id == next_set_id => self
+                .get_next_set_buffer(context)
+                .map_or(Verdict::Ignore, |buffer| buffer.insert_votes(context, source, batch)),
             FinalityMessage::Votes(batch) => match &self.session {
                 Some(session) if session.rounds.is_in_window(batch.round) => self.import_votes(context, source, batch),
                 _ => Verdict::Ignore,
             },
-            FinalityMessage::Certificate(early) if early.set_id == next_set_id => self.hold_message(source, message),
+            FinalityMessage::Certificate(early) if early.set_id == next_set_id => self
+                .get_next_set_buffer(context)
+                .map_or(Verdict::Ignore, |buffer| buffer.insert_certificate(context, source, early)),
             FinalityMessage::Certificate(certificate) => {
                 let relay = match delivery {
                     Delivery::Gossip => Relay::DoneAt(context.now_ms),
@@ -123,13 +122,10 @@ impl Protocol {
         }
     }
 
-    fn hold_message(&mut self, source: Option<PublicKey>, message: &FinalityMessage) -> Verdict {
-        let byte_count = self.early_message_bytes.saturating_add(borsh::object_length(message).unwrap_or(usize::MAX));
-        if byte_count <= MAX_EARLY_MESSAGE_BYTES {
-            self.early_message_bytes = byte_count;
-            self.early_messages.push((source, message.clone()));
-        }
-        Verdict::Ignore
+    /// Returns `None` while the next set is unknown. The handover block is then too far ahead to be imported.
+    fn get_next_set_buffer(&mut self, context: &Context) -> Option<&mut NextSetBuffer> {
+        let voters = context.host.get_final_voter_set(self.certificates.voters().set_id + 1)?;
+        Some(self.next_set.get_or_insert_with(|| NextSetBuffer::new(context.config, voters)))
     }
 
     fn import_votes(&mut self, context: &mut Context, source: Option<PublicKey>, batch: &VoteBatch) -> Verdict {

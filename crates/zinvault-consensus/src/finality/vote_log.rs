@@ -164,10 +164,12 @@ impl RoundLog {
 
     /// Lists all votes, each equivocator's first before its second.
     pub fn list_votes(&self) -> impl Iterator<Item = &VoteBatch> {
-        let steps = self.steps.iter();
-        steps
-            .flat_map(|step| step.groups.iter().chain(step.second_votes.iter().map(|(second, _)| second)))
-            .map(|group| &group.votes)
+        self.list_groups().map(|group| &group.votes)
+    }
+
+    /// Lists the groups of all votes, in the order of [`Self::list_votes`].
+    pub fn list_groups(&self) -> impl Iterator<Item = &VoteGroup> {
+        self.steps.iter().flat_map(|step| step.groups.iter().chain(step.second_votes.iter().map(|(second, _)| second)))
     }
 
     /// Gives `voter` the votes that it has not counted and whose ancestry is known.

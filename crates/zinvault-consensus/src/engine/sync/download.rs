@@ -9,17 +9,12 @@ use super::snapshot::SnapshotDownload;
 use crate::action::PeerId;
 use crate::backend::Backend;
 use crate::engine::Engine;
-use crate::engine::peers::Peer;
 use crate::finality::{Delivery, FinalityMessage};
 use crate::message::{Message, MessageError, Request, Response};
 use crate::storage::FinalBlock;
 
-/// A node that is this many snapshot intervals behind takes a snapshot although peers have the blocks.
-const SNAPSHOT_GAP_INTERVALS: u64 = 16;
-/// The number of peers that must lack the next block before the node gives up on blocks, unless it keeps an archive.
-const MAX_PRUNED_PEER_COUNT: usize = 4;
 /// The timeout doubles this many times at most.
-const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
+pub(super) const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
 /// The first total timeout of a snapshot, as a multiple of `Timing::download_timeout_ms`.
 const SNAPSHOT_TIMEOUT_FACTOR: u64 = 4;
 
@@ -90,38 +85,8 @@ impl<B: Backend> Engine<B> {
         self.poll_elapsed(snapshot.start_ms, (self.sync.expired_snapshot_count + 1) * first_timeout_ms)
     }
 
-    fn plan_download(&mut self) -> Option<(PeerId, Request)> {
-        let (now_ms, timing, is_synced) = (self.now_ms, self.timing, self.chain.is_synced);
-        let (height, first_batch_index) = self.find_download_position();
-        // A synced node is often a moment behind a peer, and then gossip closes the gap.
-        let is_source = |peer: &Peer| {
-            peer.claimed_height() >= height
-                && (!is_synced || now_ms.abs_diff(peer.ahead_since_ms) >= timing.block_interval_ms)
-                && peer.failure_ms.is_none_or(|failure_ms| now_ms.abs_diff(failure_ms) >= timing.download_timeout_ms)
-        };
-        let has_blocks = |peer: &Peer| is_source(peer) && peer.pruned_height != Some(height);
-        let source_count = self.peers.by_id.values().filter(|peer| is_source(peer)).count();
-        let pruned_count = source_count - self.peers.by_id.values().filter(|peer| has_blocks(peer)).count();
-        let config = &self.chain.config;
-        let is_far_behind =
-            self.sync.proven_height().saturating_sub(height) / SNAPSHOT_GAP_INTERVALS >= config.snapshot_interval;
-        // Peers that claim the blocks and never send them must not prevent the use of a snapshot.
-        let lacks_blocks = pruned_count > 0 && pruned_count + self.sync.failure_count >= MAX_PRUNED_PEER_COUNT;
-        let prefers_snapshot = !config.is_archive && (is_far_behind || lacks_blocks);
-        let block_request = Request::FinalBlocks { height, first_batch_index };
-        if !is_synced
-            && (prefers_snapshot || pruned_count == source_count)
-            && let Some(peer) = self.peers.choose_source(is_source)
-        {
-            let source = &self.peers.by_id[&peer];
-            let has_only_blocks = source.lacks_snapshot && has_blocks(source);
-            return Some((peer, if has_only_blocks { block_request } else { Request::SnapshotInfo }));
-        }
-        Some((self.peers.choose_source(has_blocks)?, block_request))
-    }
-
     /// Returns the height and the batch index at which the download of blocks continues.
-    fn find_download_position(&self) -> (Height, u16) {
+    pub(super) fn find_download_position(&self) -> (Height, u16) {
         let finalized_height = self.finalized_height();
         let position = self.sync.last_downloaded.filter(|block| block.height > finalized_height).and_then(|block| {
             if self.chain.tree.get(&block).is_some() {
@@ -138,7 +103,7 @@ impl<B: Backend> Engine<B> {
 
     fn record_failure(&mut self, peer: PeerId) {
         self.sync.last_downloaded = None;
-        self.sync.failure_count += 1;
+        self.end_time_slice(peer);
         if let Some(peer) = self.peers.by_id.get_mut(&peer) {
             peer.failure_ms = Some(self.now_ms);
         }
@@ -155,10 +120,11 @@ impl<B: Backend> Engine<B> {
             Stage::Requested(awaited) => *awaited == request,
             Stage::Snapshot(snapshot) => snapshot.is_awaited(&request),
         };
-        let Some(Download { claimed_height, stage, .. }) = self.sync.download.take_if(is_awaited) else {
+        let Some(Download { claimed_height, active_ms, stage, .. }) = self.sync.download.take_if(is_awaited) else {
             return Ok(());
         };
         self.wake_now();
+        self.charge_time_slice(peer, self.now_ms.saturating_sub(active_ms));
         let entry = self.peers.by_id.entry(peer).or_default();
         let result = match (request, response, stage) {
             (Request::FinalBlocks { height, .. }, Response::Unavailable, _) => {
@@ -182,7 +148,7 @@ impl<B: Backend> Engine<B> {
                 self.sync.download = Some(Download { peer, claimed_height, active_ms: self.now_ms, stage })
             }
             Ok(Progress::Finished) => {
-                (self.sync.timeout_count, self.sync.failure_count) = (0, 0);
+                self.sync.timeout_count = 0;
                 self.send_status(peer, true);
             }
             Ok(Progress::Failed) | Err(_) => {

@@ -6,12 +6,14 @@
 mod download;
 mod proofs;
 mod snapshot;
+mod sources;
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::TrustedVoters;
 
 use self::download::Download;
+use self::sources::Stall;
 use super::Engine;
 use crate::action::PeerId;
 use crate::backend::Backend;
@@ -36,8 +38,7 @@ pub(super) struct SyncState {
     last_idle_download_ms: Option<u64>,
     /// The number of downloads in a row that timed out.
     timeout_count: u32,
-    /// The number of downloads in a row that failed for any reason.
-    failure_count: usize,
+    stall: Stall,
     /// The number of snapshot downloads that exceeded their total timeout since the last valid snapshot.
     expired_snapshot_count: u64,
 }

@@ -1,4 +1,4 @@
-//! Downloads of a snapshot of several parts, from peers that the test plays.
+//! Downloads of blocks and of a snapshot of several parts, from peers that the test plays.
 
 use std::sync::{Arc, LazyLock};
 
@@ -23,6 +23,8 @@ struct Fixture {
     config: EngineConfig,
     /// A store that has pruned the blocks below its snapshot.
     store: MemoryStore,
+    /// The same store with all blocks.
+    archive_store: MemoryStore,
     status: Status,
 }
 
@@ -33,15 +35,20 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
     network.wait_until_final(ALL_NODES, 17);
-    let mut store = network.nodes[0].store.clone();
+    let archive_store = network.nodes[0].store.clone();
+    let mut store = archive_store.clone();
     store.prune_blocks(u64::MAX);
     let status = Status { finalized: network.get_view(0).finalized.block, ..Status::default() };
-    Fixture { now_ms: network.now_ms, config: network.nodes[OBSERVER].config.clone(), store, status }
+    Fixture { now_ms: network.now_ms, config: network.nodes[OBSERVER].config.clone(), store, archive_store, status }
 });
 
 impl Probe {
     fn start_unsynced() -> Self {
-        let (now_ms, config) = (FIXTURE.now_ms, FIXTURE.config.clone());
+        Self::start_with_empty_store(false)
+    }
+
+    fn start_with_empty_store(is_archive: bool) -> Self {
+        let (now_ms, config) = (FIXTURE.now_ms, EngineConfig { is_archive, ..FIXTURE.config.clone() });
         Self { engine: Engine::new(now_ms, config, RealBackend, StoredChain::default(), None).unwrap(), now_ms }
     }
 
@@ -93,6 +100,23 @@ impl Probe {
             self.deliver_from_peer(index, &Message::Response { request, response });
         }
         part_count
+    }
+
+    /// Answers one request from the archive store, with at most `block_count` blocks.
+    fn serve_blocks(&mut self, index: usize, block_count: usize, includes_certificates: bool) {
+        let Some(request) = self.take_request(index) else { return };
+        let Ok(mut message) = serve_request(&FIXTURE.archive_store, request);
+        if let Message::Response { response, .. } = &mut message
+            && let Response::FinalBlocks(blocks) = Arc::make_mut(response)
+        {
+            blocks.truncate(block_count);
+            blocks.iter_mut().for_each(|block| drop(block.certificate.take_if(|_| !includes_certificates)));
+        }
+        self.deliver_from_peer(index, &message);
+    }
+
+    fn has_installed_snapshot(&self) -> bool {
+        self.engine.actions.iter().any(|action| matches!(action, Action::Persist(StoreWrite::InstallSnapshot(_))))
     }
 
     fn has_caught_up(&self) -> bool {
@@ -154,4 +178,70 @@ fn peers_that_reconnect_or_lower_their_claims_do_not_starve_a_peer_that_failed_o
         }
         assert!(probe.has_caught_up(), "reconnects = {reconnects}");
     }
+}
+
+/// How a faulty peer that claims all blocks treats a request for them.
+#[derive(Debug, Clone, Copy)]
+enum Fault {
+    StaysSilent,
+    Reconnects,
+    /// Sends one block at a time without its certificate, and never reaches a timeout.
+    WithholdsCertificates,
+    WithholdsCertificatesAndReconnects,
+}
+
+/// Runs an archive node beside two faulty peers for at most 60 download timeouts. The honest peer connects first, lets
+/// its first request time out, and then answers with `serve_honest_peer`.
+fn sync_archive_node(fault: Fault, serve_honest_peer: impl Fn(&mut Probe)) -> Probe {
+    let mut probe = Probe::start_with_empty_store(true);
+    let timeout_ms = probe.engine.timing.download_timeout_ms;
+    let faulty_indices = [1, 2];
+    [HONEST_PEER].into_iter().chain(faulty_indices).for_each(|index| probe.connect_peer(index));
+    probe.advance_to(probe.now_ms + timeout_ms);
+    for index in faulty_indices.repeat(90) {
+        probe.advance_to(probe.now_ms + timeout_ms / 3);
+        if matches!(fault, Fault::WithholdsCertificates | Fault::WithholdsCertificatesAndReconnects) {
+            probe.serve_blocks(index, 1, false);
+        }
+        if matches!(fault, Fault::Reconnects | Fault::WithholdsCertificatesAndReconnects) {
+            probe.engine.handle_peer_disconnected(probe.now_ms, derive_peer_id(index));
+            probe.connect_peer(index);
+        }
+        serve_honest_peer(&mut probe);
+        if probe.has_caught_up() {
+            break;
+        }
+    }
+    probe
+}
+
+const FAULTS: [Fault; 4] =
+    [Fault::StaysSilent, Fault::Reconnects, Fault::WithholdsCertificates, Fault::WithholdsCertificatesAndReconnects];
+
+#[test]
+fn archive_node_takes_a_snapshot_when_only_faulty_peers_claim_the_blocks() {
+    let results = FAULTS.map(|fault| sync_archive_node(fault, |probe| _ = probe.serve_snapshot(HONEST_PEER, 0)));
+    assert_eq!(results.map(|probe| probe.has_caught_up()), [true; 4], "{FAULTS:?}");
+}
+
+#[test]
+fn archive_node_gets_every_block_from_a_peer_that_failed_once_despite_faulty_peers() {
+    let results = FAULTS.map(|fault| sync_archive_node(fault, |probe| probe.serve_blocks(HONEST_PEER, 1, true)));
+    assert_eq!(results.map(|probe| probe.has_caught_up() && !probe.has_installed_snapshot()), [true; 4], "{FAULTS:?}");
+}
+
+#[test]
+fn archive_node_does_not_skip_blocks_because_its_first_peer_has_pruned_them() {
+    const ARCHIVE_PEER: usize = 2;
+    let mut probe = Probe::start_with_empty_store(true);
+    probe.connect_peer(HONEST_PEER);
+    probe.serve_snapshot(HONEST_PEER, 0);
+    probe.connect_peer(ARCHIVE_PEER);
+    // The first request for blocks times out.
+    for _ in 0..2 {
+        probe.advance_to(probe.now_ms + probe.engine.timing.download_timeout_ms);
+        probe.serve_snapshot(HONEST_PEER, 0);
+    }
+    probe.serve_blocks(ARCHIVE_PEER, usize::MAX, true);
+    assert_eq!((probe.has_caught_up(), probe.has_installed_snapshot()), (true, false));
 }

@@ -15,16 +15,32 @@ use self::network::*;
 use super::*;
 
 fn make_votes(network: &TestNetwork, round: u64, kind: VoteKind, target: BlockRef, indices: &[u16]) -> VoteBatch {
-    let voter_set_hash = network.nodes[0].host.get_voter_set_after(&GENESIS).unwrap().compute_hash();
-    let digest = compute_vote_digest(&Hash::ZERO, &voter_set_hash, round, kind, &target);
+    make_votes_after(network, GENESIS, round, kind, target, indices)
+}
+
+/// Signs as members of the set that finalizes the children of `base`.
+fn make_votes_after(
+    network: &TestNetwork,
+    base: BlockRef,
+    round: u64,
+    kind: VoteKind,
+    target: BlockRef,
+    indices: &[u16],
+) -> VoteBatch {
+    let voters = network.nodes[0].host.get_voter_set_after(&base).unwrap();
+    let digest = compute_vote_digest(&Hash::ZERO, &voters.compute_hash(), round, kind, &target);
     let signatures = indices.iter().map(|&index| (index, make_signature(&make_key(index.into()), &digest))).collect();
-    VoteBatch { set_id: 0, round, kind, target, signatures }
+    VoteBatch { set_id: voters.set_id, round, kind, target, signatures }
 }
 
 fn make_certificate(network: &TestNetwork, target: BlockRef, indices: &[u16]) -> FinalityMessage {
-    let signatures = make_votes(network, 1, VoteKind::Precommit, target, indices).signatures;
+    convert_to_certificate(make_votes(network, 1, VoteKind::Precommit, target, indices))
+}
+
+fn convert_to_certificate(precommits: VoteBatch) -> FinalityMessage {
+    let VoteBatch { set_id, round, target, signatures, .. } = precommits;
     let groups = vec![PrecommitGroup { target, signatures }];
-    FinalityMessage::Certificate(Arc::new(Certificate { set_id: 0, round: 1, target, groups, ancestry: Vec::new() }))
+    FinalityMessage::Certificate(Arc::new(Certificate { set_id, round, target, groups, ancestry: Vec::new() }))
 }
 
 /// Starts only the node with `key_index` of a network of four voters, and gives it two rival blocks at height 1.
@@ -248,5 +264,57 @@ fn certificate_padded_with_a_long_fabricated_chain_is_rejected() {
         });
         let certificate = Arc::new(Certificate { set_id: 0, round: 1, target, groups: groups.into(), ancestry });
         assert_eq!(network.deliver(0, 0, Delivery::Gossip, &FinalityMessage::Certificate(certificate)), expected);
+    }
+}
+
+/// Delivers a certificate of the first set for `block`, whose height is also the round.
+fn certify_in_own_round(network: &mut TestNetwork, block: BlockRef) {
+    let precommits = make_votes(network, block.height, VoteKind::Precommit, block, &[1, 2, 3]);
+    network.deliver(2, 0, Delivery::Gossip, &convert_to_certificate(precommits));
+}
+
+/// Starts a lone node. Also returns its uncertified handover block, and the next set's precommits for a child of it.
+fn start_node_before_handover(key_index: usize) -> (TestNetwork, BlockRef, VoteBatch) {
+    let (mut network, [mut handover, _]) = start_lone_node(key_index);
+    while handover.height < EPOCH_LENGTH {
+        certify_in_own_round(&mut network, handover);
+        network.run_for(3 * DELAY_BOUND_MS);
+        handover = network.make_block(handover);
+        network.import_chain(0, handover);
+    }
+    let child = network.make_block(handover);
+    network.import_chain(0, child);
+    let votes = make_votes_after(&network, handover, 1, VoteKind::Precommit, child, &[1, 2, 3]);
+    (network, handover, votes)
+}
+
+#[test]
+fn floods_for_the_next_voter_set_displace_neither_its_votes_nor_its_certificate() {
+    for is_voter in [true, false] {
+        let (mut network, handover, votes) = start_node_before_handover(if is_voter { 0 } else { 4 });
+        for sequence in 0..8_000 {
+            // Many peers forge votes, and voter 1 signs valid ones for any round and target.
+            let target = BlockRef { hash: Hash(network.random.random()), ..votes.target };
+            let signed = make_votes_after(&network, handover, 1 + sequence % 8, VoteKind::Prevote, target, &[1]);
+            let forged = VoteBatch { target, ..votes.clone() };
+            for message in [convert_to_certificate(forged.clone()), FinalityMessage::Votes(forged)] {
+                network.deliver(sequence as usize, 0, Delivery::Gossip, &message);
+            }
+            network.deliver(1, 0, Delivery::Gossip, &FinalityMessage::Votes(signed));
+        }
+        let expected = votes.target;
+        let message = if is_voter { FinalityMessage::Votes(votes) } else { convert_to_certificate(votes) };
+        assert_eq!(network.deliver(2, 0, Delivery::Gossip, &message), Verdict::Ignore);
+        certify_in_own_round(&mut network, handover);
+        assert_eq!(network.nodes[0].finality.get_status().certified, expected, "is_voter = {is_voter}");
+    }
+}
+
+#[test]
+fn forged_messages_of_the_next_voter_set_are_rejected() {
+    let (mut network, _, votes) = start_node_before_handover(0);
+    let forged = VoteBatch { round: 2, ..votes };
+    for message in [convert_to_certificate(forged.clone()), FinalityMessage::Votes(forged)] {
+        assert_eq!(network.deliver(1, 0, Delivery::Gossip, &message), Verdict::Reject, "{message:?}");
     }
 }

@@ -66,6 +66,11 @@ impl FinalityHost for TestHost {
         Some(Arc::new(VoterSet { set_id: get_set_id(block.height + 1, EPOCH_LENGTH), voters }))
     }
 
+    fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
+        let handover = BlockRef { height: set_id * EPOCH_LENGTH, hash: Hash::ZERO };
+        self.get_voter_set_after(&handover).filter(|_| handover.height <= self.finalized.height + CONFIRMATION_DEPTH)
+    }
+
     fn is_synced(&self) -> bool {
         true
     }
