@@ -23,6 +23,7 @@ use super::Sealer;
 use super::copy_plan::{Base, CopyPlan, PlannedSegment, SegmentSource, plan_copy};
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
+use super::plaintext::release_sealed_files;
 use super::pool::WorkClass;
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
@@ -157,10 +158,13 @@ impl CopyJob {
             }
             if let Some(version) = self.commit_version(&base, writer, plan.clone(), written_count).await? {
                 let (deal_count, chunk_count) = (version.deals().deal_count(), version.chunk_count());
+                let (sealer, sealed_version, previous_chunk_count) =
+                    (self.sealer.clone(), version.clone(), base.chunk_count);
                 base = Base { version: Some(version.clone()), deal_count, chunk_count };
                 let ticket =
                     best_leaf.map(|(leaf, position)| UploadTicket { challenge: self.view.challenge, leaf, position });
                 self.progress_sender.send(Progress { version, ticket }).await.ok().context("the sealer has stopped")?;
+                run_blocking(move || release_sealed_files(&sealer, &sealed_version, previous_chunk_count)).await;
             }
         }
         outcome.unwrap_or(Ok(()))

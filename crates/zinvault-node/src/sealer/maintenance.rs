@@ -13,6 +13,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
 
 use super::Sealer;
+use super::plaintext::{list_sealed_deals, restore_orphaned_files};
 use crate::{NodeContext, run_blocking};
 
 const MAX_CONCURRENT_PROOF_FETCHES: usize = 8;
@@ -87,6 +88,7 @@ impl Maintenance {
         let (context, operator_id) = (&sealer.context, &sealer.operator_id);
         let (tip, finalized) = (&view.tip.state, &view.finalized.state);
         self.update_watched_volumes(sealer, view);
+        let min_staged_expiry = compute_min_staged_expiry(finalized, operator_id);
         let mut proof_gaps = Vec::new();
         self.watched_volumes.retain(|&volume_id, watched| {
             let last_active_height = watched.last_active_height;
@@ -94,12 +96,15 @@ impl Maintenance {
             if watched.is_waiting_to_settle && !retention.is_settled() {
                 return true;
             }
-            maintain_volume(sealer, &retention, watched, &mut proof_gaps).unwrap_or_else(|error| {
+            maintain_volume(sealer, &retention, min_staged_expiry, watched, &mut proof_gaps).unwrap_or_else(|error| {
                 tracing::warn!(%error, volume_id, "cannot remove obsolete data");
                 true
             })
         });
-        context.staging.remove_expired_files(compute_min_staged_expiry(finalized, operator_id));
+        context.staging.remove_expired_files(min_staged_expiry);
+        if let Err(error) = context.staging.compact_log() {
+            tracing::warn!(%error, "cannot compact the staging log");
+        }
         proof_gaps
     }
 
@@ -129,10 +134,17 @@ impl Maintenance {
 fn maintain_volume(
     sealer: &Sealer,
     retention: &CopyRetention<'_>,
+    min_staged_expiry: Height,
     watched: &mut WatchedVolume,
     proof_gaps: &mut Vec<(VolumeId, u64)>,
 ) -> StoreResult<bool> {
     let (replicas, volume_id) = (&sealer.context.replicas, retention.volume_id);
+    let stored = replicas.get_volume(volume_id)?;
+    if let Some(stored) = &stored {
+        // The pass's own tip may be older than the newest version, whose deals would then look orphaned.
+        let view = sealer.context.chain.get_view();
+        restore_orphaned_files(sealer, stored.versions(), view.tip.state.get_volume(volume_id), min_staged_expiry)?;
+    }
     let final_volume = retention.finalized.get_volume(volume_id);
     let (Some(volume), Some(replica)) = (final_volume, retention.find_final_replica()) else {
         // The ledger notices a dead holder only after a deadline, so the holders must also be reachable now.
@@ -146,7 +158,7 @@ fn maintain_volume(
         }
         return Ok(!should_remove);
     };
-    let Some(stored) = replicas.get_volume(volume_id)? else { return Ok(!retention.is_settled()) };
+    let Some(stored) = stored else { return Ok(!retention.is_settled()) };
 
     let saved_chunk_count = volume.saved_prefix.chunk_count;
     if stored.saved_chunk_count() < std::mem::replace(&mut watched.expected_saved_chunk_count, saved_chunk_count) {
@@ -175,9 +187,8 @@ fn maintain_volume(
 
 /// Removes the plaintext of the files that `final_version` covers.
 fn release_staged_files(context: &NodeContext, final_version: &StoredVersion, watched: &mut WatchedVolume) {
-    let entries = final_version.deals().iter_from(0).rev().map(|(_, entry)| entry);
+    let entries = list_sealed_deals(final_version).map(|(_, entry)| entry);
     let deal_ids: Vec<DealId> = (entries.take_while(|entry| entry.end_chunk() > watched.released_chunk_count))
-        .filter(|entry| entry.end_chunk() <= final_version.chunk_count())
         .map(|entry| entry.compute_deal_id())
         .collect();
     context.staging.remove_files(&deal_ids);

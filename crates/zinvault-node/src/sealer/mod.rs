@@ -10,6 +10,7 @@ mod copy_plan;
 mod deal_entries;
 mod disk_monitor;
 mod maintenance;
+mod plaintext;
 mod pool;
 mod refresh;
 mod round;

@@ -12,6 +12,7 @@ use zinvault_seal::Hash;
 use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH};
 
 use super::copy_job::{CopyJob, Progress};
+use super::plaintext::restore_orphaned_files;
 use super::*;
 use crate::Node;
 use crate::config::NodeConfig;
@@ -134,5 +135,31 @@ async fn the_files_before_a_damaged_staged_file_are_committed() {
     let (progress, result) = fixture.seal_fork(&[&intact, &damaged], Hash([1; 32])).await;
     assert!(result.unwrap_err().to_string().contains("corrupt"));
     assert_eq!(progress.version.chunk_count(), SEGMENT_CHUNK_COUNT);
-    assert_eq!(fixture.sealer.context.staging.get_staged_bytes(), SEGMENT_LENGTH as u64);
+    assert_eq!(fixture.sealer.context.staging.get_staged_bytes(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_file_leaves_staging_and_returns_if_a_reorg_drops_its_deal() {
+    let mut fixture = Fixture::start();
+    let [kept, dropped] = [1000, 20_000].map(|size| fixture.stage_upload(size));
+    let (sealer, volume_id) = (&fixture.sealer, fixture.volume_id);
+    let restore_files = |uploads: &[&VerifiedBatch], min_expiry_height| {
+        let built = fixture.chain.build_block(fixture.chain.run_lottery(), uploads.iter().copied().cloned().collect());
+        let block = ChainBlock::new(Arc::new(built.block), built.batches, built.applied);
+        let stored = sealer.context.replicas.get_volume(volume_id).unwrap().unwrap();
+        restore_orphaned_files(sealer, stored.versions(), block.state().get_volume(volume_id), min_expiry_height)
+            .unwrap();
+        sealer.context.staging.get_staged_bytes()
+    };
+    fixture.seal_fork(&[&dropped, &kept], Hash([1; 32])).await.1.unwrap();
+    assert_eq!(restore_files(&[&dropped, &kept], 0), 0);
+
+    let (progress, _) = fixture.seal_fork(&[&kept], Hash([2; 32])).await;
+    let expiry_height = fixture.chain.state.height() + 1 + sealer.parameters().deal_lifetime_blocks;
+    assert_eq!(restore_files(&[&kept], expiry_height + 1), 0);
+    assert_eq!(restore_files(&[&kept], expiry_height), 20_000);
+
+    sealer.context.replicas.retain_versions(volume_id, |version| version.root() == progress.version.root()).unwrap();
+    let (progress, result) = fixture.seal_fork(&[&kept, &dropped], Hash([3; 32])).await;
+    assert_eq!((progress.version.chunk_count(), result.unwrap()), (21, 21));
 }

@@ -1,10 +1,11 @@
 //! The log of small files. A record is a deal frame followed by the file's bytes, whose checksum is the file id.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufReader, IoSlice, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -17,44 +18,60 @@ use crate::{IoContext, StoreError, StoreResult, durable};
 
 pub(super) const EXTENSION: &str = "log";
 
-/// A log file is deleted only as a whole, so this bounds the disk space that one lingering record retains.
-const MAX_LOG_FILE_LENGTH: u64 = 16 << 20;
+/// A log file is deleted only as a whole, so this bounds the removed bytes that the newest one retains.
+const MAX_LOG_FILE_LENGTH: u64 = 8 << 20;
+/// Compaction frees at least this many bytes for each that it copies.
+const MIN_COMPACTION_RATIO: u64 = 4;
+
+/// Estimates the space of a record. It is positive even for an empty file.
+fn estimate_record_length(deal: &Deal) -> u64 {
+    deal.size + size_of::<Deal>() as u64
+}
 
 /// One file of the log. It is deleted when its last record has been removed and its last handle is dropped.
 #[derive(Debug)]
 struct LogFile {
     path: PathBuf,
     file: File,
-    live_record_count: AtomicUsize,
+    /// The sum of [`estimate_record_length`] over the records that have not been removed.
+    live_length: AtomicU64,
+    /// `live_length` at the previous compaction.
+    previous_live_length: AtomicU64,
     written_length: AtomicU64,
     /// Held during `fdatasync`, so that a caller that waited for it may find its records already durable.
     synced_length: Mutex<u64>,
     /// After a failed write or sync the file's tail is undefined, and a later sync could falsely report success.
     has_failed: AtomicBool,
+    /// Set by compaction, so that the file does not receive its own records.
+    is_closed: AtomicBool,
 }
 
 impl LogFile {
-    fn new(path: PathBuf, file: File, live_record_count: usize) -> Arc<Self> {
+    fn new(path: PathBuf, file: File, live_length: u64, written_length: u64) -> Arc<Self> {
         Arc::new(Self {
             path,
             file,
-            live_record_count: live_record_count.into(),
-            written_length: AtomicU64::new(0),
+            live_length: live_length.into(),
+            previous_live_length: AtomicU64::new(0),
+            written_length: written_length.into(),
             synced_length: Mutex::new(0),
             has_failed: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
         })
     }
 
     fn create(directory: &Path) -> StoreResult<Arc<Self>> {
         let kept_file = super::create_unique_file(directory, EXTENSION)?.keep();
         let (file, path) = kept_file.map_err(|error| error.error).with_path("create a file in", directory)?;
-        let log_file = Self::new(path, file, 0);
+        let log_file = Self::new(path, file, 0, 0);
         durable::sync_directory(directory)?;
         Ok(log_file)
     }
 
     fn is_appendable(&self) -> bool {
-        !self.has_failed.load(Ordering::SeqCst) && self.written_length.load(Ordering::SeqCst) < MAX_LOG_FILE_LENGTH
+        !self.has_failed.load(Ordering::SeqCst)
+            && !self.is_closed.load(Ordering::SeqCst)
+            && self.written_length.load(Ordering::SeqCst) < MAX_LOG_FILE_LENGTH
     }
 
     fn append_slices(&self, mut slices: &mut [IoSlice<'_>]) -> StoreResult<()> {
@@ -86,7 +103,7 @@ impl LogFile {
 
 impl Drop for LogFile {
     fn drop(&mut self) {
-        if *self.live_record_count.get_mut() == 0 {
+        if *self.live_length.get_mut() == 0 {
             super::delete_file(&self.path);
         }
     }
@@ -112,8 +129,30 @@ impl LogRecord {
         Ok(content)
     }
 
-    pub fn mark_removed(&self) {
-        self.log_file.live_record_count.fetch_sub(1, Ordering::SeqCst);
+    pub fn read_file(&self, deal: &Deal) -> StoreResult<VerifiedSmallFile> {
+        let content = self.read_segment(deal, 0)?.into();
+        Ok(VerifiedSmallFile { deal: *deal, content, outboard: self.outboard.clone() })
+    }
+
+    pub fn mark_removed(&self, deal: &Deal) {
+        self.log_file.live_length.fetch_sub(estimate_record_length(deal), Ordering::SeqCst);
+    }
+}
+
+/// Decides once for each log file whether one compaction moves its records.
+#[derive(Default)]
+pub(super) struct CompactionSelection(HashMap<*const LogFile, bool>);
+
+impl CompactionSelection {
+    /// Returns whether the log file of `record` is sparse, and has not changed since the previous compaction.
+    pub fn select_record(&mut self, LogRecord { log_file, .. }: &LogRecord) -> bool {
+        *self.0.entry(Arc::as_ptr(log_file)).or_insert_with(|| {
+            let live_length = log_file.live_length.load(Ordering::SeqCst);
+            let is_selected = log_file.previous_live_length.swap(live_length, Ordering::SeqCst) == live_length
+                && live_length * MIN_COMPACTION_RATIO <= log_file.written_length.load(Ordering::SeqCst);
+            log_file.is_closed.fetch_or(is_selected, Ordering::SeqCst);
+            is_selected
+        })
     }
 }
 
@@ -127,6 +166,9 @@ pub(super) struct Log {
 impl Log {
     /// Appends `files` and returns when they are durable.
     pub fn append_files(&self, directory: &Path, files: &[VerifiedSmallFile]) -> StoreResult<Vec<StagedFile>> {
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
         let frames: Vec<Vec<u8>> = files.iter().map(|file| super::encode_deal_frame(&file.deal)).collect();
         let records = || frames.iter().zip(files);
         let mut slices: Vec<IoSlice<'_>> =
@@ -150,7 +192,8 @@ impl Log {
             offset = content_offset + file.deal.size;
         }
         log_file.sync_prefix(offset)?;
-        log_file.live_record_count.fetch_add(files.len(), Ordering::SeqCst);
+        let added_length = files.iter().map(|file| estimate_record_length(&file.deal)).sum();
+        log_file.live_length.fetch_add(added_length, Ordering::SeqCst);
         Ok(staged_files)
     }
 }
@@ -171,7 +214,8 @@ pub(super) fn recover_log_file(path: PathBuf) -> StoreResult<Vec<StagedFile>> {
         }
         offset += frame_length + deal.size;
     }
-    let log_file = LogFile::new(path, file, records.len());
+    let live_length = records.iter().map(|(deal, ..)| estimate_record_length(deal)).sum();
+    let log_file = LogFile::new(path, file, live_length, offset);
     let build_staged_file = |(deal, content_offset, outboard)| {
         let record = LogRecord { log_file: log_file.clone(), content_offset, outboard };
         StagedFile { deal, location: Location::Log(record) }

@@ -1,4 +1,4 @@
-//! Acknowledged plaintext, from its upload until the operator's seal of it is final or the deal has expired.
+//! Acknowledged plaintext, from its upload until the operator has sealed it or the deal has expired.
 //!
 //! A file of at most [`MAX_SMALL_FILE_SIZE`] is appended to a shared log, so that one `fdatasync` covers a whole batch.
 //! A larger one is streamed to a file of its own. Every read is verified against the file id, because sealing a
@@ -26,13 +26,15 @@ use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, hash_content};
 
 use self::large_file::LargeFile;
 pub use self::large_file::{LargeFileWriter, VerifiedLargeFile};
-use self::log::{Log, LogRecord};
+use self::log::{CompactionSelection, Log, LogRecord};
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 /// The largest file that is handled in memory and stored in the log.
 pub const MAX_SMALL_FILE_SIZE: u64 = SEGMENT_LENGTH as u64;
 
 const MAX_DEAL_FRAME_LENGTH: usize = 256;
+/// The files that compaction holds in memory for one sync.
+const COMPACTION_BATCH_FILE_COUNT: usize = 64;
 
 /// Why bytes are not the file that a deal names.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -93,6 +95,11 @@ enum Location {
 }
 
 impl StagedFile {
+    /// Returns the last height at which a block may record the file's deal.
+    pub fn expiry_height(&self) -> Height {
+        self.deal.expiry_height
+    }
+
     /// Reads and verifies one segment of [`SEGMENT_LENGTH`] bytes. The last segment may be shorter.
     pub fn read_segment(&self, segment_index: u64) -> StoreResult<Vec<u8>> {
         match &self.location {
@@ -106,6 +113,13 @@ impl StagedFile {
         match &self.location {
             Location::Log(record) => Ok(record.outboard.clone()),
             Location::OwnFile(file) => file.read_outboard(&self.deal).map(Bytes::from),
+        }
+    }
+
+    fn get_log_record(&self) -> Option<&LogRecord> {
+        match &self.location {
+            Location::Log(record) => Some(record),
+            Location::OwnFile(_) => None,
         }
     }
 }
@@ -138,7 +152,7 @@ impl Index {
 /// The disk space is freed when the last handle is dropped.
 fn mark_removed(file: &StagedFile) {
     match &file.location {
-        Location::Log(record) => record.mark_removed(),
+        Location::Log(record) => record.mark_removed(&file.deal),
         Location::OwnFile(file) => file.mark_removed(),
     }
 }
@@ -171,9 +185,7 @@ impl StagingStore {
 
     /// Durably adds `files`. Concurrent calls share their `fdatasync`.
     pub fn add_small_files(&self, files: &[VerifiedSmallFile]) -> StoreResult<()> {
-        if !files.is_empty() {
-            self.insert_files(self.log.append_files(&self.directory, files)?);
-        }
+        self.insert_files(self.log.append_files(&self.directory, files)?);
         Ok(())
     }
 
@@ -215,26 +227,58 @@ impl StagingStore {
 
     /// Removes the files of those `deal_ids` that are staged.
     pub fn remove_files(&self, deal_ids: &[DealId]) {
+        self.release_files(deal_ids.iter().map(|deal_id| (*deal_id, Height::MAX)).collect());
+    }
+
+    /// Removes the file of each deal in `max_expiry_heights`, unless it is staged until after the given height.
+    pub fn release_files(&self, max_expiry_heights: Vec<(DealId, Height)>) {
+        // Dropping a handle may unlink a file, which must happen after the index is unlocked.
+        let mut removed_files = Vec::new();
         let mut index = self.index.lock();
-        let removed_files: Vec<StagedFile> = deal_ids.iter().filter_map(|deal_id| index.remove(deal_id)).collect();
-        // Dropping a handle may unlink a large file, which must not delay other users of the index.
-        drop(index);
-        drop(removed_files);
+        for (deal_id, max_expiry_height) in max_expiry_heights {
+            if index.files.get(&deal_id).is_some_and(|file| file.deal.expiry_height <= max_expiry_height) {
+                removed_files.extend(index.remove(&deal_id));
+            }
+        }
     }
 
     /// Removes every file whose deal has an expiry height below `min_expiry_height`.
     pub fn remove_expired_files(&self, min_expiry_height: Height) {
-        let mut index = self.index.lock();
-        let expired_files = index.files.iter().filter(|(_, file)| file.deal.expiry_height < min_expiry_height);
-        let deal_ids: Vec<DealId> = expired_files.map(|(deal_id, _)| *deal_id).collect();
-        let removed_files: Vec<StagedFile> = deal_ids.iter().filter_map(|deal_id| index.remove(deal_id)).collect();
-        drop(index);
-        drop(removed_files);
+        let expired_files = self.list_files(|file| file.deal.expiry_height < min_expiry_height);
+        self.release_files(expired_files.iter().map(|(deal_id, file)| (*deal_id, file.deal.expiry_height)).collect());
+    }
+
+    /// Frees the log files that a few records have retained since the previous call, by appending those again.
+    pub fn compact_log(&self) -> StoreResult<()> {
+        let mut selection = CompactionSelection::default();
+        let files = self.list_files(|file| file.get_log_record().is_some_and(|record| selection.select_record(record)));
+        for batch in files.chunks(COMPACTION_BATCH_FILE_COUNT) {
+            // A damaged record stays where it is, until the sealer or its expiry removes it.
+            let (old_files, contents): (Vec<_>, Vec<_>) = (batch.iter())
+                .filter_map(|entry @ (_, file)| Some((entry, file.get_log_record()?.read_file(&file.deal).ok()?)))
+                .unzip();
+            let new_files = self.log.append_files(&self.directory, &contents)?;
+            let mut index = self.index.lock();
+            for ((deal_id, _), file) in old_files.into_iter().zip(new_files) {
+                if index.files.contains_key(deal_id) { index.insert(*deal_id, file) } else { mark_removed(&file) }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the total size of the staged files.
     pub fn get_staged_bytes(&self) -> u64 {
         self.index.lock().staged_bytes
+    }
+
+    fn list_files(&self, mut is_selected: impl FnMut(&StagedFile) -> bool) -> Vec<(DealId, StagedFile)> {
+        let index = self.index.lock();
+        index
+            .files
+            .iter()
+            .filter(|(_, file)| is_selected(file))
+            .map(|(deal_id, file)| (*deal_id, file.clone()))
+            .collect()
     }
 
     fn insert_files(&self, files: Vec<StagedFile>) {

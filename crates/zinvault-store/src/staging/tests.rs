@@ -117,3 +117,38 @@ fn content_must_match_all_three_fields_of_the_deal() {
     assert!(matches!(verify_content(Deal { file_id: Hash::ZERO, ..deal }), ContentMismatch::FileId { .. }));
     assert!(matches!(verify_content(Deal { sha256: Hash::ZERO, ..deal }), ContentMismatch::Sha256 { .. }));
 }
+
+#[test]
+fn a_release_keeps_a_file_that_was_acknowledged_with_a_later_expiry() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StagingStore::open(directory.path()).unwrap();
+    let (deal, _) = stage_file(&store, 100, 20);
+    for (max_expiry_height, expected_bytes) in [(19, 100), (20, 0)] {
+        store.release_files(vec![(deal.compute_id(), max_expiry_height)]);
+        assert_eq!(store.get_staged_bytes(), expected_bytes);
+    }
+}
+
+#[test]
+fn compaction_frees_the_log_files_that_a_few_records_retain() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StagingStore::open(directory.path()).unwrap();
+    let stage_and_remove = |index| {
+        let retained_file = stage_file(&store, index * 2000, 10);
+        store.remove_files(&[stage_file(&store, SEGMENT_LENGTH - index, 10).0.compute_id()]);
+        retained_file
+    };
+    let retained_files: Vec<_> = (0..12).map(stage_and_remove).collect();
+    let measure_directory =
+        || list_paths(directory.path()).iter().map(|path| path.metadata().unwrap().len()).sum::<u64>();
+    store.compact_log().unwrap();
+    assert!(measure_directory() > 12_000_000);
+    store.compact_log().unwrap();
+    assert!(measure_directory() < 140_000);
+    drop(store);
+
+    let store = StagingStore::open(directory.path()).unwrap();
+    for (deal, content) in retained_files {
+        assert_eq!(read_file(&store, &deal), Some(content));
+    }
+}
