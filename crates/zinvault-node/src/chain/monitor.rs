@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use prometheus_client::metrics::histogram::linear_buckets;
 use zinvault_consensus::ChainView;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Replica;
 
 use crate::NodeContext;
+use crate::metrics::Histogram;
 
 pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let metrics = &context.metrics;
@@ -15,6 +17,10 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     let finalized_height = metrics.register_gauge("finalized_height", "Height of the last final block");
     let finality_lag = metrics.register_gauge("finality_lag_blocks", "Blocks above the last final block");
     let reorg_count = metrics.register_counter("reorgs", "Tips that left the best chain");
+    let reorg_depths = Histogram::new(linear_buckets(1.0, 1.0, 8));
+    let reorg_depths = metrics.register_metric("reorg_depth_blocks", "Blocks that one reorg replaced", reorg_depths);
+    let last_reorg_height =
+        metrics.register_gauge("last_reorg_height", "Height of the last tip that left the best chain");
     let block_interval = metrics.register_histogram("block_interval_seconds", "Time from a block to its child");
     let short_volumes = metrics.register_gauge("volumes_short_of_copies", "Volumes with a suspended copy");
     let receipt_wait = metrics.register_gauge("receipt_wait_seconds", "Ledger time since the oldest unsaved deal");
@@ -29,9 +35,11 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         short_volumes.set(count_short_volumes(&view.tip.state) as i64);
         receipt_wait.set((compute_receipt_wait_ms(&view.tip.state) / 1000) as i64);
         let old_tip = previous.tip.block;
-        let is_replaced = view.find_recent_block(old_tip.height).is_some_and(|block| block.hash != old_tip.hash);
-        if is_replaced || view.tip.block.height < old_tip.height {
+        let reorg_depth = count_replaced_blocks(&previous, &view);
+        if reorg_depth > 0 {
             reorg_count.inc();
+            reorg_depths.observe(reorg_depth as f64);
+            last_reorg_height.set(old_tip.height as i64);
             tracing::info!(old_height = old_tip.height, new_height = view.tip.block.height, "reorganized the chain");
         } else if view.tip.block.height == old_tip.height + 1 && old_tip.height > 0 {
             let interval_ms = view.tip.state.timestamp_ms().saturating_sub(previous.tip.state.timestamp_ms());
@@ -41,6 +49,14 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         previous = view;
         views.changed().await?;
     }
+}
+
+fn count_replaced_blocks(previous: &ChainView, view: &ChainView) -> usize {
+    let replaced_blocks = previous.recent_blocks.iter().rev().take_while(|block| {
+        let height = block.header().height;
+        view.find_recent_block(height).map_or(height > view.tip.block.height, |current| current.hash != block.hash)
+    });
+    replaced_blocks.count()
 }
 
 fn count_short_volumes(state: &State) -> usize {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use zinvault_fs::{OWNER_ONLY_MODE, replace_file};
+use zinvault_fs::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_node::config::Role;
+
+use super::settings::GATEWAY_HOST_INDEX;
 
 /// The content of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,6 +17,9 @@ pub struct Cluster {
     pub genesis: PathBuf,
     pub confirmation_depth: u64,
     pub block_interval_ms: u64,
+    /// Empty for a network on the loopback interface. The gateways run on the first.
+    #[serde(default)]
+    pub hosts: Vec<String>,
     pub nodes: Vec<NodeInfo>,
     pub gateways: Vec<ProcessInfo>,
     pub clients: Vec<ClientInfo>,
@@ -25,6 +30,7 @@ pub struct Cluster {
 /// One process of the network.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ProcessInfo {
+    /// 0 for a process on another host.
     pub pid: u32,
     pub url: String,
     /// Running this restarts the process.
@@ -33,10 +39,20 @@ pub struct ProcessInfo {
     pub log: PathBuf,
 }
 
+impl ProcessInfo {
+    /// Returns whether the process was started on this host.
+    pub fn is_local(&self) -> bool {
+        self.pid != 0
+    }
+}
+
 /// One node of the network.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub index: usize,
+    /// An index into [`Cluster::hosts`].
+    #[serde(default)]
+    pub host_index: usize,
     pub role: Role,
     /// `None` for an observer.
     pub operator_id: Option<OperatorId>,
@@ -72,6 +88,38 @@ impl Cluster {
     /// Returns the target time between blocks.
     pub fn block_interval(&self) -> Duration {
         Duration::from_millis(self.block_interval_ms)
+    }
+
+    /// Makes every path point into `directory`, which may be a copy of the one that the network was created in.
+    pub(super) fn relocate_paths(&mut self, directory: &Path) -> Result<()> {
+        let old_directory = get_parent_directory(&self.genesis).to_owned();
+        let mut paths = vec![&mut self.genesis, &mut self.treasury_key];
+        paths.extend(self.clients.iter_mut().map(|client| &mut client.config));
+        let mut processes = Vec::from_iter(&mut self.gateways);
+        for node in &mut self.nodes {
+            paths.extend([&mut node.config, &mut node.data_dir, &mut node.replica_dir]);
+            processes.push(&mut node.process);
+        }
+        let relocate_path = |path: &Path| path.strip_prefix(&old_directory).map(|suffix| directory.join(suffix));
+        for process in processes {
+            paths.push(&mut process.log);
+            for argument in &mut process.command {
+                if let Ok(path) = relocate_path(argument.as_ref()) {
+                    *argument = path.to_str().context("--data-dir is not valid UTF-8")?.to_owned();
+                }
+            }
+        }
+        for path in paths {
+            *path = relocate_path(path).with_context(|| format!("{} is outside the network", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Lists the processes that host `host_index` runs.
+    pub(super) fn list_host_processes(&mut self, host_index: usize) -> impl Iterator<Item = &mut ProcessInfo> {
+        let nodes = self.nodes.iter_mut().filter(move |node| node.host_index == host_index);
+        let gateways = self.gateways.iter_mut().filter(move |_| host_index == GATEWAY_HOST_INDEX);
+        nodes.map(|node| &mut node.process).chain(gateways)
     }
 
     /// Lists the nodes' processes, then the gateways'.

@@ -20,7 +20,7 @@ use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
 use zinvault_node::keys::generate_node_key;
 
 use super::cluster::{ClientInfo, Cluster, NodeInfo, ProcessInfo};
-use super::settings::{Layout, Settings};
+use super::settings::{Endpoint, Layout, Settings};
 
 /// What each account can pay for, and what even three operators can hold.
 const FUNDED_BYTES: u64 = 200 << 30;
@@ -31,14 +31,16 @@ const SEALING_RATE: u64 = 96 << 20;
 /// Creates the network, and returns its description without pids.
 pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     let parameters = crate::parameters::build_parameters(&settings.profile, &settings.set)?;
-    settings.check_port_range()?;
+    settings.check_addresses()?;
     let delay_seed = rand::random::<u32>().into();
     let node_indices = (0..settings.operators + settings.observers).into_par_iter();
     let (nodes, founders): (Vec<_>, Vec<_>) = node_indices
         .map(|index| create_node(layout, settings, index, delay_seed, parameters.seal_rounds))
         .collect::<Result<_>>()?;
-    let (clients, account_keys): (Vec<_>, Vec<_>) =
-        (0..settings.clients).into_par_iter().map(|index| create_client(layout, index)).collect::<Result<_>>()?;
+    let (clients, account_keys): (Vec<_>, Vec<_>) = (0..settings.clients)
+        .into_par_iter()
+        .map(|index| create_client(layout, settings, index))
+        .collect::<Result<_>>()?;
     let gateways = (0..settings.gateways).map(|index| create_gateway(layout, settings, index, &clients));
     let gateways = gateways.collect::<Result<_>>()?;
 
@@ -49,7 +51,7 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
         version: FORMAT_VERSION,
         timestamp_ms: get_current_time_ms(),
         parameters,
-        founding_file: FoundingFile::new("This Zinvault network runs on one machine, for development and tests.\n"),
+        founding_file: FoundingFile::new("This Zinvault network is for development and tests.\n"),
         treasury: Treasury { keys: vec![create_account_key(&treasury_key)?], threshold: 1 },
         founders: founders.into_iter().flatten().collect(),
         accounts: account_keys.into_iter().map(|key| GenesisAccount { key, balance }).collect(),
@@ -61,6 +63,7 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
         genesis: layout.genesis_file(),
         confirmation_depth: genesis.parameters.confirmation_depth,
         block_interval_ms: genesis.parameters.block_interval_ms(),
+        hosts: settings.hosts.clone(),
         nodes,
         gateways,
         clients,
@@ -78,21 +81,21 @@ fn create_account_key(path: &Path) -> Result<PublicKey> {
 }
 
 /// Writes `NAME.key` and the client configuration `NAME.toml` that uses it.
-fn create_account(layout: &Layout, directory: &Path, name: &str) -> Result<(PathBuf, PublicKey)> {
+fn create_account(layout: &Layout, settings: &Settings, directory: &Path, name: &str) -> Result<(PathBuf, PublicKey)> {
     let path = directory.join(name);
     let public_key = create_account_key(&path.with_extension("key"))?;
     let config = ClientConfig {
-        genesis: layout.genesis_file(),
-        key_file: Some(path.with_extension("key")),
-        data_dir: Some(directory.join(format!("{name}-data"))),
+        genesis: layout.to_config_path(settings, layout.genesis_file()),
+        key_file: Some(layout.to_config_path(settings, path.with_extension("key"))),
+        data_dir: Some(layout.to_config_path(settings, directory.join(format!("{name}-data")))),
         ..ClientConfig::default()
     };
     write_toml_file(&path.with_extension("toml"), &config)?;
     Ok((path.with_extension("toml"), public_key))
 }
 
-fn create_client(layout: &Layout, index: u16) -> Result<(ClientInfo, PublicKey)> {
-    let (config, key) = create_account(layout, &layout.member_directory("client", index), "client")?;
+fn create_client(layout: &Layout, settings: &Settings, index: u16) -> Result<(ClientInfo, PublicKey)> {
+    let (config, key) = create_account(layout, settings, &layout.member_directory("client", index), "client")?;
     let token = Hash(rand::random()).to_string();
     Ok((ClientInfo { account_id: AccountId::from_first_key(&key), token, config }, key))
 }
@@ -105,37 +108,39 @@ fn create_node(
     seal_rounds: u64,
 ) -> Result<(NodeInfo, Option<Founder>)> {
     let directory = layout.member_directory("node", index);
-    let (http_address, p2p_address) = settings.get_node_addresses(index);
+    let [http, p2p] = settings.get_node_endpoints(index);
+    let (key_file, data_dir) = (directory.join("node.key"), directory.join("data"));
     let config = NodeConfig {
-        genesis: layout.genesis_file(),
-        key_file: directory.join("node.key"),
-        data_dir: directory.join("data"),
+        genesis: layout.to_config_path(settings, layout.genesis_file()),
+        key_file: layout.to_config_path(settings, key_file.clone()),
+        data_dir: layout.to_config_path(settings, data_dir.clone()),
         role: if index < settings.operators { Role::Operator } else { Role::Observer },
         operator_id: None,
-        http_listen: http_address,
-        p2p: PeerConfig::new(p2p_address),
+        http_listen: http.listen,
+        p2p: PeerConfig::new(p2p.listen),
         storage: Default::default(),
         chain: Default::default(),
-        threads: divide_threads(settings.operators),
+        threads: divide_threads(usize::from(settings.operators).div_ceil(settings.count_node_hosts())),
         devnet: Some(FaultConfig {
             node_index: index.into(),
             seed: delay_seed,
             min_link_delay_ms: settings.link_delay_ms.min_ms.into(),
             max_link_delay_ms: settings.link_delay_ms.max_ms.into(),
-            partition_file: layout.partition_file(),
+            partition_file: layout.to_config_path(settings, layout.partition_file()),
         }),
     };
     let config_path = directory.join("node.toml");
     write_toml_file(&config_path, &config)?;
+    let config = NodeConfig { key_file, data_dir, ..config };
     let keyring = read_or_generate_key(&config.key_file, || generate_node_key(&config.key_file))?;
-    let process = describe_process("node", &config_path, format!("http://{http_address}"))?;
+    let process = describe_process("node", &config_path, &http)?;
     let founder = match config.role {
         Role::Observer => None,
         Role::Operator => Some(Founder {
-            owner_key: create_account(layout, &directory, "owner")?.1,
+            owner_key: create_account(layout, settings, &directory, "owner")?.1,
             keys: (&keyring).into(),
             profile: OperatorProfile {
-                p2p_address: p2p_address.to_string(),
+                p2p_address: p2p.public_address,
                 url: process.url.clone(),
                 capacity_bytes: FUNDED_BYTES,
                 sealing_rate: SEALING_RATE / seal_rounds,
@@ -144,10 +149,11 @@ fn create_node(
     };
     let node = NodeInfo {
         index: index.into(),
+        host_index: settings.get_node_host_index(index),
         role: config.role,
         operator_id: founder.as_ref().map(Founder::compute_id),
         process,
-        p2p_port: p2p_address.port(),
+        p2p_port: p2p.listen.port(),
         config: config_path,
         replica_dir: config.replica_directory(),
         data_dir: config.data_dir,
@@ -156,37 +162,36 @@ fn create_node(
 }
 
 /// Gives each node a third of the cores, at least two: enough for a file's three holders to fill the machine.
-fn divide_threads(operator_count: u16) -> ThreadConfig {
+fn divide_threads(operators_per_host: usize) -> ThreadConfig {
     const MIN_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
     let defaults = ThreadConfig::default();
     let divide = |divisor| NonZeroUsize::new(defaults.sealing.get().div_ceil(divisor)).unwrap_or(NonZeroUsize::MIN);
-    ThreadConfig {
-        network: divide(operator_count.into()).max(MIN_THREAD_COUNT),
-        sealing: divide(3).max(MIN_THREAD_COUNT),
-    }
+    ThreadConfig { network: divide(operators_per_host).max(MIN_THREAD_COUNT), sealing: divide(3).max(MIN_THREAD_COUNT) }
 }
 
 fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<ProcessInfo> {
     let directory = layout.member_directory("gateway", index);
     let accounts = clients.iter().zip(0..=u16::MAX).map(|(client, client_index)| GatewayAccount {
         token: client.token.clone(),
-        key_file: layout.member_directory("client", client_index).join("client.key"),
+        key_file: layout.to_config_path(settings, layout.member_directory("client", client_index).join("client.key")),
         account_id: None,
     });
+    let endpoint = settings.get_gateway_endpoint(index);
     let config = GatewayConfig {
-        listen: settings.get_gateway_address(index),
-        genesis: layout.genesis_file(),
-        data_dir: directory.join("data"),
+        listen: endpoint.listen,
+        genesis: layout.to_config_path(settings, layout.genesis_file()),
+        data_dir: layout.to_config_path(settings, directory.join("data")),
         nodes: Vec::new(),
         limits: Default::default(),
         accounts: accounts.collect(),
     };
     let config_path = directory.join("gateway.toml");
     write_toml_file(&config_path, &config)?;
-    describe_process("gateway", &config_path, format!("http://{}", config.listen))
+    describe_process("gateway", &config_path, &endpoint)
 }
 
-fn describe_process(subcommand: &str, config_path: &Path, url: String) -> Result<ProcessInfo> {
+fn describe_process(subcommand: &str, config_path: &Path, endpoint: &Endpoint) -> Result<ProcessInfo> {
+    let url = format!("http://{}", endpoint.public_address);
     let config = config_path.to_str().context("--data-dir is not valid UTF-8")?;
     let command = ["zinvault", subcommand, "--config", config].map(str::to_owned).into();
     Ok(ProcessInfo { pid: 0, url, command, log: config_path.with_extension("log") })

@@ -1,8 +1,8 @@
-//! `zinvault devnet`: a whole network as processes on one machine.
+//! `zinvault devnet`: a whole network as processes on one machine, or on several.
 
 pub mod cluster;
 mod create;
-mod partition;
+mod faults;
 pub mod probe;
 pub mod processes;
 mod settings;
@@ -32,10 +32,16 @@ pub struct Arguments {
     /// Holds the keys, configuration, data and logs of every process, and cluster.json.
     #[arg(long, required = true)]
     data_dir: Option<PathBuf>,
+    /// Writes the directory and starts nothing, so that it can be copied to each of --hosts.
+    #[arg(long, conflicts_with = "host_index")]
+    create_only: bool,
+    /// Runs the processes of this one of the network's --hosts, counted from 0.
+    #[arg(long)]
+    host_index: Option<usize>,
     #[command(flatten)]
     settings: Settings,
     #[command(subcommand)]
-    fault: Option<partition::Command>,
+    fault: Option<faults::Command>,
 }
 
 /// The content of [`Layout::definition_file`].
@@ -53,7 +59,8 @@ impl Definition {
     }
 
     fn resume_or_create(layout: &Layout, settings: Settings) -> Result<Self> {
-        if let Some(definition) = Self::read_file(layout)? {
+        if let Some(mut definition) = Self::read_file(layout)? {
+            definition.cluster.relocate_paths(layout.directory())?;
             settings.check_resumable(&definition.settings)?;
             return Ok(definition);
         }
@@ -68,33 +75,40 @@ impl Definition {
 /// Runs the command.
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     if let Some(command) = arguments.fault {
-        return partition::run(command, output);
+        return faults::run(command, output);
     }
     let layout = Layout::new(&arguments.data_dir.context("--data-dir is required")?)?;
     let _lock =
         lock_directory(layout.directory()).with_context(|| format!("cannot lock {}", layout.directory().display()))?;
     remove_optional_file(&layout.cluster_file())?;
     remove_optional_file(&layout.partition_file())?;
-    let cluster = Definition::resume_or_create(&layout, arguments.settings)?.cluster;
+    let Definition { settings, cluster } = Definition::resume_or_create(&layout, arguments.settings)?;
+    if arguments.create_only {
+        let text = format!("{} holds the network.", layout.directory().display());
+        return output.print_result(&serde_json::json!({ "data_dir": layout.directory() }), text);
+    }
+    let host_index = settings.resolve_host_index(arguments.host_index)?;
     run_async(async {
         let shutdown = listen_for_shutdown()?;
         tokio::select! {
             () = shutdown => Ok(()),
-            result = run_network(&layout, cluster, output) => result,
+            result = run_network(&layout, cluster, host_index, output) => result,
         }
     })
 }
 
-async fn run_network(layout: &Layout, mut cluster: Cluster, output: Output) -> Result<()> {
+async fn run_network(layout: &Layout, mut cluster: Cluster, host_index: usize, output: Output) -> Result<()> {
     let program = std::env::current_exe().context("cannot find this program's path")?;
     let mut processes = ProcessSet::default();
-    for process in cluster.nodes.iter_mut().map(|node| &mut node.process).chain(&mut cluster.gateways) {
+    for process in cluster.list_host_processes(host_index) {
         // The binary may have moved since the network was created.
         process.command[0] = program.to_str().context("this program's path is not valid UTF-8")?.to_owned();
         processes.start_process(process)?;
     }
+    // Readiness depends on the other hosts, which may start at any time.
+    let startup_timeout = if cluster.hosts.len() > 1 { Duration::MAX } else { STARTUP_TIMEOUT };
     tokio::select! {
-        result = timeout(STARTUP_TIMEOUT, wait_until_ready(&cluster)) => {
+        result = timeout(startup_timeout, wait_until_ready(&cluster)) => {
             result.with_context(|| format!("the network is not ready after {STARTUP_TIMEOUT:?}; see its logs"))??;
         }
         descriptions = wait_for_exit(&mut processes) => bail!("{}", descriptions.join("\n")),
@@ -118,12 +132,12 @@ async fn wait_for_exit(processes: &mut ProcessSet) -> Vec<String> {
     }
 }
 
-/// Waits until every process serves this network, and not another one that holds the same ports.
+/// Waits until every local process serves this network, and not another one that holds the same ports.
 async fn wait_until_ready(cluster: &Cluster) -> Result<()> {
     let network_id = zinvault_client::Network::read_genesis_file(&cluster.genesis)?.id().to_string();
     let http = reqwest::Client::builder().no_proxy().build()?;
     let is_ready = |status: serde_json::Value| status["network_id"] == network_id && status["synced"] != false;
-    for process in cluster.list_processes() {
+    for process in cluster.list_processes().filter(|process| process.is_local()) {
         while !probe::get_json(&http, format!("{}/v1/status", process.url)).await.is_ok_and(is_ready) {
             sleep(POLL_INTERVAL).await;
         }

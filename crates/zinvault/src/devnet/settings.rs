@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 /// The offset of the first gateway's port from the base port. Nodes skip the range of the gateways.
 const GATEWAY_PORT_OFFSET: u16 = 100;
 const MAX_GATEWAY_COUNT: u16 = 100;
+/// The host that runs all gateways.
+pub const GATEWAY_HOST_INDEX: usize = 0;
 
 /// What a network is created with. Resuming it keeps these.
 #[derive(Debug, Clone, Args, Serialize, Deserialize)]
@@ -40,6 +42,27 @@ pub struct Settings {
     /// Overrides a parameter of the profile. `--help` lists them.
     #[arg(long, value_name = "PARAMETER=VALUE")]
     pub set: Vec<String>,
+    /// Spreads the nodes in turn over these host names or IPv4 addresses. The gateways run on the first.
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...", value_parser = parse_host)]
+    #[serde(default)]
+    pub hosts: Vec<String>,
+    /// Runs no node on the first of --hosts.
+    #[arg(long, requires = "hosts")]
+    #[serde(default)]
+    pub dedicated_gateway_host: bool,
+}
+
+fn parse_host(text: &str) -> Result<String> {
+    let is_valid = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    ensure!(is_valid, "expected a host name or an IPv4 address, without a port");
+    Ok(text.to_owned())
+}
+
+/// One listening socket of a process.
+pub struct Endpoint {
+    pub listen: SocketAddr,
+    /// The `host:port` that other processes connect to.
+    pub public_address: String,
 }
 
 /// The bounds of the link delays.
@@ -61,8 +84,12 @@ impl FromStr for DelayRange {
 }
 
 impl Settings {
-    /// Fails if the highest port is not a port number.
-    pub fn check_port_range(&self) -> Result<()> {
+    /// Fails if no host is left for the nodes, or if the highest port is not a port number.
+    pub fn check_addresses(&self) -> Result<()> {
+        ensure!(
+            !self.dedicated_gateway_host || self.hosts.len() > 1,
+            "--dedicated-gateway-host needs at least 2 --hosts"
+        );
         let port_count = GATEWAY_PORT_OFFSET + MAX_GATEWAY_COUNT + 2 * (self.operators + self.observers);
         let base_port = self.base_port;
         ensure!(
@@ -86,19 +113,45 @@ impl Settings {
         Ok(())
     }
 
-    /// Returns the HTTP and peer addresses of node `index`.
-    pub fn get_node_addresses(&self, index: u16) -> (SocketAddr, SocketAddr) {
+    /// Returns the number of hosts that run nodes.
+    pub fn count_node_hosts(&self) -> usize {
+        self.hosts.len().max(1) - usize::from(self.dedicated_gateway_host)
+    }
+
+    /// Returns the index of the host that runs node `index`.
+    pub fn get_node_host_index(&self, index: u16) -> usize {
+        usize::from(self.dedicated_gateway_host) + usize::from(index) % self.count_node_hosts()
+    }
+
+    /// Checks the value of `--host-index`, which only a network on one host may omit.
+    pub fn resolve_host_index(&self, host_index: Option<usize>) -> Result<usize> {
+        let host_count = self.hosts.len().max(1);
+        let host_index = host_index.or((host_count == 1).then_some(0));
+        let host_index =
+            host_index.with_context(|| format!("the network has {host_count} hosts, so --host-index is required"))?;
+        ensure!(host_index < host_count, "--host-index {host_index} is not below the host count {host_count}");
+        Ok(host_index)
+    }
+
+    /// Returns the HTTP and peer endpoints of node `index`.
+    pub fn get_node_endpoints(&self, index: u16) -> [Endpoint; 2] {
         let offset = if 2 * index < GATEWAY_PORT_OFFSET { 2 * index } else { 2 * index + MAX_GATEWAY_COUNT };
-        (self.get_address(offset), self.get_address(offset + 1))
+        [offset, offset + 1].map(|offset| self.get_endpoint(self.get_node_host_index(index), offset))
     }
 
-    /// Returns the address of gateway `index`.
-    pub fn get_gateway_address(&self, index: u16) -> SocketAddr {
-        self.get_address(GATEWAY_PORT_OFFSET + index)
+    /// Returns the endpoint of gateway `index`.
+    pub fn get_gateway_endpoint(&self, index: u16) -> Endpoint {
+        self.get_endpoint(GATEWAY_HOST_INDEX, GATEWAY_PORT_OFFSET + index)
     }
 
-    fn get_address(&self, port_offset: u16) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.base_port + port_offset).into()
+    /// A host name need not resolve where the network is created, so its processes listen on all interfaces.
+    fn get_endpoint(&self, host_index: usize, port_offset: u16) -> Endpoint {
+        let host = self.hosts.get(host_index).map_or("127.0.0.1", String::as_str);
+        let port = self.base_port + port_offset;
+        Endpoint {
+            listen: (host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED), port).into(),
+            public_address: format!("{host}:{port}"),
+        }
     }
 }
 
@@ -132,6 +185,14 @@ impl Layout {
 
     pub fn partition_file(&self) -> PathBuf {
         self.directory.join("partition.json")
+    }
+
+    /// Returns `path` as a member's configuration names it: relative if the directory is to be copied to other hosts.
+    pub fn to_config_path(&self, settings: &Settings, path: PathBuf) -> PathBuf {
+        match path.strip_prefix(&self.directory) {
+            Ok(relative_path) if !settings.hosts.is_empty() => Path::new("../..").join(relative_path),
+            _ => path,
+        }
     }
 
     /// Returns the directory of the `node`, `gateway` or `client` with `index`.
