@@ -25,3 +25,14 @@ start_devnet() {
     temporary_directory=$(mktemp -d)
     resume_devnet "$temporary_directory" "$@"
 }
+
+# Sets $devnet_options to the arguments before `--`, and $bench_options to those after it.
+split_options() {
+    devnet_options=()
+    while (($#)) && [[ $1 != -- ]]; do
+        devnet_options+=("$1")
+        shift
+    done
+    # shellcheck disable=SC2034 # The calling script uses it.
+    bench_options=("${@:2}")
+}

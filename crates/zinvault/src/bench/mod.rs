@@ -2,32 +2,47 @@
 
 mod chain;
 mod failure;
+mod node_report;
+mod phases;
 mod read;
+mod receipts;
+mod record;
 mod report;
 pub mod resources;
+mod scrape;
+mod statistics;
 mod upload;
 mod workload;
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
-use zinvault_client::receipt::ReceiptVerifier;
+use zinvault_client::receipt::{ReceiptVerifier, get_current_time_ms};
+use zinvault_ledger::Hash;
 
-use self::report::{Report, Statistics};
-use self::upload::UploadClass;
+use self::phases::Schedule;
+use self::receipts::ReceiptFetcher;
+use self::report::Report;
+use self::scrape::NodeHistory;
+use self::statistics::Statistics;
+use self::upload::{AcceptedUpload, UploadClass};
 use self::workload::PlannedUpload;
 use crate::devnet::cluster::Cluster;
 use crate::output::Output;
 use crate::process::run_async;
 
-/// The connections for each kind of request. A request that waits for one is still timed from its schedule.
-const CONNECTION_COUNT: usize = 1024;
+/// Receipts that have arrived and wait for verification. At this count, fetching pauses.
+const VERIFICATION_QUEUE_LENGTH: usize = 16_384;
+const READ_THREAD_COUNT: usize = 2;
 
 /// Upload new random files at a fixed rate, read them back, and check every receipt and byte.
 #[derive(clap::Args)]
@@ -36,18 +51,21 @@ pub struct Arguments {
     #[arg(long)]
     cluster: PathBuf,
     /// Uploads a minute.
-    #[arg(long)]
-    rate: u32,
+    #[arg(long, requires = "duration", required_unless_present_any = ["phases", "check_record"])]
+    rate: Option<u32>,
     /// Seconds of sending. The run goes on until every upload has its receipt.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-    duration: u32,
+    duration: Option<u32>,
+    /// Consecutive rates instead of --rate and --duration, such as 20000:300,0:120,20000:300. Each is also reported apart.
+    #[arg(long, value_name = "RATE:SECONDS,...", conflicts_with_all = ["rate", "duration"])]
+    phases: Option<Schedule>,
     /// The mean of the log-normal file sizes, in bytes.
     #[arg(long, default_value_t = 32_000, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     mean_size: u64,
     /// Reads of saved files for each upload.
     #[arg(long, default_value_t = 0.25)]
     read_ratio: f64,
-    /// How often a refused upload is sent again before it counts as abandoned.
+    /// How often a refused upload is sent again before it counts as abandoned. Use 0 to measure overload.
     #[arg(long, default_value_t = u32::MAX, hide_default_value = true)]
     max_retries: u32,
     /// Block intervals after which an upload without a receipt counts as a violation.
@@ -65,113 +83,192 @@ pub struct Arguments {
     /// Seconds from the start to that failure [default: half of the duration].
     #[arg(long)]
     kill_after: Option<u32>,
+    /// Reports the repair time for operators that something else stops, such as `zinvault devnet kill`.
+    #[arg(long)]
+    measure_repair: bool,
+    /// Connections for each of uploads, receipts and reads. A request that waits for one is timed from its schedule.
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(1..))]
+    connections: u16,
+    /// Appends each accepted upload and the block of each receipt to this file.
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Sends no load, but checks that the uploads of a --record file are saved and readable, with unchanged blocks.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "duration", "phases", "record"])]
+    check_record: Option<PathBuf>,
 }
 
 /// What the tasks of one run share.
 struct Run {
     arguments: Arguments,
     cluster: Cluster,
-    http: reqwest::Client,
-    verifier: ReceiptVerifier,
+    schedule: Schedule,
     start_time: Instant,
+    /// `start_time` on the clock of block timestamps.
+    start_timestamp_ms: u64,
+    http: reqwest::Client,
     send_permits: Semaphore,
-    wait_permits: Semaphore,
-    query_permits: Semaphore,
+    read_http: reqwest::Client,
+    read_permits: Semaphore,
+    /// One for each gateway.
+    fetchers: Vec<ReceiptFetcher>,
+    verifier: ReceiptVerifier,
+    /// Has a quarter of the cores, since a block's receipts arrive together and would otherwise occupy them all.
+    verification_pool: rayon::ThreadPool,
+    verification_permits: Semaphore,
+    /// Closed once the last upload has started.
+    uploads: TaskTracker,
+    record_file: Option<File>,
     statistics: Mutex<Statistics>,
+    /// Indexed like the cluster's nodes.
+    node_histories: Mutex<Vec<NodeHistory>>,
 }
 
 impl Run {
-    fn duration(&self) -> Duration {
-        Duration::from_secs(self.arguments.duration.into())
+    /// Starts the clock, and the tasks that follow the network until the runtime stops.
+    fn start(arguments: Arguments) -> Result<Arc<Self>> {
+        let cluster = Cluster::read_file(&arguments.cluster)?;
+        ensure!(
+            !cluster.gateways.is_empty() && !cluster.clients.is_empty(),
+            "the cluster needs a gateway and a client"
+        );
+        let connection_count = usize::from(arguments.connections);
+        let fetchers = cluster.gateways.iter().map(|gateway| {
+            let connection_count = connection_count.div_ceil(cluster.gateways.len());
+            ReceiptFetcher::new(&gateway.url, cluster.block_interval(), cluster.confirmation_depth, connection_count)
+        });
+        let record_file = arguments.record.as_ref().map(|path| {
+            let file = File::options().create(true).append(true).open(path);
+            file.with_context(|| format!("cannot open record file {}", path.display()))
+        });
+        let verification_thread_count = std::thread::available_parallelism()?.get().div_ceil(4);
+        let run = Arc::new(Self {
+            schedule: match arguments.rate.zip(arguments.duration) {
+                Some((rate, seconds)) => Schedule::default().add_phase(rate, seconds),
+                None => arguments.phases.clone().unwrap_or_default(),
+            },
+            http: build_http_client()?,
+            send_permits: Semaphore::new(connection_count),
+            read_http: build_http_client()?,
+            read_permits: Semaphore::new(connection_count),
+            fetchers: fetchers.collect::<Result<_>>()?,
+            verifier: zinvault_client::Network::read_genesis_file(&cluster.genesis)?.create_verifier(),
+            verification_pool: rayon::ThreadPoolBuilder::new().num_threads(verification_thread_count).build()?,
+            verification_permits: Semaphore::new(VERIFICATION_QUEUE_LENGTH),
+            uploads: TaskTracker::new(),
+            record_file: record_file.transpose()?,
+            statistics: Mutex::default(),
+            node_histories: Mutex::new(vec![NodeHistory::default(); cluster.nodes.len()]),
+            start_time: Instant::now(),
+            start_timestamp_ms: get_current_time_ms(),
+            arguments,
+            cluster,
+        });
+        tokio::spawn(run.clone().follow_network());
+        Ok(run)
+    }
+
+    async fn follow_network(self: Arc<Self>) {
+        let sweeps = join_all(self.fetchers.iter().map(ReceiptFetcher::schedule_sweeps));
+        tokio::join!(sweeps, scrape::scrape_nodes(&self), log_progress(&self));
     }
 
     fn timeout(&self) -> Duration {
         self.cluster.block_interval() * self.arguments.timeout_intervals
     }
 
-    fn record_violation(&self, error: anyhow::Error) {
-        self.statistics.lock().record_violation(format!("{error:#}"));
+    fn are_uploads_finished(&self) -> bool {
+        self.uploads.is_closed() && self.uploads.is_empty()
     }
+
+    fn record_violation(&self, error: anyhow::Error) {
+        self.statistics.lock().violations.record_violation(format!("{error:#}"));
+    }
+
+    fn append_record(&self, upload: AcceptedUpload, block_hash: Option<Hash>) -> Result<()> {
+        self.record_file.iter().try_for_each(|file| record::Entry { upload, block_hash }.append_to(file))
+    }
+}
+
+/// Each client has its own connection pool.
+fn build_http_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().build()
 }
 
 /// Runs the command.
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
-    let report = run_async(measure_cluster(arguments))?;
+    if let Some(path) = arguments.check_record.clone() {
+        let report = run_async(async { record::check_record(&Run::start(arguments)?, &path).await })?;
+        output.print_result(&report, serde_json::to_string(&report)?)?;
+        return report.violations.require_none();
+    }
+    let read_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(READ_THREAD_COUNT).enable_all().build()?;
+    let report = run_async(async { measure_cluster(&Run::start(arguments)?, &read_runtime).await })?;
     output.print_result(&report, serde_json::to_string(&report)?)?;
-    ensure!(report.violations == 0, "{} violations, the first: {}", report.violations, report.first_violations[0]);
+    report.violations.require_none()?;
     ensure!(report.receipts > 0, "no upload got a receipt");
     Ok(())
 }
 
-async fn measure_cluster(arguments: Arguments) -> Result<Report> {
-    let cluster = Cluster::read_file(&arguments.cluster)?;
-    ensure!(!cluster.gateways.is_empty() && !cluster.clients.is_empty(), "the cluster needs a gateway and a client");
-    let run = Arc::new(Run {
-        http: reqwest::Client::builder().no_proxy().build()?,
-        verifier: zinvault_client::Network::read_genesis_file(&cluster.genesis)?.create_verifier(),
-        start_time: Instant::now(),
-        send_permits: Semaphore::new(CONNECTION_COUNT),
-        wait_permits: Semaphore::new(CONNECTION_COUNT),
-        query_permits: Semaphore::new(CONNECTION_COUNT),
-        statistics: Mutex::default(),
-        arguments,
-        cluster,
-    });
-    let first_height = chain::get_tip_height(&run).await?;
-    let progress_task = tokio::spawn(log_progress(run.clone()));
-    let tasks = TaskTracker::new();
-    let (_, _, _, usage, repair) = tokio::try_join!(
-        send_filings(&run, &tasks),
-        send_batch(&run, &tasks),
-        read::send_reads(&run, &tasks),
-        resources::measure_usage(&run.cluster, run.duration()),
-        failure::kill_and_time_repair(&run),
+async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Report> {
+    let (tips, (), (), local_usage, repair) = tokio::try_join!(
+        chain::list_tips(run),
+        run_uploads(run),
+        async { read_runtime.spawn(read::send_reads(run.clone())).await? },
+        async { Ok(resources::measure_local_usage(&run.cluster, run.schedule.get_duration()).await) },
+        failure::kill_and_time_repair(run),
     )?;
-    tasks.close();
-    tasks.wait().await;
-    progress_task.abort();
-    let block_intervals = chain::check_chain(&run, first_height).await?;
-    Ok(run.statistics.lock().build_report(run.duration(), &block_intervals, usage, repair))
+    let (_, first_height) = tips[0];
+    Ok(report::build_report(run, chain::check_chain(run, first_height).await?, local_usage, repair))
 }
 
-async fn send_filings(run: &Arc<Run>, tasks: &TaskTracker) -> Result<()> {
-    let arrivals = workload::plan_arrivals(run.arguments.rate.into(), run.duration())?;
-    let client_count = (run.cluster.clients.len() - usize::from(run.arguments.batch_files > 0)).max(1);
-    let uploads = workload::plan_uploads(arrivals, run.arguments.mean_size, client_count, run.cluster.gateways.len())?;
-    start_uploads(run, tasks, uploads, UploadClass::Filing).await;
+async fn run_uploads(run: &Arc<Run>) -> Result<()> {
+    tokio::try_join!(send_filings(run), send_batch(run))?;
+    tokio::time::sleep_until(run.start_time + run.schedule.get_duration()).await;
+    run.uploads.close();
+    run.uploads.wait().await;
     Ok(())
 }
 
-async fn send_batch(run: &Arc<Run>, tasks: &TaskTracker) -> Result<()> {
+async fn send_filings(run: &Arc<Run>) -> Result<()> {
+    let arrivals = run.schedule.plan_arrivals(1.0)?;
+    let client_count = (run.cluster.clients.len() - usize::from(run.arguments.batch_files > 0)).max(1);
+    let uploads = workload::plan_uploads(arrivals, run.arguments.mean_size, client_count, run.cluster.gateways.len())?;
+    start_uploads(run, uploads, UploadClass::Filing).await;
+    Ok(())
+}
+
+async fn send_batch(run: &Arc<Run>) -> Result<()> {
     let file_count = run.arguments.batch_files;
     let uploads = (0..file_count).map(|index| PlannedUpload {
-        offset: run.duration() * index / file_count,
+        offset: run.schedule.get_duration() * index / file_count,
         client_index: run.cluster.clients.len() - 1,
         gateway_index: 0,
         size: run.arguments.batch_file_size,
         content_seed: rand::random(),
     });
-    start_uploads(run, tasks, uploads, UploadClass::Batch).await;
+    start_uploads(run, uploads, UploadClass::Batch).await;
     Ok(())
 }
 
-async fn start_uploads(
-    run: &Arc<Run>,
-    tasks: &TaskTracker,
-    uploads: impl Iterator<Item = PlannedUpload>,
-    class: UploadClass,
-) {
+async fn start_uploads(run: &Arc<Run>, uploads: impl Iterator<Item = PlannedUpload>, class: UploadClass) {
     for upload in uploads {
         tokio::time::sleep_until(run.start_time + upload.offset).await;
-        tasks.spawn(upload::run_upload(run.clone(), upload, class));
+        run.uploads.spawn(upload::run_upload(run.clone(), upload, class));
     }
 }
 
-async fn log_progress(run: Arc<Run>) {
+async fn log_progress(run: &Run) {
     loop {
         tokio::time::sleep(Duration::from_secs(10)).await;
-        let statistics = run.statistics.lock();
-        let (uploads, receipts) = (statistics.upload_count, statistics.saved_files.len());
-        tracing::info!(uploads, receipts, refused = statistics.refusal_count, violations = statistics.violation_count);
+        let (tip_height, unreachable_nodes) = {
+            let nodes = run.node_histories.lock();
+            let tip_heights = nodes.iter().filter_map(|node| Some(node.samples.last()?.tip_height));
+            (tip_heights.max(), nodes.iter().filter(|node| node.failure_offset.is_some()).count())
+        };
+        let (elapsed_s, statistics) = (run.start_time.elapsed().as_secs(), run.statistics.lock());
+        let (uploads, receipts) = (statistics.upload_count, statistics.receipt_count);
+        let (refused, violations) = (statistics.refusal_count, statistics.violations.count);
+        tracing::info!(elapsed_s, uploads, receipts, refused, violations, tip_height, unreachable_nodes);
     }
 }

@@ -1,71 +1,16 @@
-//! What a load test records, and the report that it makes of that.
+//! The report of a load test.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use hdrhistogram::Histogram;
 use serde::Serialize;
-use zinvault_client::receipt::Receipt;
-use zinvault_ledger::Hash;
-use zinvault_ledger::ids::{FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 
+use super::Run;
+use super::chain::{Agreement, ChainSummary};
 use super::failure::RepairReport;
-use super::resources::Usage;
-use super::upload::UploadClass;
-use super::workload::PlannedUpload;
-
-const MAX_REPORTED_VIOLATIONS: usize = 5;
-
-/// A distribution of times, to four significant digits.
-pub struct Latencies(Histogram<u64>);
-
-impl Default for Latencies {
-    fn default() -> Self {
-        const DAY_US: u64 = 86_400_000_000;
-        Self(Histogram::new_with_max(DAY_US, 4).expect("the bounds are valid"))
-    }
-}
-
-impl Latencies {
-    pub fn record(&mut self, latency: Duration) {
-        self.0.saturating_record(latency.as_micros() as u64);
-    }
-
-    fn get_quantile_s(&self, quantile: f64) -> Option<f64> {
-        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1e6)
-    }
-}
-
-/// A file whose receipt was verified.
-#[derive(Debug, Clone, Copy)]
-pub struct SavedFile {
-    pub upload: PlannedUpload,
-    pub file_id: FileId,
-    /// The time of the receipt, from the start of the run.
-    pub receipt_offset: Duration,
-}
-
-/// The running totals of a load test.
-#[derive(Default)]
-pub struct Statistics {
-    pub upload_count: u64,
-    pub refusal_count: u64,
-    pub abandoned_count: u64,
-    pub read_error_count: u64,
-    pub violation_count: u64,
-    pub read_latency: Latencies,
-    pub refusal_latency: Latencies,
-    /// The filings, in the order of their receipts.
-    pub saved_files: Vec<SavedFile>,
-    /// The latest saved file of each volume, with the holders that its receipt names.
-    pub volume_samples: BTreeMap<VolumeId, (FileId, [OperatorId; REPLICA_COUNT])>,
-    /// The blocks that receipts name.
-    pub receipt_blocks: BTreeMap<Height, Hash>,
-    filing_latency: Latencies,
-    batch_latency: Latencies,
-    first_violations: Vec<String>,
-}
+use super::node_report::{NodeUsage, Reorgs};
+use super::resources::LocalUsage;
+use super::statistics::{Latencies, SavedFile, Violations};
 
 /// The result of a load test. Upload and read times run from the scheduled send.
 #[derive(Serialize)]
@@ -73,95 +18,167 @@ pub struct Report {
     uploads: u64,
     pub receipts: u64,
     receipts_per_minute: u64,
-    receipt_p50_s: Option<f64>,
-    receipt_p99_s: Option<f64>,
-    receipt_max_s: Option<f64>,
+    #[serde(flatten)]
+    overall: PeriodReport,
+    /// The p99 of the uploads in the last block interval before a quiet phase or the end of the load.
+    last_uploads_p99_s: Option<f64>,
     batch_receipt_max_s: Option<f64>,
     /// Refused requests, retries included.
     refused: u64,
+    /// The refusals that were a closed connection instead of status 429 or 503.
+    refused_by_reset: u64,
+    refusal_p50_s: Option<f64>,
     refusal_p99_s: Option<f64>,
     /// Uploads that were still refused after the last retry.
     abandoned: u64,
+    /// How late the generator sent uploads. If this is large, the full rate was not offered.
+    send_delay_p99_s: Option<f64>,
     reads: u64,
     /// Reads that failed explicitly.
     read_errors: u64,
     read_p50_s: Option<f64>,
     read_p99_s: Option<f64>,
+    /// The highest resident memory of any node, in each third of the load.
+    node_max_memory_by_third_mib: [u64; 3],
+    #[serde(flatten)]
+    local_usage: LocalUsage,
+    #[serde(flatten)]
+    agreement: Agreement,
+    #[serde(flatten)]
+    repair: Option<RepairReport>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    phases: Vec<PhaseReport>,
+    #[serde(flatten)]
+    pub violations: Violations,
+}
+
+#[derive(Serialize)]
+struct PhaseReport {
+    rate: u32,
+    start_s: u64,
+    #[serde(flatten)]
+    figures: PeriodReport,
+}
+
+/// The figures for the uploads that were scheduled, and the blocks that were made, in one period.
+#[derive(Serialize)]
+struct PeriodReport {
+    /// Uploads that were accepted during the load and ended in a receipt, for each minute of load.
+    saved_per_minute: u64,
+    receipt_p50_s: Option<f64>,
+    receipt_p99_s: Option<f64>,
+    receipt_max_s: Option<f64>,
+    block_interval_count: u64,
     block_interval_mean_s: f64,
     block_interval_p99_s: Option<f64>,
     #[serde(flatten)]
-    usage: Usage,
+    reorgs: Reorgs,
     #[serde(flatten)]
-    repair: Option<RepairReport>,
-    pub violations: u64,
-    pub first_violations: Vec<String>,
+    node_usage: NodeUsage,
 }
 
-impl Statistics {
-    pub fn record_violation(&mut self, description: String) {
-        self.violation_count += 1;
-        if self.first_violations.len() < MAX_REPORTED_VIOLATIONS {
-            tracing::error!("{description}");
-            self.first_violations.push(description);
+impl PeriodReport {
+    fn new(run: &Run, files: &[SavedFile], chain: &ChainSummary, period: &Range<Duration>) -> Self {
+        let latencies = collect_latencies(files, std::slice::from_ref(period));
+        let intervals = chain.busy_intervals.iter().filter(|interval| period.contains(&interval.start));
+        let intervals: Latencies = intervals.map(get_length).collect();
+        let intersect_period = |other: Range<Duration>| other.start.max(period.start)..other.end.min(period.end);
+        let load_periods: Vec<_> = run.schedule.list_load_periods().into_iter().map(intersect_period).collect();
+        let nodes = run.node_histories.lock();
+        Self {
+            saved_per_minute: compute_saved_per_minute(files, &load_periods),
+            receipt_p50_s: latencies.get_quantile_s(0.5),
+            receipt_p99_s: latencies.get_quantile_s(0.99),
+            receipt_max_s: latencies.get_quantile_s(1.0),
+            block_interval_count: intervals.get_count(),
+            block_interval_mean_s: intervals.get_mean_s(),
+            block_interval_p99_s: intervals.get_quantile_s(0.99),
+            reorgs: Reorgs::new(&nodes, period),
+            node_usage: NodeUsage::new(&nodes, &intersect_period(Duration::ZERO..run.schedule.get_duration())),
         }
     }
+}
 
-    /// Fails if an earlier receipt names another block at the same height.
-    pub fn record_receipt(&mut self, file: SavedFile, class: UploadClass, receipt: &Receipt) -> Result<()> {
-        let latency = file.receipt_offset - file.upload.offset;
-        match class {
-            UploadClass::Batch => self.batch_latency.record(latency),
-            UploadClass::Filing => {
-                self.filing_latency.record(latency);
-                self.saved_files.push(file);
-            }
-        }
-        let saved = receipt.saved();
-        self.volume_samples.insert(saved.volume_id, (file.file_id, saved.seals.map(|seal| seal.operator_id)));
-        let block = receipt.shared_proof().seal_block();
-        let known_hash = *self.receipt_blocks.entry(block.height).or_insert(block.hash);
-        ensure!(known_hash == block.hash, "receipts name two blocks at height {}", block.height);
-        Ok(())
+fn get_length(period: &Range<Duration>) -> Duration {
+    period.end.saturating_sub(period.start)
+}
+
+fn collect_latencies(files: &[SavedFile], send_periods: &[Range<Duration>]) -> Latencies {
+    let files = files.iter().filter(|file| send_periods.iter().any(|period| period.contains(&file.send_offset)));
+    files.map(SavedFile::get_latency).collect()
+}
+
+fn compute_saved_per_minute(files: &[SavedFile], load_periods: &[Range<Duration>]) -> u64 {
+    let files = files.iter().filter(|file| load_periods.iter().any(|period| period.contains(&file.accept_offset)));
+    let load_duration: Duration = load_periods.iter().map(get_length).sum();
+    (files.count() as u64 * 60).checked_div(load_duration.as_secs()).unwrap_or(0)
+}
+
+/// The rate at which receipts came. It is below the offered rate if they took longer than the sending did.
+/// The first and last percent are left out of that span, since the latency figures cover stragglers.
+fn compute_receipts_per_minute(files: &[SavedFile], load_periods: &[Range<Duration>]) -> u64 {
+    let mut offsets: Vec<_> = files.iter().map(|file| file.receipt_offset).collect();
+    offsets.sort_unstable();
+    let get_percentile = |percent: usize| offsets.get(offsets.len() * percent / 100).copied().unwrap_or_default();
+    let quiet_duration = load_periods.windows(2).map(|pair| pair[1].start - pair[0].end).sum();
+    let span = (get_percentile(99) - get_percentile(1)).saturating_sub(quiet_duration).div_f64(0.98);
+    (files.len() as f64 * 60.0 / span.max(load_periods.iter().map(get_length).sum()).as_secs_f64()) as u64
+}
+
+pub fn build_report(run: &Run, chain: ChainSummary, local_usage: LocalUsage, repair: Option<RepairReport>) -> Report {
+    let statistics = run.statistics.lock();
+    let (files, load_periods) = (&statistics.saved_files, run.schedule.list_load_periods());
+    let get_last_interval =
+        |period: &Range<Duration>| period.end.saturating_sub(run.cluster.block_interval())..period.end;
+    let last_intervals: Vec<_> = load_periods.iter().map(get_last_interval).collect();
+    let phases = run.arguments.phases.iter().flat_map(|schedule| &schedule.phases).map(|phase| PhaseReport {
+        rate: phase.rate_per_minute,
+        start_s: phase.period.start.as_secs(),
+        figures: PeriodReport::new(run, files, &chain, &phase.period),
+    });
+    let third = run.schedule.get_duration() / 3;
+    let get_memory_mib = |index: u32| {
+        NodeUsage::new(&run.node_histories.lock(), &(third * index..third * (index + 1))).node_max_memory_mib
+    };
+    Report {
+        uploads: statistics.upload_count,
+        receipts: statistics.receipt_count,
+        receipts_per_minute: compute_receipts_per_minute(files, &load_periods),
+        overall: PeriodReport::new(run, files, &chain, &(Duration::ZERO..Duration::MAX)),
+        last_uploads_p99_s: collect_latencies(files, &last_intervals).get_quantile_s(0.99),
+        batch_receipt_max_s: statistics.batch_latency.get_quantile_s(1.0),
+        refused: statistics.refusal_count,
+        refused_by_reset: statistics.refusal_count.saturating_sub(statistics.refusal_latency.get_count()),
+        refusal_p50_s: statistics.refusal_latency.get_quantile_s(0.5),
+        refusal_p99_s: statistics.refusal_latency.get_quantile_s(0.99),
+        abandoned: statistics.abandoned_count,
+        send_delay_p99_s: statistics.send_delay.get_quantile_s(0.99),
+        reads: statistics.read_latency.get_count(),
+        read_errors: statistics.read_error_count,
+        read_p50_s: statistics.read_latency.get_quantile_s(0.5),
+        read_p99_s: statistics.read_latency.get_quantile_s(0.99),
+        node_max_memory_by_third_mib: [0, 1, 2].map(get_memory_mib),
+        local_usage,
+        phases: phases.collect(),
+        agreement: chain.agreement,
+        repair,
+        violations: statistics.violations.clone(),
     }
+}
 
-    /// The rate at which receipts came. It is below the offered rate if they took longer than the sending did.
-    /// The first and last percent are left out of that span, since the latency figures cover stragglers.
-    fn compute_receipts_per_minute(&self, send_duration: Duration) -> u64 {
-        let count = self.saved_files.len();
-        let get_offset_s =
-            |index| self.saved_files.get(index).map_or(0.0, |file: &SavedFile| file.receipt_offset.as_secs_f64());
-        let span_s = (get_offset_s(count * 99 / 100) - get_offset_s(count / 100)) / 0.98;
-        (count as f64 * 60.0 / span_s.max(send_duration.as_secs_f64())) as u64
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    pub fn build_report(
-        &self,
-        send_duration: Duration,
-        block_intervals: &Latencies,
-        usage: Usage,
-        repair: Option<RepairReport>,
-    ) -> Report {
-        Report {
-            uploads: self.upload_count,
-            receipts: self.filing_latency.0.len() + self.batch_latency.0.len(),
-            receipts_per_minute: self.compute_receipts_per_minute(send_duration),
-            receipt_p50_s: self.filing_latency.get_quantile_s(0.5),
-            receipt_p99_s: self.filing_latency.get_quantile_s(0.99),
-            receipt_max_s: self.filing_latency.get_quantile_s(1.0),
-            batch_receipt_max_s: self.batch_latency.get_quantile_s(1.0),
-            refused: self.refusal_count,
-            refusal_p99_s: self.refusal_latency.get_quantile_s(0.99),
-            abandoned: self.abandoned_count,
-            reads: self.read_latency.0.len(),
-            read_errors: self.read_error_count,
-            read_p50_s: self.read_latency.get_quantile_s(0.5),
-            read_p99_s: self.read_latency.get_quantile_s(0.99),
-            block_interval_mean_s: block_intervals.0.mean().round() / 1e6,
-            block_interval_p99_s: block_intervals.get_quantile_s(0.99),
-            usage,
-            repair,
-            violations: self.violation_count,
-            first_violations: self.first_violations.clone(),
-        }
+    #[test]
+    fn saved_rate_ignores_quiet_phases_receipt_times_and_late_acceptance() {
+        let files = [(1, 80), (29, 300), (95, 170), (125, 200)].map(|(accept_s, receipt_s)| SavedFile {
+            file_id: blake3::hash(b"").into(),
+            send_offset: Duration::ZERO,
+            accept_offset: Duration::from_secs(accept_s),
+            receipt_offset: Duration::from_secs(receipt_s),
+        });
+        let load_periods = [0, 90].map(|start_s| Duration::from_secs(start_s)..Duration::from_secs(start_s + 30));
+        assert_eq!(compute_saved_per_minute(&files, &load_periods), 3);
     }
 }

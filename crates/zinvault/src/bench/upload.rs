@@ -7,13 +7,16 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use reqwest::StatusCode;
 use reqwest::header::RETRY_AFTER;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
+use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
 use super::Run;
-use super::report::SavedFile;
+use super::statistics::SavedFile;
 use super::workload::PlannedUpload;
 
 /// Selects the latency histogram of an upload.
@@ -23,98 +26,132 @@ pub enum UploadClass {
     Batch,
 }
 
+/// An upload for which a gateway has promised a receipt.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AcceptedUpload {
+    pub file_id: FileId,
+    pub gateway_index: usize,
+    pub client_index: usize,
+    sha256: Hash,
+    size: u64,
+}
+
+enum SendOutcome {
+    Accepted(AcceptedUpload),
+    Refused { retry_after: Duration },
+}
+
 pub async fn run_upload(run: Arc<Run>, upload: PlannedUpload, class: UploadClass) {
     run.statistics.lock().upload_count += 1;
-    let deadline = run.start_time + upload.offset + run.timeout();
-    let (file_id, sha256) =
-        run_on_content(upload, |content| (FileId::from(blake3::hash(&content)), Hash(Sha256::digest(&content).into())))
-            .await;
-    let result = timeout_at(deadline, upload_and_verify(&run, upload, class, file_id, sha256)).await;
-    if let Err(error) = result.context("no receipt before the timeout").flatten() {
-        run.record_violation(error.context(format!("file {file_id}")));
+    if let Err(error) = upload_and_verify(&run, upload, class).await {
+        run.record_violation(error);
     }
 }
 
-/// Generates a large file off the runtime's threads, which time the other uploads.
-async fn run_on_content<T: Send + 'static>(upload: PlannedUpload, function: fn(Vec<u8>) -> T) -> T {
+async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadClass) -> Result<()> {
+    let deadline = run.start_time + upload.offset + run.timeout();
+    // Boxing frees the state of the request while the task waits for its receipt.
+    let result = timeout_at(deadline, Box::pin(send_with_retries(run, upload))).await;
+    let Some(accepted) = result.context("an upload was not accepted before the timeout")?? else {
+        run.statistics.lock().abandoned_count += 1;
+        return Ok(());
+    };
+    let accept_offset = run.start_time.elapsed();
+    run.append_record(accepted, None)?;
+    let (receipt, receipt_offset) = fetch_verified_receipt(run, accepted, deadline).await?;
+    run.append_record(accepted, Some(receipt.shared_proof().seal_block().hash))?;
+    let file = SavedFile { file_id: accepted.file_id, send_offset: upload.offset, accept_offset, receipt_offset };
+    let mut statistics = run.statistics.lock();
+    statistics.record_saved_file(file, class);
+    statistics.record_receipt(&receipt)
+}
+
+async fn send_with_retries(run: &Run, upload: PlannedUpload) -> Result<Option<AcceptedUpload>> {
+    for retry_count in 0..=run.arguments.max_retries {
+        let permit = run.send_permits.acquire().await?;
+        if retry_count == 0 {
+            run.statistics.lock().send_delay.record((run.start_time + upload.offset).elapsed());
+        }
+        let retry_after = match send_file(run, upload).await? {
+            SendOutcome::Accepted(accepted) => return Ok(Some(accepted)),
+            SendOutcome::Refused { retry_after } => retry_after,
+        };
+        drop(permit);
+        run.statistics.lock().refusal_count += 1;
+        if retry_count < run.arguments.max_retries {
+            sleep(retry_after.mul_f64(1.0 + rand::random::<f64>())).await;
+        }
+    }
+    Ok(None)
+}
+
+/// Moves the work on a large file off the runtime's threads, which time the other uploads.
+async fn process_content<T: Send + 'static>(size: usize, compute: impl FnOnce() -> T + Send + 'static) -> T {
     const MAX_INLINE_SIZE: usize = 1 << 20;
-    let compute = move || function(upload.generate_content());
-    if upload.size <= MAX_INLINE_SIZE {
+    if size <= MAX_INLINE_SIZE {
         return compute();
     }
     tokio::task::spawn_blocking(compute).await.expect("generating and hashing content does not panic")
 }
 
-async fn upload_and_verify(
-    run: &Run,
-    upload: PlannedUpload,
-    class: UploadClass,
-    file_id: FileId,
-    sha256: Hash,
-) -> Result<()> {
-    let mut retry_count = 0;
-    while let Some(retry_after) = send_file(run, upload).await? {
-        run.statistics.lock().refusal_count += 1;
-        if retry_count == run.arguments.max_retries {
-            run.statistics.lock().abandoned_count += 1;
-            return Ok(());
-        }
-        retry_count += 1;
-        sleep(retry_after.mul_f64(1.0 + rand::random::<f64>())).await;
-    }
-    let receipt = run.verifier.verify_json(&wait_for_receipt(run, upload, file_id).await?)?;
-    let entry = receipt.entry();
-    let expected = (file_id, sha256, upload.size as u64, run.cluster.clients[upload.client_index].account_id);
-    ensure!((entry.file_id, entry.sha256, entry.size, entry.account_id) == expected, "the receipt is for {entry:?}");
-    let file = SavedFile { upload, file_id, receipt_offset: run.start_time.elapsed() };
-    run.statistics.lock().record_receipt(file, class, &receipt)
-}
-
-/// Returns the delay that the gateway asks for if it refuses the file.
-async fn send_file(run: &Run, upload: PlannedUpload) -> Result<Option<Duration>> {
-    let _permit = run.send_permits.acquire().await?;
-    let url = format!("{}/v1/files?wait=false", run.cluster.gateways[upload.gateway_index].url);
-    let request = run.http.post(url).bearer_auth(&run.cluster.clients[upload.client_index].token);
-    let request = request.body(run_on_content(upload, |content| content).await);
+async fn send_file(run: &Run, upload: PlannedUpload) -> Result<SendOutcome> {
+    let PlannedUpload { gateway_index, client_index, size, .. } = upload;
+    let content = Bytes::from(process_content(size, move || upload.generate_content()).await);
+    let url = format!("{}/v1/files?wait=false", run.cluster.gateways[gateway_index].url);
+    let request = run.http.post(url).bearer_auth(&run.cluster.clients[client_index].token).body(content.clone());
     let send_time = Instant::now();
     let response = match request.send().await {
         Ok(response) => response,
         // A server that refuses before it has read the body resets the connection.
-        Err(error) if !error.is_connect() => return Ok(Some(Duration::from_secs(1))),
+        Err(error) if !error.is_connect() => return Ok(SendOutcome::Refused { retry_after: Duration::from_secs(1) }),
         Err(error) => return Err(error.into()),
     };
     let (status, retry_after) = (response.status(), response.headers().get(RETRY_AFTER).cloned());
     let body = response.text().await.unwrap_or_default();
     match status {
-        StatusCode::ACCEPTED | StatusCode::CREATED => Ok(None),
+        StatusCode::ACCEPTED | StatusCode::CREATED => {
+            let hash_content = move || (blake3::hash(&content).into(), Hash(Sha256::digest(&content).into()));
+            let (file_id, sha256) = process_content(size, hash_content).await;
+            Ok(SendOutcome::Accepted(AcceptedUpload {
+                file_id,
+                gateway_index,
+                client_index,
+                sha256,
+                size: size as u64,
+            }))
+        }
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
             run.statistics.lock().refusal_latency.record(send_time.elapsed());
-            let seconds = retry_after.context("the refusal has no Retry-After")?.to_str()?.parse()?;
-            Ok(Some(Duration::from_secs(seconds)))
+            let seconds = retry_after.context("a refusal has no Retry-After")?.to_str()?.parse()?;
+            Ok(SendOutcome::Refused { retry_after: Duration::from_secs(seconds) })
         }
-        _ => bail!("the upload got status {status}: {body}"),
+        _ => bail!("the upload of file {} got status {status}: {body}", blake3::hash(&content)),
     }
 }
 
-/// Far more uploads are pending than one process has ports, so only the oldest hold a long poll. An overdue upload
-/// gives up its connection and polls instead. Both can only add to the measured time.
-async fn wait_for_receipt(run: &Run, upload: PlannedUpload, file_id: FileId) -> Result<Bytes> {
-    let interval = run.cluster.block_interval();
-    let overdue_time = run.start_time + upload.offset + interval * (run.cluster.confirmation_depth as u32 + 4);
-    let mut permit = run.wait_permits.acquire().await?;
-    loop {
-        let wait_ms = overdue_time.saturating_duration_since(Instant::now()).as_millis().min(50_000);
-        let gateway_url = &run.cluster.gateways[upload.gateway_index].url;
-        let url = format!("{gateway_url}/v1/files/{file_id}/receipt?wait_ms={wait_ms}");
-        let response = run.http.get(url).send().await?;
-        match (response.status(), response.bytes().await?) {
-            (StatusCode::OK, body) => return Ok(body),
-            (StatusCode::ACCEPTED, _) if wait_ms > 0 => continue,
-            (StatusCode::ACCEPTED | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _) => {}
-            (status, body) => bail!("the receipt request got status {status}: {}", String::from_utf8_lossy(&body)),
-        }
-        drop(permit);
-        sleep(interval / 10).await;
-        permit = run.query_permits.acquire().await?;
-    }
+/// Returns the receipt of `upload`, and the time of its arrival from the start of the run.
+pub async fn fetch_verified_receipt(
+    run: &Arc<Run>,
+    upload: AcceptedUpload,
+    deadline: Instant,
+) -> Result<(Receipt, Duration)> {
+    let fetch_receipt = async {
+        let result = timeout_at(deadline, run.fetchers[upload.gateway_index].wait_for_receipt(upload.file_id)).await;
+        let (json, connection_permit) = result.context("no receipt before the timeout")??;
+        let receipt_offset = run.start_time.elapsed();
+        let _queue_permit = run.verification_permits.acquire().await?;
+        drop(connection_permit);
+        let ((sender, receiver), shared_run) = (oneshot::channel(), run.clone());
+        run.verification_pool.spawn_fifo(move || drop(sender.send(shared_run.verifier.verify_json(&json))));
+        let receipt = receiver.await??;
+        let entry = receipt.entry();
+        let expected =
+            (upload.file_id, upload.sha256, upload.size, run.cluster.clients[upload.client_index].account_id);
+        ensure!(
+            (entry.file_id, entry.sha256, entry.size, entry.account_id) == expected,
+            "the receipt is for {entry:?}"
+        );
+        Ok((receipt, receipt_offset))
+    };
+    fetch_receipt.await.with_context(|| format!("file {}", upload.file_id))
 }

@@ -18,9 +18,14 @@ pub struct NodeStatus {
     pub finalized_height: Height,
 }
 
+/// Requests `url`. An error status is an error.
+pub async fn get_response(http: &reqwest::Client, url: String) -> reqwest::Result<reqwest::Response> {
+    http.get(url).timeout(REQUEST_TIMEOUT).send().await?.error_for_status()
+}
+
 /// Fetches `url` and parses its JSON body.
 pub async fn get_json<T: DeserializeOwned>(http: &reqwest::Client, url: String) -> reqwest::Result<T> {
-    http.get(url).timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?.json().await
+    get_response(http, url).await?.json().await
 }
 
 /// Fetches the status of `node`.

@@ -9,6 +9,7 @@ mod founders;
 mod harness;
 mod history;
 mod honest_operators;
+mod hosts;
 mod integrator;
 mod load;
 mod lost_quorum;

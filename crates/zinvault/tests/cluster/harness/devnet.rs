@@ -27,7 +27,7 @@ pub struct Devnet {
 }
 
 /// Networks run in real time, so only one runs for every two cores. Each slot has its own ports.
-fn acquire_slot() -> (usize, File) {
+pub fn acquire_slot() -> (usize, File) {
     let slot_count = std::thread::available_parallelism().unwrap().get().div_ceil(2).min(16);
     loop {
         for slot in 0..slot_count {
@@ -135,7 +135,8 @@ impl Devnet {
     }
 }
 
-fn start_network(processes: &mut ProcessSet, directory: &TempDir, options: &str) -> Cluster {
+/// Runs `zinvault devnet` on `directory` with `options`, and waits until it is ready.
+pub fn start_network(processes: &mut ProcessSet, directory: &TempDir, options: &str) -> Cluster {
     let cluster_file = directory.path().join("cluster.json");
     zinvault_store::durable::remove_optional_file(&cluster_file).unwrap();
     let command = [env!("CARGO_BIN_EXE_zinvault"), "devnet", "--data-dir", directory.path().to_str().unwrap()];

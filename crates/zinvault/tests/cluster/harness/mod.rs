@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-pub use devnet::Devnet;
+pub use devnet::{Devnet, acquire_slot, start_network};
 use serde_json::Value;
 
 /// Generates `size` bytes that differ for each `seed`.
