@@ -125,13 +125,17 @@ fn main() {
     let compare =
         |operation: &str, kernel: &str| rates[&format!("{operation}/{kernel}")] / rates[&format!("{operation}/peer")];
     let kernel = Kernel::detect().name();
-    let kernel_ratios: BTreeMap<_, _> =
-        Kernel::list_supported().iter().map(|kernel| (kernel.name(), compare("encode", kernel.name()))).collect();
+    let compare_kernels = |operation: &str, suffix: &str| -> BTreeMap<_, _> {
+        let names = Kernel::list_supported().iter().map(Kernel::name);
+        names.map(|name| (name, compare(operation, &format!("{name}{suffix}")))).collect()
+    };
     let report = serde_json::json!({
         "kernel": kernel,
         "encode_ratio": compare("encode", kernel),
         "decode_ratio": compare("decode", kernel),
-        "encode_ratio_by_kernel": kernel_ratios,
+        "encode_ratio_by_kernel": compare_kernels("encode", ""),
+        "decode_ratio_by_kernel": compare_kernels("decode", ""),
+        "small_file_decode_ratio_by_kernel": compare_kernels("decode", "/1-kib-files"),
         "small_file_encode_ratio": compare("encode", &format!("{kernel}/1-kib-files")),
         "speedup_on_8_threads": rates[&format!("encode/threads-{SCALING_THREAD_COUNT}")] / rates["encode/threads-1"],
         "chunk_proof_verify_us": CHUNK_LENGTH as f64 / rates["verify-chunk-proof"],

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Hash;
+use crate::batch_hash::hash_each;
 
 const PARENT_KEY: &[u8; 32] = b"zinvault/v1/merkle-parent-node\0\0";
 
@@ -25,6 +26,15 @@ pub fn compute_root(leaves: impl IntoIterator<Item = Hash>) -> Hash {
     let mut accumulator = Accumulator::default();
     leaves.into_iter().for_each(|leaf| accumulator.push(leaf));
     accumulator.compute_root()
+}
+
+/// Computes the root of each complete subtree of `2^level` of `leaves`, with one parent node per vector lane.
+pub fn compute_subtree_roots(leaves: &[Hash], level: u32) -> Vec<Hash> {
+    let mut nodes: Vec<[u8; 32]> = leaves.iter().map(|leaf| leaf.0).collect();
+    for _ in 0..level {
+        nodes = hash_each::<64>(PARENT_KEY, nodes.as_flattened().as_chunks().0);
+    }
+    nodes.into_iter().map(Hash).collect()
 }
 
 /// Computes the root that `path` leads to, or `None` if `path` has the wrong length for `index` and `leaf_count`.
@@ -279,5 +289,15 @@ mod tests {
     fn accumulator_with_wrong_peak_count_is_rejected() {
         let bytes = borsh::to_vec(&(3u64, vec![Hash::ZERO])).unwrap();
         assert!(borsh::from_slice::<Accumulator>(&bytes).is_err());
+    }
+
+    #[test]
+    fn batched_subtree_roots_equal_single_roots() {
+        let leaves: Vec<Hash> = (0..200).map(|index| Hash([index; 32])).collect();
+        for level in 0..=8 {
+            let subtrees = leaves.chunks_exact(1 << level);
+            let expected: Vec<Hash> = subtrees.map(|leaves| compute_root(leaves.iter().copied())).collect();
+            assert_eq!(compute_subtree_roots(&leaves, level), expected);
+        }
     }
 }

@@ -3,7 +3,10 @@
 //! A word `x` below the prime maps to the even square root of `x` if it has one, and otherwise to the odd square root
 //! of `-x`. The 189 words at or above the prime map to themselves. Every kernel shares this module.
 
-use crate::field::{Batch, Kernel, PRIME_OFFSET, WORD_COUNT, Word, join_limbs, split_word};
+use std::ops::Range;
+
+use crate::field::vector::{MAX_LANE_COUNT, Vector, read_rows, write_rows};
+use crate::field::{Batch, Elements, Kernel, PRIME_OFFSET, WORD_COUNT, Word, join_limbs, split_word, square_limbs};
 use crate::{CHUNK_LENGTH, Chunk};
 
 const ZERO_BATCH: Batch = [[0; 32]; WORD_COUNT];
@@ -31,17 +34,57 @@ pub(crate) fn encode_chunks(kernel: &Kernel, chunks: &mut [&mut Chunk], chunk_ke
     }
 }
 
-/// Reverses [`encode_chunks`] for one chunk. All of its words are squared in one batch.
+/// Reverses [`encode_chunks`] for one chunk. Its words are independent in this direction, so it fills the lanes alone.
 pub(crate) fn decode_chunk(kernel: &Kernel, chunk: &mut Chunk, chunk_key: &Word, rounds: u32) {
     let words: &mut Batch = chunk.as_chunks_mut().0.try_into().expect("a chunk has WORD_COUNT words");
-    let mut squares = ZERO_BATCH;
     for round in (0..rounds).rev() {
-        kernel.compute_squares(words, &mut squares);
-        for index in (1..WORD_COUNT).rev() {
-            words[index] = xor_words(&select_square(&words[index], &squares[index]), &words[index - 1]);
+        kernel.decode_batch(words);
+        words[0] = xor_words(&words[0], if round == 0 { chunk_key } else { &words[WORD_COUNT - 1] });
+    }
+}
+
+/// Reverses one round, except for the first word's feedback. Each kernel compiles it with its own target features.
+#[inline(always)]
+pub(crate) fn decode_batch<E: Elements>(words: &mut Batch) {
+    let mut first_feedback = [[0; 32]; MAX_LANE_COUNT];
+    first_feedback[1..E::LANE_COUNT].copy_from_slice(&words[..E::LANE_COUNT - 1]);
+    for start in (0..WORD_COUNT / E::LANE_COUNT).rev().map(|index| index * E::LANE_COUNT) {
+        let feedback = if start == 0 { &first_feedback[..E::LANE_COUNT] } else { &words[start - 1..][..E::LANE_COUNT] };
+        match decode_common_words::<E>(&words[start..], feedback) {
+            Some(rows) => write_rows(rows, &mut words[start..]),
+            None => decode_any_words(words, start..start + E::LANE_COUNT),
         }
-        let feedback = if round == 0 { chunk_key } else { &words[WORD_COUNT - 1] };
-        words[0] = xor_words(&select_square(&words[0], &squares[0]), feedback);
+    }
+}
+
+/// Decodes one vector of `outputs` in registers. Returns `None` if a lowest limb is so close to a multiple of 2^64 that
+/// a carry may leave it or its value may reach the prime, which happens for one random word in 2^31.
+#[inline(always)]
+fn decode_common_words<E: Elements>(outputs: &[Word], feedback: &[Word]) -> Option<[E::Vector; 4]> {
+    let limbs = E::Vector::transpose(read_rows(outputs));
+    let mut square = E::unpack_limbs(limbs).square().pack_limbs();
+    let offset = E::Vector::splat(PRIME_OFFSET);
+    if limbs[0].add(offset).has_32_bit_lane() || square[0].add(offset).has_32_bit_lane() {
+        return None;
+    }
+    // As in `negate_if`, without a borrow.
+    let mask = E::Vector::splat(0).subtract(limbs[0].keep_low_bits(1));
+    for limb in &mut square {
+        *limb = limb.xor(mask);
+    }
+    square[0] = square[0].subtract(mask.and(E::Vector::splat(PRIME_OFFSET - 1)));
+    let mut rows = E::Vector::transpose(square);
+    for (row, feedback_row) in rows.iter_mut().zip(read_rows(feedback)) {
+        *row = row.xor(feedback_row);
+    }
+    Some(rows)
+}
+
+#[cold]
+#[inline(never)]
+fn decode_any_words(words: &mut Batch, indices: Range<usize>) {
+    for index in indices.rev() {
+        words[index] = xor_words(&compute_preimage(&words[index]), words[..index].last().unwrap_or(&[0; 32]));
     }
 }
 
@@ -56,12 +99,10 @@ fn select_root(input: &Word, root: &Word, square: &Word) -> Word {
     join_limbs(negate_if(is_odd(root) == is_residue, root))
 }
 
-/// Returns the preimage of `output`, given its `square`.
-#[inline(always)]
-fn select_square(output: &Word, square: &Word) -> Word {
+fn compute_preimage(output: &Word) -> Word {
     let output = split_word(output);
     join_limbs(if is_below_prime(output) {
-        negate_if(is_odd(output), reduce_limbs(split_word(square)))
+        negate_if(is_odd(output), reduce_limbs(square_limbs(output)))
     } else {
         output
     })
@@ -168,6 +209,21 @@ mod tests {
                 assert_eq!(chunk.as_chunks().0, expected, "kernel {}", kernel.name());
                 decode_chunk(kernel, &mut chunk, &[0; 32], 1);
                 assert_eq!(chunk.as_chunks().0, plaintext, "kernel {}", kernel.name());
+            }
+        }
+    }
+
+    /// One rare word sends its whole vector to the general path, so each is also decoded among common ones.
+    #[test]
+    fn every_kernel_detects_an_edge_value_in_any_lane() {
+        let common_words: Batch = generate_bytes(3, CHUNK_LENGTH).as_chunks().0.try_into().unwrap();
+        for (value, index) in list_edge_values().iter().zip((1..WORD_COUNT).cycle()) {
+            let expected = xor_words(&convert_to_word(&decode_reference_word(value)), &common_words[index - 1]);
+            for kernel in Kernel::list_supported() {
+                let mut words = common_words;
+                words[index] = convert_to_word(value);
+                kernel.decode_batch(&mut words);
+                assert_eq!(words[index], expected, "kernel {}, value {value:x}", kernel.name());
             }
         }
     }

@@ -1,17 +1,24 @@
 //! Arithmetic modulo the prime p = 2^256 - 189 on batches of independent words, with one kernel per instruction set.
 
-// A kernel is a pair of functions that may only run on a CPU with their target features.
+// A kernel is a set of functions that may only run on a CPU with their target features.
 #![allow(unsafe_code)]
 
+#[cfg(target_arch = "x86_64")]
+mod limbs;
 mod portable;
 #[cfg(target_arch = "x86_64")]
 mod radix29;
 #[cfg(target_arch = "x86_64")]
 mod radix52;
+pub(crate) mod vector;
 #[cfg(target_arch = "x86_64")]
-mod vector;
+mod x86;
 
 use std::sync::LazyLock;
+
+use self::vector::{Vector, read_rows, write_rows};
+use crate::batch_hash::{self, LaneWords};
+use crate::sloth;
 
 /// 2^256 - p.
 pub(crate) const PRIME_OFFSET: u64 = 189;
@@ -42,6 +49,8 @@ pub struct Kernel {
     name: &'static str,
     compute_roots: unsafe fn(&Batch, usize, &mut Batch),
     compute_squares: unsafe fn(&Batch, &mut Batch),
+    decode_batch: unsafe fn(&mut Batch),
+    hash_lanes: unsafe fn(&LaneWords, &LaneWords) -> LaneWords,
 }
 
 /// Evaluates to the kernel that interleaves `$ways` values of `$elements`, or to `None` if the CPU lacks a feature.
@@ -55,8 +64,16 @@ macro_rules! detect_kernel {
         fn compute_squares(inputs: &Batch, squares: &mut Batch) {
             square_batch::<$elements>(inputs, squares);
         }
+        $(#[target_feature(enable = $feature)])*
+        fn decode_batch(words: &mut Batch) {
+            sloth::decode_batch::<$elements>(words);
+        }
+        $(#[target_feature(enable = $feature)])*
+        fn hash_lanes(keys: &LaneWords, inputs: &LaneWords) -> LaneWords {
+            batch_hash::hash_lanes(keys, inputs)
+        }
         let is_supported = true $(&& std::arch::is_x86_feature_detected!($feature))*;
-        is_supported.then_some(Kernel { name: $name, compute_roots, compute_squares })
+        is_supported.then_some(Kernel { name: $name, compute_roots, compute_squares, decode_batch, hash_lanes })
     }};
 }
 
@@ -65,9 +82,9 @@ static SUPPORTED_KERNELS: LazyLock<Vec<Kernel>> = LazyLock::new(|| {
         #[cfg(target_arch = "x86_64")]
         detect_kernel!("avx512-ifma", radix52::Radix52, 4, "avx512f", "avx512dq", "avx512ifma"),
         #[cfg(target_arch = "x86_64")]
-        detect_kernel!("avx512", radix29::Radix29<vector::Avx512>, 2, "avx512f"),
+        detect_kernel!("avx512", radix29::Radix29<x86::Avx512>, 2, "avx512f"),
         #[cfg(target_arch = "x86_64")]
-        detect_kernel!("avx2", radix29::Radix29<vector::Avx2>, 2, "avx2"),
+        detect_kernel!("avx2", radix29::Radix29<x86::Avx2>, 2, "avx2"),
         detect_kernel!("portable", portable::Radix64, 4),
     ];
     kernels.into_iter().flatten().collect()
@@ -100,20 +117,53 @@ impl Kernel {
         // SAFETY: As in `compute_roots`.
         unsafe { (self.compute_squares)(inputs, squares) }
     }
+
+    /// Runs [`sloth::decode_batch`].
+    pub(crate) fn decode_batch(&self, words: &mut Batch) {
+        // SAFETY: As in `compute_roots`.
+        unsafe { (self.decode_batch)(words) }
+    }
+
+    /// Runs [`batch_hash::hash_lanes`].
+    pub(crate) fn hash_lanes(&self, keys: &LaneWords, inputs: &LaneWords) -> LaneWords {
+        // SAFETY: As in `compute_roots`.
+        unsafe { (self.hash_lanes)(keys, inputs) }
+    }
 }
 
-/// `LANE_COUNT` field elements in one representation.
+/// Squares one value with the portable arithmetic.
+pub(crate) fn square_limbs(limbs: [u64; 4]) -> [u64; 4] {
+    portable::Radix64::unpack_limbs(limbs).square().normalize_limbs().pack_limbs()
+}
+
+/// One field element for each lane of a vector, in one representation.
 ///
 /// All methods are `inline(always)` and free of closures, so that they compile with their kernel's target features.
-trait Elements: Copy {
-    const LANE_COUNT: usize;
+pub(crate) trait Elements: Copy {
+    type Vector: Vector;
+    const LANE_COUNT: usize = Self::Vector::LANE_COUNT;
 
-    /// Loads the first `LANE_COUNT` of `words`.
-    fn load(words: &[Word]) -> Self;
-    /// Overwrites the first `LANE_COUNT` of `words` with values congruent to the elements.
-    fn store(self, words: &mut [Word]);
+    /// Converts from four 64-bit limbs.
+    fn unpack_limbs(limbs: [Self::Vector; 4]) -> Self;
+    /// Converts to the 64-bit limbs of congruent values. Unless the limbs are normalized, a lane whose lowest limb is
+    /// below 2^31 may have lost a carry.
+    fn pack_limbs(self) -> [Self::Vector; 4];
+    /// Propagates all carries.
+    fn normalize_limbs(self) -> Self;
     fn square(self) -> Self;
     fn multiply(self, other: Self) -> Self;
+
+    /// Loads the first `LANE_COUNT` of `words`.
+    #[inline(always)]
+    fn load(words: &[Word]) -> Self {
+        Self::unpack_limbs(Vector::transpose(read_rows(words)))
+    }
+
+    /// Overwrites the first `LANE_COUNT` of `words` with values congruent to the elements.
+    #[inline(always)]
+    fn store(self, words: &mut [Word]) {
+        write_rows(Vector::transpose(self.normalize_limbs().pack_limbs()), words);
+    }
 }
 
 /// Repeats `$body` with `$index` bound to each value. Limbs stay in registers only if all their indices are constant.
@@ -125,7 +175,7 @@ macro_rules! unroll {
         })*
     };
 }
-use unroll;
+pub(crate) use unroll;
 
 /// An addition chain for (p + 1) / 4 = 2^254 - 47, which in binary is 248 ones followed by 010001.
 ///

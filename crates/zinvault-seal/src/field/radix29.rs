@@ -1,7 +1,8 @@
 //! Field elements in nine 29-bit limbs each, for vector units whose multiplier takes 32 bits.
 
-use super::vector::{Vector, fold_top_limb, load_limbs, propagate_carries, store_limbs};
-use super::{Elements, PRIME_OFFSET, Word, unroll};
+use super::limbs::{fold_top_limb, pack_limbs, propagate_carries, reduce_top_limb, unpack_limbs};
+use super::vector::Vector;
+use super::{Elements, PRIME_OFFSET, unroll};
 
 const LIMB_BITS: usize = 29;
 const LIMB_COUNT: usize = 9;
@@ -13,17 +14,23 @@ const FOLD_FACTOR: u64 = PRIME_OFFSET << (LIMB_COUNT * LIMB_BITS - 256);
 pub(super) struct Radix29<V>([V; LIMB_COUNT]);
 
 impl<V: Vector> Elements for Radix29<V> {
-    const LANE_COUNT: usize = V::LANE_COUNT;
+    type Vector = V;
 
     #[inline(always)]
-    fn load(words: &[Word]) -> Self {
-        Self(load_limbs(words, LIMB_BITS))
+    fn unpack_limbs(limbs: [V; 4]) -> Self {
+        Self(unpack_limbs(limbs, LIMB_BITS))
     }
 
     #[inline(always)]
-    fn store(mut self, words: &mut [Word]) {
+    fn pack_limbs(self) -> [V; 4] {
+        pack_limbs(self.0, LIMB_BITS)
+    }
+
+    #[inline(always)]
+    fn normalize_limbs(mut self) -> Self {
         propagate_carries(&mut self.0, LIMB_BITS);
-        store_limbs(self.0, LIMB_BITS, words);
+        reduce_top_limb(&mut self.0, LIMB_BITS);
+        self
     }
 
     #[inline(always)]

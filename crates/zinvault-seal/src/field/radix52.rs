@@ -1,7 +1,9 @@
 //! Eight field elements in five 52-bit limbs each, for AVX-512 IFMA.
 
-use super::vector::{Avx512, Vector, load_limbs, store_limbs};
-use super::{Elements, PRIME_OFFSET, Word, unroll};
+use super::limbs::{fold_top_limb, pack_limbs, reduce_top_limb, unpack_limbs};
+use super::vector::Vector;
+use super::x86::Avx512;
+use super::{Elements, PRIME_OFFSET, unroll};
 
 const LIMB_BITS: usize = 52;
 const TOP_LIMB_BITS: usize = 256 - 4 * LIMB_BITS;
@@ -13,20 +15,36 @@ const FOLD_FACTOR: u64 = PRIME_OFFSET << (5 * LIMB_BITS - 256);
 #[derive(Clone, Copy)]
 pub(super) struct Radix52([Avx512; 5]);
 
-impl Elements for Radix52 {
-    const LANE_COUNT: usize = Avx512::LANE_COUNT;
-
+impl Radix52 {
     #[inline(always)]
-    fn load(words: &[Word]) -> Self {
-        Self(load_limbs(words, LIMB_BITS))
-    }
-
-    #[inline(always)]
-    fn store(mut self, words: &mut [Word]) {
+    fn mask_limbs(mut self) -> [Avx512; 5] {
         for limb in &mut self.0[..4] {
             *limb = limb.keep_low_bits(LIMB_BITS);
         }
-        store_limbs(self.0, LIMB_BITS, words);
+        self.0
+    }
+}
+
+impl Elements for Radix52 {
+    type Vector = Avx512;
+
+    #[inline(always)]
+    fn unpack_limbs(limbs: [Avx512; 4]) -> Self {
+        Self(unpack_limbs(limbs, LIMB_BITS))
+    }
+
+    #[inline(always)]
+    fn pack_limbs(self) -> [Avx512; 4] {
+        let mut limbs = self.mask_limbs();
+        fold_top_limb(&mut limbs, LIMB_BITS);
+        pack_limbs(limbs, LIMB_BITS)
+    }
+
+    #[inline(always)]
+    fn normalize_limbs(self) -> Self {
+        let mut limbs = self.mask_limbs();
+        reduce_top_limb(&mut limbs, LIMB_BITS);
+        Self(limbs)
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! x86 vectors of 64-bit lanes, and conversion between words and limbs with one word per lane.
+//! x86 vectors of 64-bit lanes.
 //!
 //! # Safety
 //!
@@ -7,31 +7,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{PRIME_OFFSET, Word};
-
-pub(super) trait Vector: Copy {
-    const LANE_COUNT: usize;
-
-    fn splat(value: u64) -> Self;
-    /// Reads the first `8 * LANE_COUNT` of `bytes`.
-    fn read(bytes: &[u8]) -> Self;
-    /// Overwrites the first `8 * LANE_COUNT` of `bytes`.
-    fn write(self, bytes: &mut [u8]);
-    fn add(self, other: Self) -> Self;
-    fn and(self, other: Self) -> Self;
-    fn or(self, other: Self) -> Self;
-    fn shift_left(self, bit_count: usize) -> Self;
-    fn shift_right(self, bit_count: usize) -> Self;
-    /// Returns the 64-bit products of the low 32 bits.
-    fn multiply_32(self, other: Self) -> Self;
-    /// Transposes the 4 x 4 matrix in each 256-bit part of `rows`.
-    fn transpose(rows: [Self; 4]) -> [Self; 4];
-
-    #[inline(always)]
-    fn keep_low_bits(self, bit_count: usize) -> Self {
-        self.and(Self::splat((1 << bit_count) - 1))
-    }
-}
+use super::vector::Vector;
 
 /// Defines methods that consist of intrinsics. See the module's safety section.
 macro_rules! wrap_intrinsics {
@@ -81,6 +57,11 @@ impl Vector for Avx2 {
         fn add(self, other: Self) -> Self { Self(_mm256_add_epi64(self.0, other.0)) }
         fn and(self, other: Self) -> Self { Self(_mm256_and_si256(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm256_or_si256(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm256_xor_si256(self.0, other.0)) }
+        fn subtract(self, other: Self) -> Self { Self(_mm256_sub_epi64(self.0, other.0)) }
+        fn has_32_bit_lane(self) -> bool {
+            _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi32(self.0, _mm256_setzero_si256()))) != 0
+        }
         fn multiply_32(self, other: Self) -> Self { Self(multiply_32_avx2(self.0, other.0)) }
         fn shift_left(self, bit_count: usize) -> Self {
             Self(_mm256_sllv_epi64(self.0, Self::splat(bit_count as u64).0))
@@ -114,6 +95,9 @@ impl Vector for Avx512 {
         fn add(self, other: Self) -> Self { Self(_mm512_add_epi64(self.0, other.0)) }
         fn and(self, other: Self) -> Self { Self(_mm512_and_si512(self.0, other.0)) }
         fn or(self, other: Self) -> Self { Self(_mm512_or_si512(self.0, other.0)) }
+        fn xor(self, other: Self) -> Self { Self(_mm512_xor_si512(self.0, other.0)) }
+        fn subtract(self, other: Self) -> Self { Self(_mm512_sub_epi64(self.0, other.0)) }
+        fn has_32_bit_lane(self) -> bool { _mm512_cmplt_epu64_mask(self.0, Self::splat(1 << 32).0) != 0 }
         fn multiply_32(self, other: Self) -> Self { Self(multiply_32_avx512(self.0, other.0)) }
         fn shift_left(self, bit_count: usize) -> Self {
             Self(_mm512_sllv_epi64(self.0, Self::splat(bit_count as u64).0))
@@ -146,65 +130,5 @@ impl Avx512 {
             Self(_mm512_madd52hi_epu64(self.0, left.0, right.0))
         }
         pub(super) fn multiply_64(self, other: Self) -> Self { Self(_mm512_mullo_epi64(self.0, other.0)) }
-    }
-}
-
-/// Splits the first `V::LANE_COUNT` of `words` into limbs of `limb_bits` bits.
-#[inline(always)]
-pub(super) fn load_limbs<V: Vector, const LIMB_COUNT: usize>(words: &[Word], limb_bits: usize) -> [V; LIMB_COUNT] {
-    let mut rows = [V::splat(0); 4];
-    for (index, row) in rows.iter_mut().enumerate() {
-        *row = V::read(&words.as_flattened()[index * size_of::<V>()..]);
-    }
-    let columns = V::transpose(rows);
-    let mut limbs = [V::splat(0); LIMB_COUNT];
-    for (index, limb) in limbs.iter_mut().enumerate() {
-        let (column, shift) = (index * limb_bits / 64, index * limb_bits % 64);
-        *limb = columns[column].shift_right(shift);
-        if shift + limb_bits > 64 && column < 3 {
-            *limb = limb.or(columns[column + 1].shift_left(64 - shift));
-        }
-        *limb = limb.keep_low_bits(limb_bits);
-    }
-    limbs
-}
-
-/// Reverses [`load_limbs`]. All limbs but the last must fit `limb_bits`, and the value must be below 1.5 * 2^256.
-#[inline(always)]
-pub(super) fn store_limbs<V: Vector, const LIMB_COUNT: usize>(
-    mut limbs: [V; LIMB_COUNT],
-    limb_bits: usize,
-    words: &mut [Word],
-) {
-    fold_top_limb(&mut limbs, limb_bits);
-    propagate_carries(&mut limbs, limb_bits);
-    let mut columns = [V::splat(0); 4];
-    for (index, limb) in limbs.iter().enumerate() {
-        let (column, shift) = (index * limb_bits / 64, index * limb_bits % 64);
-        columns[column] = columns[column].or(limb.shift_left(shift));
-        if shift + limb_bits > 64 && column < 3 {
-            columns[column + 1] = limb.shift_right(64 - shift);
-        }
-    }
-    for (index, row) in V::transpose(columns).iter().enumerate() {
-        row.write(&mut words.as_flattened_mut()[index * size_of::<V>()..]);
-    }
-}
-
-/// Moves the bits from 2^256 on, at most 32 of them, from the last limb into the first, using 2^256 = 189 (mod p).
-#[inline(always)]
-pub(super) fn fold_top_limb<V: Vector, const LIMB_COUNT: usize>(limbs: &mut [V; LIMB_COUNT], limb_bits: usize) {
-    let top = LIMB_COUNT - 1;
-    let top_bits = 256 - top * limb_bits;
-    limbs[0] = limbs[0].add(limbs[top].shift_right(top_bits).multiply_32(V::splat(PRIME_OFFSET)));
-    limbs[top] = limbs[top].keep_low_bits(top_bits);
-}
-
-/// Makes all limbs but the last fit `limb_bits`, without changing the value.
-#[inline(always)]
-pub(super) fn propagate_carries<V: Vector>(limbs: &mut [V], limb_bits: usize) {
-    for index in 1..limbs.len() {
-        limbs[index] = limbs[index].add(limbs[index - 1].shift_right(limb_bits));
-        limbs[index - 1] = limbs[index - 1].keep_low_bits(limb_bits);
     }
 }
