@@ -117,7 +117,7 @@ fn lock_setting(setting: &str, path: &Path) -> Result<File> {
     zinvault_fs::lock_path(path).with_context(|| format!("cannot lock {setting} {}", path.display()))
 }
 
-fn build_network_config(config: &NodeConfig, genesis: &Genesis, network_id: NetworkId) -> NetworkConfig {
+pub(crate) fn build_network_config(config: &NodeConfig, genesis: &Genesis, network_id: NetworkId) -> NetworkConfig {
     NetworkConfig {
         network_id,
         listen_address: config.p2p.listen,

@@ -15,6 +15,8 @@ mod pool;
 mod refresh;
 mod round;
 mod stall_monitor;
+#[cfg(any(test, feature = "test-utils"))]
+pub(crate) mod test_utils;
 #[cfg(test)]
 mod tests;
 mod work_unit;

@@ -1,80 +1,30 @@
 //! Runs copy jobs on real stores, for forks that a test chain builds.
 
-use std::net::TcpListener;
-
-use tokio::sync::mpsc;
-use zinvault_consensus::duties::sealing::plan_copy_tasks;
-use zinvault_consensus::{ChainBlock, ChainPoint, ChainView};
-use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::chunk_proof::ReplicaVersion;
-use zinvault_ledger::test_utils::{TestChain, build_genesis, derive_account_id};
 use zinvault_seal::Hash;
 use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH};
 
-use super::copy_job::{CopyJob, Progress};
+use super::copy_job::Progress;
 use super::plaintext::restore_orphaned_files;
+use super::test_utils::SealerFixture;
 use super::*;
-use crate::Node;
-use crate::config::NodeConfig;
 
-struct Fixture {
-    chain: TestChain,
-    volume_id: VolumeId,
-    sealer: Arc<Sealer>,
-    _resources: (Node, TcpListener, tempfile::TempDir),
+fn start_fixture() -> SealerFixture {
+    SealerFixture::start(Parameters { min_delay_ms: 60_000, ..Parameters::dev() }, 4)
 }
 
-impl Fixture {
-    /// Starts a node that never becomes synced, because all operators' addresses lead to a socket that is never read.
-    fn start() -> Self {
-        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut genesis = build_genesis(Parameters { min_delay_ms: 60_000, ..Parameters::dev() }, 4, 1);
-        for founder in &mut genesis.founders {
-            founder.profile.p2p_address = listener.local_addr().unwrap().to_string();
-        }
-        let mut chain = TestChain::from_genesis(genesis);
-        chain.run_until(State::is_idle);
-        let volume_id = chain.find_writable_volume().unwrap();
-        let operator_id = chain.state.get_volume(volume_id).unwrap().holder_ids()[0];
-
-        let config = format!(
-            "genesis = 'genesis.json'\nkey_file = 'node.key'\ndata_dir = 'data'\noperator_id = '{operator_id}'\n\
-             http_listen = '127.0.0.1:0'\n[p2p]\nlisten = '127.0.0.1:0'\n"
-        );
-        std::fs::write(directory.path().join("node.toml"), config).unwrap();
-        std::fs::write(directory.path().join("genesis.json"), chain.genesis.to_json()).unwrap();
-        crate::keys::generate_node_key(&directory.path().join("node.key")).unwrap();
-        let node = Node::start(NodeConfig::read_file(&directory.path().join("node.toml")).unwrap()).unwrap();
-        let sealer = Sealer::new(node.context(), operator_id).unwrap();
-        Self { chain, volume_id, sealer, _resources: (node, listener, directory) }
-    }
-
+impl SealerFixture {
     /// Stages a file of `size` bytes and returns its deal batch.
     fn stage_upload(&mut self, size: usize) -> VerifiedBatch {
-        let content: Vec<u8> = (0..size).map(|offset| (offset % 251) as u8).collect();
-        let batch = self.chain.build_upload(derive_account_id(0), self.volume_id, &content);
-        let Batch::Deals(deal_batch) = batch.batch() else { panic!("expected a deal batch") };
-        let staging = &self.sealer.context.staging;
-        let mut writer = staging.create_large_file(deal_batch.deals[0].deal).unwrap();
-        writer.append(&content).unwrap();
-        staging.add_large_file(writer.verify().unwrap()).unwrap();
-        batch
+        self.stage_content(&(0..size).map(|offset| (offset % 251) as u8).collect::<Vec<_>>())
     }
 
     /// Runs the job for a child of the tip that records `uploads`. Returns its last report and the chunks it sealed.
     async fn seal_fork(&self, uploads: &[&VerifiedBatch], challenge: Hash) -> (Progress, anyhow::Result<u64>) {
-        let built = self.chain.build_block(self.chain.run_lottery(), uploads.iter().copied().cloned().collect());
-        let block = ChainBlock::new(Arc::new(built.block), built.batches, built.applied);
-        let state = block.state().clone();
-        let tip = ChainPoint { block: block.to_ref(), signed_header: None, state: state.clone() };
-        let node_view = ChainView::clone(&self.sealer.context.chain.get_view());
-        let view = Arc::new(ChainView { tip, challenge, recent_blocks: vec![block], ..node_view });
-        let task = plan_copy_tasks(&state, &self.sealer.operator_id).remove(0);
-        let (progress_sender, mut progress_receiver) = mpsc::channel(64);
-        let (sealer, cancellation) = (self.sealer.clone(), Default::default());
-        let previous_bytes = sealer.sealed_bytes.get();
-        let result = CopyJob { sealer, view, task, is_retry: false, cancellation, progress_sender }.run().await;
-        let progress = std::iter::from_fn(|| progress_receiver.try_recv().ok()).last().unwrap();
+        let previous_bytes = self.sealer.sealed_bytes.get();
+        let (progress, result) = self.run_copy_job(self.build_view(uploads, challenge)).await;
+        let progress = progress.unwrap();
         self.assert_provable(&progress, challenge);
         (progress, result.map(|_| (self.sealer.sealed_bytes.get() - previous_bytes) / 1024))
     }
@@ -100,7 +50,7 @@ impl Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reorg_seals_only_the_segments_with_tickets_again() {
-    let mut fixture = Fixture::start();
+    let mut fixture = start_fixture();
     let [empty, small, large] = [0, 20_000, 3 * SEGMENT_LENGTH + 1].map(|size| fixture.stage_upload(size));
     let (first, sealed_count) = fixture.seal_fork(&[&empty, &small, &large], Hash([1; 32])).await;
     assert_eq!(sealed_count.unwrap(), first.version.chunk_count());
@@ -123,7 +73,7 @@ async fn a_reorg_seals_only_the_segments_with_tickets_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_files_before_a_damaged_staged_file_are_committed() {
-    let mut fixture = Fixture::start();
+    let mut fixture = start_fixture();
     let damaged = fixture.stage_upload(30_000);
     let staging_directory = fixture.sealer.context.config.data_dir.join("staging");
     let path = std::fs::read_dir(staging_directory).unwrap().next().unwrap().unwrap().path();
@@ -140,14 +90,13 @@ async fn the_files_before_a_damaged_staged_file_are_committed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sealed_file_leaves_staging_and_returns_if_a_reorg_drops_its_deal() {
-    let mut fixture = Fixture::start();
+    let mut fixture = start_fixture();
     let [kept, dropped] = [1000, 20_000].map(|size| fixture.stage_upload(size));
     let (sealer, volume_id) = (&fixture.sealer, fixture.volume_id);
     let restore_files = |uploads: &[&VerifiedBatch], min_expiry_height| {
-        let built = fixture.chain.build_block(fixture.chain.run_lottery(), uploads.iter().copied().cloned().collect());
-        let block = ChainBlock::new(Arc::new(built.block), built.batches, built.applied);
+        let view = fixture.build_view(uploads, Hash::ZERO);
         let stored = sealer.context.replicas.get_volume(volume_id).unwrap().unwrap();
-        restore_orphaned_files(sealer, stored.versions(), block.state().get_volume(volume_id), min_expiry_height)
+        restore_orphaned_files(sealer, stored.versions(), view.tip.state.get_volume(volume_id), min_expiry_height)
             .unwrap();
         sealer.context.staging.get_staged_bytes()
     };

@@ -1,0 +1,126 @@
+//! Runs a node's copy jobs on real stores, for blocks that a test chain builds. Tests and benchmarks share it.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+use zinvault_consensus::duties::sealing::plan_copy_tasks;
+use zinvault_consensus::{ChainBlock, ChainPoint, ChainView};
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::{TestChain, build_genesis, derive_account_id};
+use zinvault_net::{Network, NetworkConfig};
+use zinvault_seal::Hash;
+use zinvault_store::replica::{ReplicaStore, StoredVersion};
+
+use super::Sealer;
+use super::copy_job::{CopyJob, Progress};
+use crate::Node;
+use crate::config::NodeConfig;
+use crate::node::build_network_config;
+use crate::transfer::serve_volumes;
+
+/// One holder of an empty volume.
+pub struct SealerFixture {
+    pub(super) chain: TestChain,
+    pub volume_id: VolumeId,
+    pub(super) sealer: Arc<Sealer>,
+    _resources: (Node, TcpListener, TempDir),
+}
+
+impl SealerFixture {
+    /// Starts a node that never becomes synced, because all operators' addresses lead to a socket that is never read.
+    pub fn start(parameters: Parameters, sealing_thread_count: usize) -> Self {
+        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut genesis = build_genesis(parameters, 4, 1);
+        for founder in &mut genesis.founders {
+            founder.profile.p2p_address = listener.local_addr().unwrap().to_string();
+        }
+        let mut chain = TestChain::from_genesis(genesis);
+        chain.run_until(State::is_idle);
+        let volume_id = chain.find_writable_volume().unwrap();
+        let operator_id = chain.state.get_volume(volume_id).unwrap().holder_ids()[0];
+
+        let config = format!(
+            "genesis = 'genesis.json'\nkey_file = 'node.key'\ndata_dir = 'data'\noperator_id = '{operator_id}'\n\
+             http_listen = '127.0.0.1:0'\n[p2p]\nlisten = '127.0.0.1:0'\n[threads]\nsealing = {sealing_thread_count}\n"
+        );
+        std::fs::write(directory.path().join("node.toml"), config).unwrap();
+        std::fs::write(directory.path().join("genesis.json"), chain.genesis.to_json()).unwrap();
+        crate::keys::generate_node_key(&directory.path().join("node.key")).unwrap();
+        let node = Node::start(NodeConfig::read_file(&directory.path().join("node.toml")).unwrap()).unwrap();
+        let sealer = Sealer::new(node.context(), operator_id).unwrap();
+        Self { chain, volume_id, sealer, _resources: (node, listener, directory) }
+    }
+
+    /// Returns the deal batch of `content` without staging it, so that a job has to fetch it as in a repair.
+    pub fn build_upload(&mut self, content: &[u8]) -> VerifiedBatch {
+        self.chain.build_upload(derive_account_id(0), self.volume_id, content)
+    }
+
+    /// Stages `content` and returns its deal batch.
+    pub fn stage_content(&mut self, content: &[u8]) -> VerifiedBatch {
+        let batch = self.build_upload(content);
+        let Batch::Deals(deal_batch) = batch.batch() else { panic!("expected a deal batch") };
+        let staging = &self.sealer.context.staging;
+        let mut writer = staging.create_large_file(deal_batch.deals[0].deal).unwrap();
+        writer.append(content).unwrap();
+        staging.add_large_file(writer.verify().unwrap()).unwrap();
+        batch
+    }
+
+    /// Has the volume's two other holders serve `replicas` over loopback, and waits until they are connected.
+    pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) {
+        let context = &self.sealer.context;
+        for holder_id in &self.chain.state.get_volume(self.volume_id).unwrap().holder_ids()[1..] {
+            let config = build_network_config(&context.config, &context.genesis, context.network_id);
+            let config = NetworkConfig { topics: Vec::new(), ..config };
+            let (network, service) = Network::start(config, self.chain.get_operator_keyring(holder_id)).unwrap();
+            context.spawn_service("co-holder network", async {
+                service.await;
+                Ok(())
+            });
+            context.spawn_service("co-holder volume server", serve_volumes(network.clone(), replicas.clone()));
+            network.set_addresses([(context.network.local_key(), context.network.listen_address().to_string())]);
+            while !context.network.is_connected(&network.local_key()) {
+                network.connect(context.network.local_key());
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        }
+    }
+
+    /// Builds the view whose tip is a child of the chain's tip that records `uploads`.
+    pub fn build_view(&self, uploads: &[&VerifiedBatch], challenge: Hash) -> Arc<ChainView> {
+        let built = self.chain.build_block(self.chain.run_lottery(), uploads.iter().copied().cloned().collect());
+        let block = ChainBlock::new(Arc::new(built.block), built.batches, built.applied);
+        let tip = ChainPoint { block: block.to_ref(), signed_header: None, state: block.state().clone() };
+        let node_view = ChainView::clone(&self.sealer.context.chain.get_view());
+        Arc::new(ChainView { tip, challenge, recent_blocks: vec![block], ..node_view })
+    }
+
+    /// Runs the job that `view` assigns, and returns the durable version.
+    pub async fn seal_volume(&self, view: Arc<ChainView>) -> Arc<StoredVersion> {
+        let (progress, result) = self.run_copy_job(view).await;
+        result.unwrap();
+        progress.unwrap().version
+    }
+
+    /// Runs the job that `view` assigns, and returns its last report with its result.
+    pub(super) async fn run_copy_job(&self, view: Arc<ChainView>) -> (Option<Progress>, anyhow::Result<u64>) {
+        let task = plan_copy_tasks(&view.tip.state, &self.sealer.operator_id).remove(0);
+        let (progress_sender, mut progress_receiver) = mpsc::channel(1);
+        let (sealer, cancellation) = (self.sealer.clone(), Default::default());
+        let receive_last_report = async {
+            let mut last_report = None;
+            while let Some(progress) = progress_receiver.recv().await {
+                last_report = Some(progress);
+            }
+            last_report
+        };
+        let job = CopyJob { sealer, view, task, is_retry: false, cancellation, progress_sender };
+        tokio::join!(receive_last_report, job.run())
+    }
+}
