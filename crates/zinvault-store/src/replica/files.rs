@@ -14,6 +14,7 @@ use zinvault_ledger::ids::VolumeId;
 
 use super::ReplicaStoreConfig;
 use super::extent::PackNumber;
+use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 /// What all volumes of a store share.
@@ -95,6 +96,13 @@ impl DataFile {
     /// Writes `bytes`, creating the file if necessary. They are durable only after [`Self::sync`].
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> StoreResult<()> {
         self.open_for_writing()?.write_all_at(bytes, offset).with_path("write", &self.path)
+    }
+
+    /// Like [`Self::write_at`], for one of many writes that `background_sync` flushes meanwhile.
+    pub fn stream_at(&self, offset: u64, bytes: &[u8], background_sync: &mut BackgroundSync) -> StoreResult<()> {
+        let file = self.open_for_writing()?;
+        file.write_all_at(bytes, offset).with_path("write", &self.path)?;
+        background_sync.record_write(&file, bytes.len()).with_path("sync", &self.path)
     }
 
     pub fn truncate(&self, length: u64) -> StoreResult<()> {

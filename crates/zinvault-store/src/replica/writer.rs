@@ -14,7 +14,8 @@ use super::files::DataFile;
 use super::log::{Durability, VolumeSlot};
 use super::version::{STRIPE_CHUNK_COUNT, StoredVersion, VersionDelta, ensure_argument};
 use super::volume::LogRecord;
-use crate::StoreResult;
+use crate::background_sync::BackgroundSync;
+use crate::{IoContext, StoreResult};
 
 /// Small appends are collected up to this length, so that a block of small files takes few system calls.
 const BUFFER_LENGTH: usize = 256 << 10;
@@ -58,6 +59,7 @@ pub struct VersionWriter {
     /// Deals that follow `delta.new_deals`, with offsets into `buffered_outboards`.
     buffered_deals: Vec<StoredDeal>,
     buffered_outboards: Vec<u8>,
+    pack_sync: BackgroundSync,
     has_written_chunks: bool,
     has_written_outboards: bool,
 }
@@ -76,6 +78,7 @@ impl VersionWriter {
             buffered_salt: Hash::ZERO,
             buffered_deals: Vec::new(),
             buffered_outboards: Vec::new(),
+            pack_sync: BackgroundSync::default(),
             has_written_chunks: false,
             has_written_outboards: false,
         }
@@ -220,7 +223,11 @@ impl VersionWriter {
         let (pack_number, chunk_count) = (self.pack_number, sealed.len() as u64);
         let pack_index = self.slot.allocator.lock().allocate_chunks(pack_number, chunk_count);
         let extent = Extent { first_position: self.delta.chunk_count(), chunk_count, pack_number, pack_index, salt };
-        self.base.files.get_pack(pack_number).write_at(extent.byte_offset(), sealed.as_flattened())?;
+        self.base.files.get_pack(pack_number).stream_at(
+            extent.byte_offset(),
+            sealed.as_flattened(),
+            &mut self.pack_sync,
+        )?;
         self.has_written_chunks = true;
         push_extent(&mut self.delta.new_extents, extent);
         Ok(())
@@ -242,7 +249,8 @@ impl VersionWriter {
     }
 
     /// Syncs the pack and the outboards concurrently, so that they share one commit of the file system's journal.
-    fn sync_data_files(&self) -> StoreResult<()> {
+    fn sync_data_files(&mut self) -> StoreResult<()> {
+        self.pack_sync.join_sync().with_path("sync", &self.base.files.get_pack(self.pack_number).path)?;
         let pack = self.has_written_chunks.then(|| self.base.files.get_pack(self.pack_number));
         let outboards = self.has_written_outboards.then(|| self.base.files.get_outboards());
         let (Some(pack), Some(outboards)) = (&pack, &outboards) else {

@@ -13,13 +13,11 @@ use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentHasher, Subtree, get_outboard_length, verify_outboard};
 
 use super::{ContentMismatch, Location, StagedFile, encode_deal_frame};
+use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 pub(super) const EXTENSION: &str = "file";
 pub(super) const PARTIAL_EXTENSION: &str = "partial";
-
-/// Bounds the dirty pages of one upload. On a journalling file system they delay the sync of every other file.
-const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
 /// Receives a large file. Its memory is the outboard, 0.4% of the file's size.
 #[derive(Debug)]
@@ -27,31 +25,33 @@ pub struct LargeFileWriter {
     deal: Deal,
     file: NamedTempFile,
     hasher: ContentHasher,
+    background_sync: BackgroundSync,
 }
 
 impl LargeFileWriter {
     pub(super) fn create(directory: &Path, deal: Deal) -> StoreResult<Self> {
         let file = super::create_unique_file(directory, PARTIAL_EXTENSION)?;
         file.as_file().write_all(&encode_deal_frame(&deal)).with_path("write", file.path())?;
-        Ok(Self { deal, file, hasher: ContentHasher::new() })
+        Ok(Self { deal, file, hasher: ContentHasher::new(), background_sync: BackgroundSync::default() })
     }
 
     /// Hashes and writes the next `bytes` of the file.
     pub fn append(&mut self, bytes: &[u8]) -> StoreResult<()> {
-        let previous_size = self.hasher.size();
         self.hasher.update(bytes);
         self.file.as_file().write_all(bytes).with_path("write", self.file.path())?;
-        if previous_size / SYNC_INTERVAL_BYTES < self.hasher.size() / SYNC_INTERVAL_BYTES {
-            self.file.as_file().sync_data().with_path("sync", self.file.path())?;
-        }
-        Ok(())
+        self.background_sync.record_write(self.file.as_file(), bytes.len()).with_path("sync", self.file.path())
     }
 
     /// Compares the appended bytes with the deal.
     pub fn verify(self) -> Result<VerifiedLargeFile, ContentMismatch> {
         let digest = self.hasher.finalize();
         super::check_digest(&digest, &self.deal)?;
-        Ok(VerifiedLargeFile { deal: self.deal, file: self.file, outboard: digest.outboard })
+        Ok(VerifiedLargeFile {
+            deal: self.deal,
+            file: self.file,
+            outboard: digest.outboard,
+            background_sync: self.background_sync,
+        })
     }
 }
 
@@ -61,10 +61,12 @@ pub struct VerifiedLargeFile {
     deal: Deal,
     file: NamedTempFile,
     outboard: Vec<u8>,
+    background_sync: BackgroundSync,
 }
 
 impl VerifiedLargeFile {
-    pub(super) fn persist(self) -> StoreResult<StagedFile> {
+    pub(super) fn persist(mut self) -> StoreResult<StagedFile> {
+        self.background_sync.join_sync().with_path("sync", self.file.path())?;
         let mut partial_file = self.file.as_file();
         let written = partial_file.write_all(&self.outboard).and_then(|()| partial_file.sync_data());
         written.with_path("write", self.file.path())?;
