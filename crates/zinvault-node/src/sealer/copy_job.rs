@@ -31,6 +31,8 @@ use crate::transfer::{SegmentRange, SegmentStream, VolumeSource};
 
 /// A long job commits this often in each sealing window, so that every block can record recent progress.
 const COMMITS_PER_WINDOW: u32 = 2;
+/// The units of about 1 MiB that a job has outstanding for each thread. They keep the pool busy during a commit.
+const UNITS_PER_THREAD: usize = 3;
 
 /// The lowest leaf hash among the tickets that a version contains.
 #[derive(Debug, Clone, Copy)]
@@ -123,7 +125,7 @@ impl CopyJob {
             Some((sealing, (units, fetched_segments)))
         };
         futures::stream::unfold((split_into_units(plan).into_iter(), fetched_segments), start_unit)
-            .buffered(self.sealer.pool.thread_count() * 3 / 2 + 1)
+            .buffered(self.sealer.pool.thread_count() * UNITS_PER_THREAD)
     }
 
     /// Appends `units` to `base` and reports each commit. What precedes an error is committed too.

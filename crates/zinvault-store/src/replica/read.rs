@@ -9,11 +9,12 @@ use std::os::unix::fs::FileExt;
 use zinvault_ledger::chunk_proof::{ChunkProof, derive_seal_key};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_seal::content::{self, ContentError, GROUP_CHUNK_COUNT, SEGMENT_CHUNK_COUNT, Subtree};
-use zinvault_seal::merkle::{self, MerkleTree};
+use zinvault_seal::merkle::MerkleTree;
 use zinvault_seal::{CHUNK_LENGTH, Chunk, ChunkRun, Hash, SealedChunk, hash_leaves, unseal_runs};
 
 use super::deals::StoredDeal;
 use super::version::{STRIPE_CHUNK_COUNT, StoredVersion};
+use super::writer::StripeHasher;
 use crate::{IoContext, StoreError, StoreResult};
 
 impl From<ContentError> for StoreError {
@@ -179,9 +180,11 @@ impl StoredVersion {
         first_position: u64,
         leaves: &[Hash],
     ) -> impl Iterator<Item = Range<u64>> {
+        let mut hasher = StripeHasher::default();
+        hasher.push_leaves(leaves);
         (first_position / STRIPE_CHUNK_COUNT..)
-            .zip(leaves.chunks(STRIPE_CHUNK_COUNT as usize))
-            .filter(|(index, leaves)| merkle::compute_root(leaves.iter().copied()) != self.stripes.get_leaf(*index))
+            .zip(hasher.finalize())
+            .filter(|(index, stripe_hash)| *stripe_hash != self.stripes.get_leaf(*index))
             .map(|(index, _)| self.get_stripe_positions(index * STRIPE_CHUNK_COUNT))
     }
 

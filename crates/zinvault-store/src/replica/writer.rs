@@ -24,21 +24,21 @@ const BUFFER_LENGTH: usize = 256 << 10;
 #[derive(Default)]
 pub(super) struct StripeHasher {
     stripes: Vec<Hash>,
-    last_stripe: merkle::Accumulator,
+    /// The leaves after the last complete stripe.
+    remaining_leaves: Vec<Hash>,
 }
 
 impl StripeHasher {
     pub fn push_leaves(&mut self, leaves: &[Hash]) {
-        for leaf in leaves {
-            self.last_stripe.push(*leaf);
-            if self.last_stripe.leaf_count() == STRIPE_CHUNK_COUNT {
-                self.stripes.push(std::mem::take(&mut self.last_stripe).compute_root());
-            }
-        }
+        self.remaining_leaves.extend_from_slice(leaves);
+        let length = self.remaining_leaves.len() / STRIPE_CHUNK_COUNT as usize * STRIPE_CHUNK_COUNT as usize;
+        self.stripes
+            .extend(merkle::compute_subtree_roots(&self.remaining_leaves[..length], STRIPE_CHUNK_COUNT.ilog2()));
+        self.remaining_leaves.drain(..length);
     }
 
     pub fn finalize(mut self) -> Vec<Hash> {
-        self.stripes.extend((self.last_stripe.leaf_count() > 0).then(|| self.last_stripe.compute_root()));
+        self.stripes.extend((!self.remaining_leaves.is_empty()).then(|| merkle::compute_root(self.remaining_leaves)));
         self.stripes
     }
 }
