@@ -7,10 +7,6 @@ use zinvault::commands::Command;
 use zinvault::output::Output;
 use zinvault::process;
 
-/// Buffers are often freed on another thread than they were allocated on. See journal/upload-speed.md.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A public archive network: upload a file, get a receipt that anyone can verify.
 #[derive(Parser)]
 #[command(name = "zinvault", version)]
