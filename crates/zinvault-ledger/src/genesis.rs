@@ -87,7 +87,7 @@ pub struct Treasury {
 }
 
 /// Block 0.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// Must be [`FORMAT_VERSION`].
@@ -159,7 +159,8 @@ impl Genesis {
 
     /// Computes the network id. It hashes the whole document.
     pub fn compute_network_id(&self) -> NetworkId {
-        hash_value("genesis", self)
+        let rules = self.parameters.list_enabled_rules();
+        if rules.is_empty() { hash_value("genesis", self) } else { hash_value("genesis", &(self, rules)) }
     }
 
     /// Builds voter set 0.

@@ -203,11 +203,6 @@ impl Operator {
         }
     }
 
-    /// Returns whether the next voter set takes away the operator's founder weight.
-    pub(crate) fn is_founder_weight_lapsing(&self) -> bool {
-        self.has_founder_weight && self.usage.founding_copy_count == 0
-    }
-
     /// Returns whether the operator may be assigned new copies, given free capacity.
     pub fn is_assignable(&self) -> bool {
         let has_capacity = self.active_capacity_bytes > 0 && !self.is_disk_full;

@@ -1,6 +1,6 @@
 //! The constants of one network, fixed in its genesis document.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CHUNK_BYTES, Credits};
@@ -36,14 +36,47 @@ fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(),
     (min..=max).contains(&value).then_some(()).ok_or(ParameterError::OutOfRange { name, value, min, max })
 }
 
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
 /// Each row is `name: production value, dev value, [minimum, maximum];`.
+///
+/// An `optional` row enables a rule that older networks lack. Its minimum is 0, which disables the rule and is encoded
+/// by omission, so that their genesis documents keep their network ids.
 macro_rules! define_parameters {
-    ($(#[doc = $help:literal] $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*) => {
+    (
+        $(#[doc = $help:literal] $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*
+        optional:
+        $(#[doc = $rule_help:literal] $rule:ident: $rule_production:expr, $rule_dev:expr, [0, $rule_max:expr];)*
+    ) => {
+        define_parameters! {
+            @all
+            $($help $name: $production, $dev, [$min, $max];)*
+            $(
+                $rule_help #[borsh(skip)] #[serde(default, skip_serializing_if = "is_zero")]
+                $rule: $rule_production, $rule_dev, [0, $rule_max];
+            )*
+        }
+
+        impl Parameters {
+            /// Lists the optional parameters that are not 0. The binary encoding of `Parameters` omits them.
+            pub(crate) fn list_enabled_rules(&self) -> Vec<(&'static str, u64)> {
+                [$((stringify!($rule), self.$rule),)*].into_iter().filter(|(_, value)| !is_zero(value)).collect()
+            }
+
+            /// Sets every optional parameter to 0, as in a genesis document that has none.
+            pub fn disable_optional_rules(self) -> Self {
+                Self { $($rule: 0,)* ..self }
+            }
+        }
+    };
+    (@all $($help:literal $(#[$attribute:meta])* $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*) => {
         /// The constants of one network. Names that end in `_intervals` count block intervals of ledger time.
-        #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
         #[serde(deny_unknown_fields)]
         pub struct Parameters {
-            $(#[doc = $help] pub $name: u64,)*
+            $(#[doc = $help] $(#[$attribute])* pub $name: u64,)*
         }
 
         impl Parameters {
@@ -166,6 +199,20 @@ define_parameters! {
     capacity_growth_ppm: 200, 100_000, [1, 100 * PARTS_PER_MILLION];
     /// Most weight that moves at one handover, as a part of the total
     weight_step_ppm: 100_000, 100_000, [1, PARTS_PER_MILLION];
+
+    optional:
+    /// Silence under a demand after which replacements start sealing in a mass failure; 0 waits for the suspension
+    early_repair_intervals: 3, 3, [0, 100_000];
+    /// Blocks for which a suspended founder keeps its starting weight while the quorum has a reserve; 0 for none
+    founder_retention_blocks: 8_640, 8_640, [0, 1 << 28];
+    /// 1 if an operator without an open volume gets the next one only up to the mean queue position; 0 if always
+    limit_assignment_priority: 1, 1, [0, 1];
+    /// Most further open volumes of an operator that is behind in the queue, one for each volume beyond the band
+    catch_up_volumes: 8, 8, [0, 64];
+    /// 1 if leaving operators keep their refresh volumes until the others can produce blocks; 0 if not
+    retain_last_tickets: 1, 1, [0, 1];
+    /// 1 if the fork whose next lottery starts first wins a tie; 0 if the lower witness rank does
+    timestamp_tie_break: 1, 1, [0, 1];
 }
 
 impl Parameters {

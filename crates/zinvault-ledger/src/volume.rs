@@ -48,6 +48,9 @@ pub enum ReplicaStatus {
     Suspended { reason: SuspensionReason, since_ms: u64 },
     /// A replacement that is not a holder yet.
     Repairing,
+    /// A holder in good standing whose operator is silent in a mass failure. Its replacement already seals, but takes
+    /// over only after a suspension.
+    Unresponsive,
 }
 
 /// One operator's copy of a volume.
@@ -109,7 +112,7 @@ impl Replica {
 
     /// Returns whether the operator is a holder and its copy is not suspended.
     pub fn is_in_good_standing(&self) -> bool {
-        matches!(self.status, ReplicaStatus::Active | ReplicaStatus::Draining)
+        matches!(self.status, ReplicaStatus::Active | ReplicaStatus::Draining | ReplicaStatus::Unresponsive)
     }
 }
 
@@ -238,7 +241,9 @@ impl Volume {
 
     /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, then the rest.
     pub fn get_repair_priority(&self) -> u8 {
-        match (self.count_good_copies(), self.has_waiting_receipts()) {
+        let good_copies = self.list_good_copies(self.saved_prefix.chunk_count);
+        let live_count = good_copies.filter(|holder| holder.status != ReplicaStatus::Unresponsive).count();
+        match (live_count, self.has_waiting_receipts()) {
             (0 | 1, _) => 0,
             (_, true) => 1,
             (_, false) => 2,

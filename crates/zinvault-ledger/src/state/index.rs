@@ -73,6 +73,10 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
     }
     let closing_ms = volume.opened_ms + parameters.intervals_to_ms(parameters.volume_age_intervals);
     let has_finished_repairer = volume.repairers().iter().any(|replica| !volume.needs_sealing_by(&replica.operator_id));
+    let is_draining = volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Draining);
+    if has_finished_repairer && is_draining && parameters.retain_last_tickets > 0 {
+        return Some(0);
+    }
     let replica_timers = volume.replicas.iter().flat_map(|replica| {
         let grace_end_ms = replica.find_grace_end_ms(parameters).filter(|_| has_finished_repairer);
         let pending_obligations = replica.obligations.iter().filter(|obligation| !obligation.is_overdue);

@@ -28,7 +28,8 @@ struct Candidate {
     open_volume_count: u64,
     backlog_bytes: u64,
     sealing_rate: u64,
-    is_on_probation: bool,
+    /// Whether the operator is on probation or unresponsive.
+    is_unreliable: bool,
 }
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
@@ -42,6 +43,13 @@ pub(super) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
         2 * cumulative_bytes >= total_bytes
     });
     median_index.map_or(0, |index| queue[index.max(MIN_BAND_WIDTH - 1).min(queue.len() - 1)].0)
+}
+
+/// Computes the mean queue position by capacity, rounded up.
+fn compute_mean_position(candidates: &[&Candidate]) -> u64 {
+    let total_bytes: u128 = candidates.iter().map(|candidate| u128::from(candidate.capacity_bytes)).sum();
+    let products = candidates.iter().map(|it| u128::from(it.queue_position) * u128::from(it.capacity_bytes));
+    products.fold(0, u128::saturating_add).div_ceil(total_bytes.max(1)) as u64
 }
 
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
@@ -100,7 +108,7 @@ impl Transition<'_> {
             open_volume_count: operator.usage.open_volume_count,
             backlog_bytes: operator.usage.backlog_bytes,
             sealing_rate: operator.profile.sealing_rate,
-            is_on_probation: self.now_ms() < operator.probation_end_ms,
+            is_unreliable: self.now_ms() < operator.probation_end_ms || self.is_unresponsive(operator),
         }
     }
 
@@ -113,29 +121,43 @@ impl Transition<'_> {
 
     /// Draws the holders of a new volume, unless enough volumes are open or too few operators can take one.
     fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
-        let Parameters { volume_bytes, max_open_volumes, .. } = *self.parameters;
+        let Parameters { volume_bytes, max_open_volumes, catch_up_volumes, .. } = *self.parameters;
         // A quarter of the slots stays free, or the holders of a closing volume would be drawn together again.
         let slot_count = candidates.len() as u64 * max_open_volumes;
         let target_count = slot_count.div_ceil(REPLICA_COUNT as u64 + 1);
         let total_bytes = candidates.iter().map(|candidate| candidate.capacity_bytes).fold(0, u64::saturating_add);
         // Slots are divided by capacity, and a quarter of the open volumes stays free of any one operator.
-        let has_free_slot = |candidate: &&Candidate| {
-            let limit = multiply_divide(slot_count, candidate.capacity_bytes, total_bytes).min(target_count * 3 / 4);
-            candidate.open_volume_count < limit.max(1)
+        let max_slot_count = (target_count * 3 / 4).max(1);
+        let count_slots = |candidate: &Candidate| {
+            multiply_divide(slot_count, candidate.capacity_bytes, total_bytes).clamp(1, max_slot_count)
         };
+        // Catch-up volumes come on top of the target, because their holder may be behind for never acknowledging.
+        let catch_up_count: u64 = (candidates.iter())
+            .map(|candidate| candidate.open_volume_count.saturating_sub(count_slots(candidate)).min(catch_up_volumes))
+            .sum();
 
         let mut band: Vec<_> = candidates.iter().filter(|candidate| candidate.free_bytes >= volume_bytes).collect();
-        prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_on_probation);
+        prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_unreliable);
+        // Small identities that fill their volumes with junk would otherwise all stay at the front of the band.
+        let is_priority_limited = self.parameters.limit_assignment_priority > 0;
+        let max_priority_position = if is_priority_limited { compute_mean_position(&band) } else { u64::MAX };
+        let has_priority = |candidate: &Candidate| {
+            let has_no_copies = candidate.free_bytes == candidate.capacity_bytes;
+            candidate.open_volume_count == 0 && (has_no_copies || candidate.queue_position <= max_priority_position)
+        };
         let reference = restrict_to_band(&mut band);
-        band.retain(has_free_slot);
-        let is_needed = (self.state.count_open_volumes() as u64) < target_count
-            || band.iter().any(|candidate| candidate.open_volume_count == 0);
+        band.retain(|candidate| {
+            let limit = count_slots(candidate) + self.count_catch_up_slots(candidate, reference);
+            candidate.open_volume_count < limit.min(target_count / 2).max(count_slots(candidate))
+        });
+        let is_needed = (self.state.count_open_volumes() as u64) < target_count + catch_up_count
+            || band.iter().copied().any(has_priority);
         if !is_needed || band.len() < REPLICA_COUNT {
             return None;
         }
         // Only the first holder is drawn from those without an open volume, who may all come from one closed volume.
         let mut choices = band.clone();
-        prefer_candidates(&mut choices, 1, |candidate| candidate.open_volume_count == 0);
+        prefer_candidates(&mut choices, 1, has_priority);
         let mut holder_ids = [OperatorId::ZERO; REPLICA_COUNT];
         for holder_id in &mut holder_ids {
             *holder_id = self.draw_candidate(&choices, reference)?;
@@ -145,12 +167,20 @@ impl Transition<'_> {
         Some(holder_ids)
     }
 
+    /// Counts the further open volumes of an operator that is behind `reference`. Without them, an uploader that avoids
+    /// its open volumes would exclude it from all draws.
+    fn count_catch_up_slots(&self, candidate: &Candidate, reference: u64) -> u64 {
+        let volume_distance = compute_queue_distance(self.parameters.volume_bytes, candidate.capacity_bytes);
+        let lag_volumes = reference.saturating_sub(candidate.queue_position) / volume_distance.max(1);
+        lag_volumes.saturating_sub(self.parameters.assignment_band_volumes).min(self.parameters.catch_up_volumes)
+    }
+
     fn choose_repairer(&mut self, candidates: &[Candidate], volume: &Volume) -> Option<OperatorId> {
         let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
         let mut band: Vec<_> = (candidates.iter())
             .filter(|candidate| candidate.free_bytes >= byte_count && volume.find_replica(&candidate.id).is_none())
             .collect();
-        prefer_candidates(&mut band, 1, |candidate| !candidate.is_on_probation);
+        prefer_candidates(&mut band, 1, |candidate| !candidate.is_unreliable);
         let compute_finish_ms =
             |candidate: &&Candidate| compute_sealing_ms(candidate.backlog_bytes + byte_count, candidate.sealing_rate);
         let earliest_ms = band.iter().map(compute_finish_ms).min()?;

@@ -33,24 +33,26 @@ impl Transition<'_> {
             return;
         }
         self.activate_capacity();
-        let mut voters = self.compute_next_voters();
+        let lapsing_ids = self.select_lapsing_founders();
+        let mut voters = self.compute_next_voters(&lapsing_ids);
         if voters.is_empty() {
             voters.clone_from(&self.state.voters().voters);
         }
         self.state.globals.next_voters = Some(Arc::new(VoterSet { set_id: self.state.voters().set_id + 1, voters }));
-        for operator_id in self.select_operators(Operator::is_founder_weight_lapsing) {
+        for operator_id in lapsing_ids {
             self.get_operator_mut(&operator_id).has_founder_weight = false;
         }
     }
 
-    fn compute_next_voters(&self) -> Vec<Voter> {
+    fn compute_next_voters(&self, lapsing_ids: &[OperatorId]) -> Vec<Voter> {
         let current = self.state.voters();
         let weights: BTreeMap<_, _> = current.voters.iter().map(|voter| (voter.operator_id, voter.weight)).collect();
         let founder_weight = self.parameters.compute_founder_weight();
         let compute_start_and_target = |operator: &Operator| {
             let weight = weights.get(&operator.id).copied().unwrap_or(0);
-            let work = operator.usage.sealed_bytes.min(operator.active_capacity_bytes) / CHUNK_BYTES;
-            if operator.is_founder_weight_lapsing() {
+            let sealed_bytes = if self.is_drained(operator) { 0 } else { operator.usage.sealed_bytes };
+            let work = sealed_bytes.min(operator.active_capacity_bytes) / CHUNK_BYTES;
+            if lapsing_ids.contains(&operator.id) {
                 (weight.saturating_sub(founder_weight), work)
             } else {
                 (weight, work + if operator.has_founder_weight { founder_weight } else { 0 })

@@ -109,7 +109,7 @@ impl Transition<'_> {
             self.advance_exit(operator_id);
         }
         // A lapse completes a repair, so the handover that carries it must not wait for idle blocks.
-        if self.state.list_operators().any(Operator::is_founder_weight_lapsing) {
+        if !self.select_lapsing_founders().is_empty() {
             self.require_burial();
         }
     }
@@ -140,6 +140,14 @@ impl Transition<'_> {
         let block_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_blocks)
             + random.draw_below(min_blocks / 4);
         Some(RefreshJob { volume_id: volume.id, prefix, start_height, end_height: start_height + block_count })
+    }
+
+    /// Returns whether the operator is leaving and has at most the copy that it keeps for its tickets, which gives no
+    /// weight.
+    pub(super) fn is_drained(&self, operator: &Operator) -> bool {
+        self.parameters.retain_last_tickets > 0
+            && operator.membership == Membership::Draining
+            && self.state.list_operator_volumes(&operator.id).nth(1).is_none()
     }
 
     fn advance_exit(&mut self, operator_id: OperatorId) {

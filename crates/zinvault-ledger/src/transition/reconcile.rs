@@ -15,6 +15,7 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
         }
         self.retire_lost_operators();
+        self.update_unresponsive_holders();
         self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
 
         // Suspending an operator marks its volumes dirty again, which happens once per operator.
@@ -73,6 +74,7 @@ impl Transition<'_> {
                 self.outcomes.push(Outcome::CopySuspended { volume_id, operator_id, reason });
                 ReplicaStatus::Suspended { reason, since_ms: self.now_ms() }
             }
+            (None, ReplicaStatus::Unresponsive) => ReplicaStatus::Unresponsive,
             (None, _) => {
                 if !holder.is_in_good_standing() {
                     self.outcomes.push(Outcome::CopyReinstated { volume_id, operator_id });

@@ -4,7 +4,9 @@ use super::Transition;
 use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT};
 use crate::operator::Membership;
 use crate::outcome::Outcome;
+use crate::state::compute_queue_distance;
 use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
+use crate::voters::{Voter, sum_weights};
 
 impl Transition<'_> {
     /// Adds `operator_id` as a replacement, instead of a stalled one if the volume has enough.
@@ -43,7 +45,20 @@ impl Transition<'_> {
         while volume.repairers().len() > volume.count_outgoing_holders() {
             let indices = REPLICA_COUNT..volume.replicas.len();
             let shortest = indices.min_by_key(|&index| volume.replicas[index].version.sealed_chunk_count);
-            self.cancel_repair(volume, shortest.unwrap_or(REPLICA_COUNT));
+            let index = shortest.unwrap_or(REPLICA_COUNT);
+            self.revert_queue_position(&volume.replicas[index].operator_id, chunk_count);
+            self.cancel_repair(volume, index);
+        }
+    }
+
+    /// Takes back the assignment of a repair that is no longer needed. A coalition could otherwise move all others
+    /// ahead in the queue by a minute of silence.
+    fn revert_queue_position(&mut self, operator_id: &OperatorId, chunk_count: u64) {
+        if self.parameters.early_repair_intervals > 0 {
+            let counted_bytes = self.parameters.compute_counted_bytes(chunk_count);
+            let operator = self.get_operator_mut(operator_id);
+            let distance = compute_queue_distance(counted_bytes, operator.active_capacity_bytes);
+            operator.queue_position = operator.queue_position.saturating_sub(distance);
         }
     }
 
@@ -59,12 +74,29 @@ impl Transition<'_> {
     fn find_replaceable_holder(&self, volume: &Volume) -> Option<usize> {
         let has_grace = volume.count_good_copies() >= 2 && !volume.has_waiting_receipts();
         if volume.holders().iter().all(Replica::is_in_good_standing) {
-            return volume.holders().iter().position(|holder| holder.status == ReplicaStatus::Draining);
+            return (volume.holders().iter()).position(|holder| {
+                holder.status == ReplicaStatus::Draining && !self.yields_last_tickets(volume, holder)
+            });
         }
         volume.holders().iter().position(|holder| {
             let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms);
             !(holder.is_in_good_standing() || has_grace && is_in_grace)
         })
+    }
+
+    /// Returns whether `holder` refreshes `volume` while the staying voters with tickets have under a third of the
+    /// weight. Without its tickets, the blocks that move the weight to them would take arbitrarily long.
+    fn yields_last_tickets(&self, volume: &Volume, holder: &Replica) -> bool {
+        let job = self.get_operator(&holder.operator_id).refresh;
+        if self.parameters.retain_last_tickets == 0 || job.is_none_or(|job| job.volume_id != volume.id) {
+            return false;
+        }
+        let is_staying = |voter: &&Voter| {
+            let operator = self.state.get_operator(&voter.operator_id);
+            operator.is_some_and(|operator| operator.membership == Membership::Active && operator.refresh.is_some())
+        };
+        let set = self.state.child_voters();
+        sum_weights(set.voters.iter().filter(is_staying)) < set.compute_total_weight().div_ceil(3)
     }
 
     fn promote_repairer(&mut self, volume: &mut Volume, repairer_index: usize, holder_index: usize) {

@@ -18,9 +18,11 @@ use zinvault_ledger::transition::{BuiltBlock, apply_block};
 
 use crate::support::*;
 
-/// A chain, and a child of its tip with every kind of batch.
-static SAMPLE: LazyLock<(TestChain, BuiltBlock)> = LazyLock::new(|| {
-    let mut chain = start_chain_with(build_parameters(), 4);
+static SAMPLE: LazyLock<(TestChain, BuiltBlock)> = LazyLock::new(|| build_sample(build_parameters()));
+
+/// Builds a chain, and a child of its tip with every kind of batch.
+fn build_sample(parameters: Parameters) -> (TestChain, BuiltBlock) {
+    let mut chain = start_chain_with(parameters, 4);
     chain.produce_block(vec![sign_demand(&chain, derive_operator_id(0), 0, derive_operator_id(1))]);
     let (volume_id, _) = record_upload(&mut chain, 3_000);
     let batches = vec![
@@ -31,7 +33,7 @@ static SAMPLE: LazyLock<(TestChain, BuiltBlock)> = LazyLock::new(|| {
     ];
     let built = chain.clone().run_block(batches);
     (chain, built)
-});
+}
 
 fn corrupt_bytes(mut bytes: Vec<u8>, index: Index, mask: u8) -> Vec<u8> {
     *index.get_mut(&mut bytes) ^= mask;
@@ -92,6 +94,18 @@ fn state_proofs_show_presence_and_absence_under_the_header() {
 fn block_hash_matches_the_committed_vector() {
     assert_eq!(
         SAMPLE.1.block.compute_hash().to_string(),
+        "11820d4135a365a7b858d57b7232cb3434216b5e089357f5139fbda8cced1e4c"
+    );
+}
+
+#[test]
+fn genesis_without_optional_parameters_keeps_its_network_id_and_block_hashes() {
+    let (chain, built) = build_sample(build_parameters().disable_optional_rules());
+    let json = chain.genesis.to_json();
+    assert!(!json.contains("early_repair_intervals"), "{json}");
+    assert_eq!(Genesis::from_json(&json), Ok(chain.genesis));
+    assert_eq!(
+        built.block.compute_hash().to_string(),
         "d59e72ce420836de2a9aeba7af69a8961811eb7a35428e041efbbc0581aa42de"
     );
 }

@@ -7,6 +7,7 @@ mod conservation;
 mod deals;
 mod formats;
 mod membership;
+mod optional_rules;
 mod repair;
 mod seals;
 mod support;

@@ -1,0 +1,65 @@
+//! When a founder's starting weight lapses.
+//!
+//! The ledger cannot tell a dead founder from a partitioned one, and each lapse raises the share of all others, an
+//! attacker included. A silent founder's weight therefore lapses at once only if finality needs that. See
+//! `journal/founder-weight.md`.
+
+use std::cmp::Reverse;
+
+use super::Transition;
+use crate::ids::OperatorId;
+use crate::operator::{Membership, Operator};
+
+/// Finality must survive the further loss of this many of the largest voters.
+const RESERVE_VOTER_COUNT: usize = 3;
+/// It must also survive the further loss of this fraction of the weight that is not suspended.
+const RESERVE_WEIGHT_DIVISOR: u64 = 10;
+
+impl Transition<'_> {
+    /// Selects the founders whose starting weight a voter set that is fixed in this block takes away.
+    pub(super) fn select_lapsing_founders(&self) -> Vec<OperatorId> {
+        let replaced = (self.state.list_operators())
+            .filter(|operator| operator.has_founder_weight)
+            .filter(|founder| founder.usage.founding_copy_count == 0 || self.is_drained(founder));
+        let (mut retained, mut lapsing): (Vec<_>, Vec<_>) = replaced.partition(|it| self.may_retain_weight(it));
+        retained.retain(|founder| founder.is_suspended);
+        retained.sort_unstable_by_key(|founder| (founder.status_height, founder.registration_index));
+        if !retained.is_empty() {
+            let founder_weight = self.parameters.compute_founder_weight();
+            let required_count = self.compute_excess_silent_weight(&lapsing).div_ceil(founder_weight);
+            lapsing.extend(retained.into_iter().take(required_count as usize));
+        }
+        lapsing.into_iter().map(|founder| founder.id).collect()
+    }
+
+    /// Returns whether a founder lost its founding copies only by silence, which has ended or is recent.
+    fn may_retain_weight(&self, founder: &Operator) -> bool {
+        let silent_block_count = if founder.is_suspended { self.height() - founder.status_height } else { 0 };
+        let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
+        silent_block_count < self.parameters.founder_retention_blocks
+            && is_founding_file_paid
+            && founder.membership == Membership::Active
+            && founder.probation_end_ms <= self.now_ms()
+    }
+
+    /// Computes how much suspended weight must go, beside that of `lapsing`, for the quorum to have its reserve.
+    fn compute_excess_silent_weight(&self, lapsing: &[&Operator]) -> u64 {
+        let (mut silent_weight, mut live_weights) = (0, Vec::new());
+        for voter in &self.state.next_voters().unwrap_or(self.state.voters()).voters {
+            let is_lapsing = lapsing.iter().any(|founder| founder.id == voter.operator_id);
+            let weight = voter.weight.saturating_sub(u64::from(is_lapsing) * self.parameters.compute_founder_weight());
+            if self.state.get_operator(&voter.operator_id).is_none_or(|operator| operator.is_suspended) {
+                silent_weight += weight;
+            } else {
+                live_weights.push(weight);
+            }
+        }
+        live_weights.sort_unstable_by_key(|&weight| Reverse(weight));
+        let live_weight: u64 = live_weights.iter().sum();
+        let largest_weight: u64 = live_weights.iter().take(RESERVE_VOTER_COUNT).sum();
+        let reserve_weight = largest_weight.max(live_weight / RESERVE_WEIGHT_DIVISOR);
+        // A quorum has more than twice the weight of all other voters.
+        let tolerated_weight = (live_weight - reserve_weight).saturating_sub(1) / 2;
+        (silent_weight + reserve_weight).saturating_sub(tolerated_weight)
+    }
+}
