@@ -1,8 +1,8 @@
 //! The settings of one simulated network.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::parameters::{PARTS_PER_MILLION, Parameters};
 
 /// Networks with more nodes than this use [`Detail::Bulk`].
 const MAX_EXACT_NODE_COUNT: usize = 100;
@@ -20,8 +20,10 @@ pub enum Detail {
 #[derive(Debug, Clone)]
 pub struct WorldConfig {
     pub seed: u64,
-    /// Nodes `0..operator_count` are the founders, and the rest are observers.
+    /// Nodes `0..operator_count` are the founders.
     pub operator_count: usize,
+    /// The nodes after the founders that can register as operators. The rest are observers.
+    pub joiner_count: usize,
     pub node_count: usize,
     pub account_count: usize,
     /// Sealed volumes that exist before the first block.
@@ -44,6 +46,7 @@ impl WorldConfig {
         Self {
             seed,
             operator_count,
+            joiner_count: 0,
             node_count,
             account_count: 9 * node_count,
             full_volume_count: 0,
@@ -53,5 +56,18 @@ impl WorldConfig {
             detail: if node_count > MAX_EXACT_NODE_COUNT { Detail::Bulk } else { Detail::Exact },
             parameters,
         }
+    }
+
+    /// Adds `joiner_count` nodes that can register as operators, and lets their capacity become active at once.
+    pub fn add_joiners(&mut self, joiner_count: usize) {
+        self.joiner_count += joiner_count;
+        self.node_count += joiner_count;
+        self.account_count = self.account_count.max(self.node_count);
+        self.parameters.capacity_growth_ppm = 10 * PARTS_PER_MILLION;
+    }
+
+    /// Lists the nodes that can register as operators.
+    pub fn list_joiners(&self) -> Range<usize> {
+        self.operator_count..self.operator_count + self.joiner_count
     }
 }

@@ -126,7 +126,7 @@ fn draw_client_delay_ms(world: &mut World) -> u64 {
     world.random.random_range(world.config.link_delay_ms.clone())
 }
 
-fn make_signer(key: PublicKey) -> KeyedSignature {
+pub(super) fn make_signer(key: PublicKey) -> KeyedSignature {
     KeyedSignature { key, signature: Signature::ZERO }
 }
 
@@ -183,7 +183,7 @@ impl Clients {
     fn start_transfer(&mut self, world: &mut World) -> Option<()> {
         self.unsent_uploads.retain(|&index| !self.uploads[index as usize].is_recorded);
         self.unsent_uploads.front()?;
-        let entry = world.random.random_range(0..world.config.operator_count);
+        let entry = world.random.random_range(0..world.config.list_joiners().end);
         let view = world.nodes[entry].get_synced_view()?.clone();
         let (state, entry_id) = (&view.tip.state, world.nodes[entry].operator_id?);
         let open_volumes = state.list_operator_volumes(&entry_id).filter(|volume| volume.is_open());

@@ -118,7 +118,7 @@ impl RandomFaults {
     }
 
     fn replace_disk(&mut self, world: &mut World, index: NodeIndex, disk: Disk) {
-        if index < world.config.operator_count {
+        if world.nodes[index].operator_id.is_some() {
             let mut damaged_nodes = self.damaged_nodes.clone();
             damaged_nodes.retain(|&damaged| damaged != index);
             damaged_nodes.push(index);

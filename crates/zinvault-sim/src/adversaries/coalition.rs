@@ -8,6 +8,7 @@ use zinvault_ledger::block::TicketKind;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::{BlockTemplate, build_block};
@@ -18,10 +19,12 @@ use crate::actors::commit_to_ticket;
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World, trust_batch};
 
-/// The operators on nodes `0..member_count`.
+/// The operators on nodes `0..member_count`, and the identities that they register.
 #[derive(Debug, Clone, Copy)]
 pub struct Coalition {
     pub member_count: usize,
+    /// The nodes from this index on are the coalition's further identities.
+    pub first_identity_index: NodeIndex,
 }
 
 /// A block on which the coalition can build.
@@ -40,16 +43,26 @@ pub(super) struct OwnBlock {
 impl Coalition {
     /// Takes as many of `operator_count` equal founders as stay within `weight_share`, and at least one.
     pub fn with_weight(operator_count: usize, weight_share: f64) -> Self {
-        Self { member_count: ((operator_count as f64 * weight_share + 1e-9) as usize).max(1) }
+        Self {
+            member_count: ((operator_count as f64 * weight_share + 1e-9) as usize).max(1),
+            first_identity_index: NodeIndex::MAX,
+        }
     }
 
     /// Returns whether node `index` is a member.
     pub fn has_node(self, index: NodeIndex) -> bool {
-        index < self.member_count
+        index < self.member_count || index >= self.first_identity_index
     }
 
     pub(super) fn has_operator(self, world: &World, operator_id: &OperatorId) -> bool {
         self.has_node(world.get_operator_index(operator_id))
+    }
+
+    /// Computes the coalition's share of the sum of `get_amount` over the operators of the final state.
+    pub(super) fn compute_share(self, world: &World, get_amount: fn(&Operator) -> u64) -> f64 {
+        let operators = || world.final_state.list_operators();
+        let own_amount: u64 = operators().filter(|it| self.has_operator(world, &it.id)).map(get_amount).sum();
+        own_amount as f64 / operators().map(get_amount).sum::<u64>().max(1) as f64
     }
 
     fn compute_weight_share(self, world: &World, set: &VoterSet) -> f64 {
@@ -116,7 +129,7 @@ pub struct ShareMeter {
 impl ShareMeter {
     /// Also marks the members as dishonest, so that the checks do not hold them to the protocol.
     pub fn new(world: &mut World, coalition: Coalition) -> Self {
-        world.nodes[..coalition.member_count].iter_mut().for_each(|node| node.is_honest = false);
+        world.nodes.iter_mut().enumerate().for_each(|(index, node)| node.is_honest &= !coalition.has_node(index));
         Self { coalition, block_count: 0, max_weight_share: 0.0 }
     }
 }
@@ -133,6 +146,7 @@ impl Actor for ShareMeter {
             ("attacker_block_share", self.block_count as f64 / world.final_state.height().max(1) as f64),
             ("attacker_weight_share", self.coalition.compute_weight_share(world, world.final_state.voters())),
             ("attacker_max_weight_share", self.max_weight_share),
+            ("attacker_sealed_share", self.coalition.compute_share(world, |operator| operator.usage.sealed_bytes)),
         ];
         world.metrics.extra_figures.extend(figures);
     }

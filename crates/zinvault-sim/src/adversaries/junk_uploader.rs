@@ -118,7 +118,7 @@ impl Actor for JunkUploader {
 
     /// Reports the income above an honest share of the honest fees, per credit spent on junk. Below 1, junk loses money.
     fn finish_run(&mut self, world: &mut World) {
-        let fair_share = self.coalition.member_count as f64 / world.config.operator_count as f64;
+        let fair_share = self.coalition.compute_share(world, |operator| operator.active_capacity_bytes);
         let extra_income = self.compute_income(world, fair_share) - fair_share * self.honest_fees as f64;
         world.metrics.extra_figures.insert("junk_return_ratio", extra_income / self.junk_fees.max(1) as f64);
     }

@@ -4,6 +4,7 @@ mod coalition;
 mod double_signer;
 mod grinder;
 mod junk_uploader;
+mod old_keys;
 mod private_chain;
 mod ticket_forger;
 
@@ -11,5 +12,6 @@ pub use self::coalition::{Coalition, ShareMeter};
 pub use self::double_signer::DoubleSigner;
 pub use self::grinder::Grinder;
 pub use self::junk_uploader::JunkUploader;
+pub use self::old_keys::OldKeyFork;
 pub use self::private_chain::PrivateChain;
 pub use self::ticket_forger::TicketForger;

@@ -1,8 +1,14 @@
 //! A coalition that builds a fork alone, with backdated timestamps.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_consensus::ChainBlock;
 use zinvault_ledger::test_utils::GENESIS_TIMESTAMP_MS;
+use zinvault_seal::Hash;
 
 use super::coalition::{Coalition, Parent};
+use crate::report::to_seconds;
 use crate::simulation::Actor;
 use crate::world::World;
 
@@ -10,24 +16,37 @@ const RELEASE_INTERVAL_MS: u64 = 40_000;
 
 /// Periodically publishes the longest chain that its members can produce and witness on the last final block, with
 /// every timestamp as early as the lottery allows. After a stall, that chain reaches the cap.
-pub struct PrivateChain(pub Coalition);
+pub struct PrivateChain {
+    coalition: Coalition,
+    /// For each block, the time from its timestamp until the coalition first built it.
+    backdatings_ms: BTreeMap<Hash, u64>,
+}
 
 impl PrivateChain {
-    fn release_chain(&self, world: &mut World) -> Option<()> {
+    /// Creates the actor, which releases its first chain at once.
+    pub fn new(coalition: Coalition) -> Self {
+        Self { coalition, backdatings_ms: BTreeMap::new() }
+    }
+
+    fn release_chain(&mut self, world: &mut World) -> Option<()> {
         let final_hash = world.final_state.tip_hash();
         let mut known_blocks =
             world.nodes.iter().filter_map(|node| node.get_view()).flat_map(|view| &view.recent_blocks);
         let witness = known_blocks.find(|block| block.header().parent_hash == final_hash)?.header().parent_witness?;
         let mut parent = Parent { state: world.final_state.clone(), witness };
         for _ in 0..=world.config.parameters.confirmation_depth {
-            let template = self.0.run_lottery(world, &parent)?;
+            let mut template = self.coalition.run_lottery(world, &parent)?;
+            // A member's engine may have published the block with the exact due time.
+            template.timestamp_ms += 1;
             if template.timestamp_ms > GENESIS_TIMESTAMP_MS + world.now_ms() {
                 break;
             }
-            let block = self.0.build_own_block(world, &parent.state, template)?;
-            (0..self.0.member_count).for_each(|member| world.publish_message(member, block.message.clone()));
+            let block = self.coalition.build_own_block(world, &parent.state, template)?;
+            (0..self.coalition.member_count).for_each(|member| world.publish_message(member, block.message.clone()));
             *world.metrics.extra_figures.entry("private_blocks").or_default() += 1.0;
             parent = block.as_parent;
+            let backdating_ms = GENESIS_TIMESTAMP_MS + world.now_ms() - parent.state.timestamp_ms();
+            self.backdatings_ms.entry(parent.state.tip_hash()).or_insert(backdating_ms);
         }
         Some(())
     }
@@ -37,5 +56,10 @@ impl Actor for PrivateChain {
     fn handle_timer(&mut self, world: &mut World, token: u64) {
         self.release_chain(world);
         world.set_timer(RELEASE_INTERVAL_MS, token);
+    }
+
+    fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        let max_backdating_s = world.metrics.extra_figures.entry("max_backdating_s").or_default();
+        *max_backdating_s = max_backdating_s.max(to_seconds(self.backdatings_ms.remove(&block.hash).unwrap_or(0)));
     }
 }

@@ -5,7 +5,7 @@ mod ledger;
 mod recovery;
 mod signing;
 
-pub use self::recovery::{REPAIR_DEADLINE_MS, check_recovery, count_live_copies, find_pending_uploads};
+pub use self::recovery::{REPAIR_DEADLINE_MS, check_exits, check_recovery, count_live_copies, find_pending_uploads};
 use crate::simulation::Simulation;
 
 pub(crate) fn add_checks(simulation: &mut Simulation) {

@@ -5,7 +5,7 @@ use zinvault_ledger::volume::Volume;
 
 use crate::report::{Property, to_seconds};
 use crate::simulation::Simulation;
-use crate::world::World;
+use crate::world::{NodeIndex, World};
 
 /// The time after a failure within which every saved file is back at three copies.
 pub const REPAIR_DEADLINE_MS: u64 = 15 * 60_000;
@@ -59,4 +59,16 @@ pub fn check_recovery(simulation: &mut Simulation) {
         world.report_violation(property, description);
     }
     world.metrics.extra_figures.insert("recovery_s", to_seconds(world.now_ms() - start_ms));
+}
+
+/// Runs until the operators on `leavers` have handed over all their copies, which is due within the repair deadline.
+pub fn check_exits(simulation: &mut Simulation, leavers: &[NodeIndex]) {
+    let find_holder = |world: &World| {
+        let has_copies = |operator_id| world.final_state.list_operator_volumes(&operator_id).next().is_some();
+        leavers.iter().find(|&&index| world.nodes[index].operator_id.is_some_and(has_copies))
+    };
+    simulation.run_until(REPAIR_DEADLINE_MS, |world| find_holder(world).is_none());
+    if let Some(index) = find_holder(&simulation.world) {
+        simulation.world.report_violation(Property::Progress, format!("node {index} still has copies after its exit"));
+    }
 }

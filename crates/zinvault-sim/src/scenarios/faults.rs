@@ -1,14 +1,14 @@
 //! Small networks under faults. The seed draws the network as well as the faults.
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{ScenarioOptions, start_under_load};
-use crate::actors::{Fault, Load, RandomFaults, has_spare_weight};
+use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, has_spare_weight};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
-use crate::checks::check_recovery;
+use crate::checks::{check_exits, check_recovery};
 use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
@@ -91,6 +91,46 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
         world.stop_node(index);
         check_recovery(&mut simulation);
     }
+    simulation.into_metrics()
+}
+
+/// Disks stay intact, because the weight that a damaged node will hold after the exits is not known in advance.
+pub(super) fn run_membership(seed: u64, options: &ScenarioOptions) -> Metrics {
+    const FAULTS: &[Fault] = &[
+        Fault::Partition,
+        Fault::LossyLinks,
+        Fault::Heal,
+        Fault::Heal,
+        Fault::PowerLoss,
+        Fault::PowerLoss,
+        Fault::NetworkPowerLoss,
+        Fault::Pause,
+        Fault::ClockSkew,
+    ];
+
+    let (mut config, load) = draw_small_network(seed, options);
+    let (founder_count, duration_ms) = (config.operator_count, load.compute_duration_ms());
+    config.add_joiners(1 + seed as usize % founder_count);
+    let joiners = config.list_joiners();
+    let mut simulation = start_under_load(config, &load);
+    let random = &mut simulation.world.random;
+    let exit_count = random.random_range(0..=joiners.len());
+    let leavers = sample(random, founder_count, exit_count).into_vec();
+    let changes = joiners.chain(leavers.iter().copied()).map(|index| {
+        let join = MembershipChange::Join { capacity_bytes: 1 << random.random_range(38..=41) };
+        (
+            random.random_range(0..duration_ms.div_ceil(2).max(1)),
+            index,
+            if index < founder_count { MembershipChange::Exit } else { join },
+        )
+    });
+    let owners = Owners { pending_changes: changes.collect() };
+    let mean_gap_ms = random.random_range(3_000..40_000);
+    simulation.add_actor(owners);
+    simulation.add_actor(RandomFaults::new(FAULTS, mean_gap_ms, duration_ms));
+    simulation.run_for(duration_ms);
+    check_recovery(&mut simulation);
+    check_exits(&mut simulation, &leavers);
     simulation.into_metrics()
 }
 

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use rand::seq::index::sample;
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::state::State;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
+use crate::actors::ForcedReorgs;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
 use crate::report::{Metrics, Property, to_seconds};
@@ -23,6 +25,26 @@ const BASELINE_REPAIR_RATE: u64 = 40_000_000;
 struct MassFailure {
     /// The volumes that have lost a holder and have one left.
     short_volume_ids: Vec<VolumeId>,
+}
+
+impl MassFailure {
+    /// Records when half of the repairs are assigned and when all suspensions are final, and the greatest backlog.
+    fn record_phases(&self, world: &mut World, state: &State) {
+        let volumes = self.short_volume_ids.iter().filter_map(|&volume_id| state.get_volume(volume_id));
+        let is_assigned = 2 * volumes.filter(|it| !it.repairers().is_empty()).count() > self.short_volume_ids.len();
+        let is_suspended = (state.list_operators())
+            .all(|operator| operator.is_suspended || world.nodes[world.get_operator_index(&operator.id)].is_running());
+        let elapsed_s = to_seconds(world.now_ms() - FAILURE_TIME_MS);
+        let figures = &mut world.metrics.extra_figures;
+        for (name, is_reached) in [("assignment_s", is_assigned), ("suspension_s", is_suspended)] {
+            if is_reached {
+                figures.entry(name).or_insert(elapsed_s);
+            }
+        }
+        let backlog_bytes = state.list_operators().map(|operator| operator.usage.backlog_bytes).max().unwrap_or(0);
+        let max_backlog_gb = figures.entry("max_backlog_gb").or_default();
+        *max_backlog_gb = max_backlog_gb.max(backlog_bytes as f64 / 1e9);
+    }
 }
 
 impl Actor for MassFailure {
@@ -48,6 +70,7 @@ impl Actor for MassFailure {
     }
 
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        self.record_phases(world, block.state());
         let is_short = |&volume_id: &VolumeId| {
             let volume = block.state().get_volume(volume_id).filter(|volume| volume.prefix.deal_count > 0);
             volume.is_some_and(|volume| count_live_copies(world, volume) < REPLICA_COUNT)
@@ -71,7 +94,7 @@ impl Actor for MassFailure {
     }
 }
 
-pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Metrics {
+pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, reorgs: Option<ForcedReorgs>) -> Metrics {
     let mut config = options.build_config(seed, 1_000, 600);
     config.full_volume_count = 40_000 * config.operator_count / 600;
     // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
@@ -84,6 +107,9 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions) -> Metrics 
     let mut simulation = start_under_load(config, &load);
     simulation.run_for(FAILURE_TIME_MS);
     simulation.add_actor(MassFailure::default());
+    if let Some(reorgs) = reorgs {
+        simulation.add_actor(reorgs);
+    }
     simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {
         world.metrics.pending_upload_count == 0 && world.metrics.extra_figures.contains_key("repair_s")
     });

@@ -4,10 +4,12 @@ mod attacks;
 mod faults;
 mod load_swing;
 mod mass_failure;
+mod old_keys;
 
 use clap::{Args, ValueEnum};
+use zinvault_ledger::parameters::Parameters;
 
-use crate::actors::{Clients, Load};
+use crate::actors::{Clients, ForcedReorgs, Load};
 use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
@@ -22,18 +24,28 @@ pub enum Scenario {
     Partition,
     /// Partitions, message loss, power losses, pauses, clock skew, and old and empty disks, on 4 to 30 nodes
     RandomFaults,
+    /// Operators join and founders leave during random faults
+    Membership,
     /// An operator offers blocks whose tickets it did not seal
     ForgedTickets,
     /// 20,000 uploads a minute, then none, and back, on 1,000 nodes
     LoadSwing,
     /// A tenth of the operators vanishes at peak load, on 1,000 nodes with 40,000 volumes
     MassFailure,
+    /// The same, and short even partitions force reorgs throughout the repair
+    MassFailureReorgs,
     /// 20% of the weight uploads, steers, withholds and replays its own paid junk, on 30 nodes
     JunkMining,
     /// 20% of the weight, with unlimited CPU, abuses its turns as witness, on 30 nodes
     Grinding,
     /// 33% of the weight signs rival blocks and votes and releases backdated private chains, on 31 nodes
     DoubleSigning,
+    /// 33% of the weight releases backdated private chains after a stall of ten minutes, on 31 nodes
+    Backdating,
+    /// 20% of the capacity is split into 90 identities, which get junk steered to them, beside 30 founders
+    SmallIdentities,
+    /// Founders that have left certify another chain, against online, restarted and joining nodes
+    OldKeys,
 }
 
 /// Overrides of a scenario's defaults.
@@ -57,6 +69,9 @@ pub struct ScenarioOptions {
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
     pub attacker_weight: Option<f64>,
+    /// Set a ledger parameter, unless the scenario sets it itself
+    #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
+    pub overrides: Vec<(String, String)>,
     /// Simulate plain EPoW instead of Zinvault
     #[arg(long)]
     pub baseline: bool,
@@ -67,13 +82,23 @@ fn parse_share(text: &str) -> Result<f64, String> {
     share.ok_or_else(|| "expected a number above 0 and below 1".to_owned())
 }
 
+fn parse_override(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').ok_or("expected PARAMETER=VALUE")?;
+    let mut parameters = Parameters::production();
+    parameters.set_by_name(name, value).and_then(|()| parameters.validate()).map_err(|error| error.to_string())?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
 impl ScenarioOptions {
     /// Builds the settings of a network whose default size is `node_count` nodes with `operator_count` operators.
     fn build_config(&self, seed: u64, node_count: usize, operator_count: usize) -> WorldConfig {
         let scale_operators = |nodes: u16| (usize::from(nodes) * operator_count / node_count).max(4);
         let operators = self.operators.map(usize::from).or(self.nodes.map(scale_operators)).unwrap_or(operator_count);
         let nodes = self.nodes.map_or(operators * node_count / operator_count, usize::from).max(operators);
-        let config = WorldConfig::new(seed, nodes, operators);
+        let mut config = WorldConfig::new(seed, nodes, operators);
+        for (name, value) in &self.overrides {
+            config.parameters.set_by_name(name, value).expect("`parse_override` has checked the name and the value");
+        }
         let (min_ms, max_ms) =
             (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));
         WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), ..config }
@@ -95,6 +120,11 @@ fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64
     Load { phases, mean_file_bytes: 280_000, uploads_per_deal: 8 }
 }
 
+/// Builds a load that keeps the chain from idling for `duration_ms`.
+fn build_light_load(duration_ms: u64) -> Load {
+    Load { phases: vec![(duration_ms, 20)], mean_file_bytes: 16_000, uploads_per_deal: 1 }
+}
+
 fn start_under_load(config: WorldConfig, load: &Load) -> Simulation {
     let mut simulation = Simulation::new(config);
     let clients = Clients::new(&mut simulation.world, load);
@@ -105,7 +135,7 @@ fn start_under_load(config: WorldConfig, load: &Load) -> Simulation {
 impl Scenario {
     /// Returns whether the scenario can run on plain EPoW.
     pub fn has_baseline(self) -> bool {
-        !matches!(self, Self::RandomFaults | Self::ForgedTickets | Self::DoubleSigning)
+        matches!(self, Self::Partition | Self::LoadSwing | Self::MassFailure | Self::JunkMining | Self::Grinding)
     }
 
     /// Runs the scenario once.
@@ -115,10 +145,15 @@ impl Scenario {
             Self::RandomFaults => faults::run_random_faults(seed, options),
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
-            Self::MassFailure => mass_failure::run_mass_failure(seed, options),
+            Self::MassFailure => mass_failure::run_mass_failure(seed, options, None),
+            Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Some(ForcedReorgs::default())),
             Self::JunkMining => attacks::run_junk_mining(seed, options),
             Self::Grinding => attacks::run_grinding(seed, options),
             Self::DoubleSigning => attacks::run_double_signing(seed, options),
+            Self::Backdating => attacks::run_backdating(seed, options),
+            Self::SmallIdentities => attacks::run_small_identities(seed, options),
+            Self::OldKeys => old_keys::run_old_keys(seed, options),
+            Self::Membership => faults::run_membership(seed, options),
         }
     }
 }

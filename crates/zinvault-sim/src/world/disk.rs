@@ -26,7 +26,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn chain_store(&self) -> &MemoryStore {
+    pub(crate) fn chain_store(&self) -> &MemoryStore {
         &self.visible
     }
 

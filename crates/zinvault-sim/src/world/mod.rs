@@ -74,7 +74,7 @@ impl World {
         genesis.founders[0].profile.url = format!("http://seed-{}.invalid", config.seed);
         let genesis_state = build_state_with_full_volumes(&genesis, config.full_volume_count);
         let nodes: Vec<_> =
-            (0..config.node_count).map(|index| Node::new(index, index < config.operator_count)).collect();
+            (0..config.node_count).map(|index| Node::new(index, index < config.list_joiners().end)).collect();
         let is_bulk = config.detail == Detail::Bulk;
         let mut world = Self {
             network: Network::new(&config, &mut random),
@@ -130,7 +130,7 @@ impl World {
         self.metrics.record_violation(property, description);
     }
 
-    /// Returns the node of a founder.
+    /// Returns the node of an operator.
     pub fn get_operator_index(&self, operator_id: &OperatorId) -> NodeIndex {
         self.operator_indices[operator_id]
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use zinvault_consensus::{ChainView, Engine, EngineConfig, Message, PeerId, SigningMark};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, derive_operator_keyring};
 
 use super::disk::Disk;
@@ -39,6 +40,8 @@ pub struct Node {
     pub disk: Disk,
     /// The signing mark, which lies beside the keys and thus survives the loss of `disk`.
     pub mark: Option<SigningMark>,
+    /// The `chain.checkpoint` setting for the next start.
+    pub checkpoint: Option<TrustedVoters>,
     clock_offset_ms: i64,
     pub(super) process: Option<Process>,
 }
@@ -54,6 +57,7 @@ impl Node {
             inbound_filter: |_| true,
             disk: Disk::default(),
             mark: Some(SigningMark::default()),
+            checkpoint: None,
             clock_offset_ms: 0,
             process: None,
         }
@@ -105,6 +109,7 @@ impl World {
         let keyrings = node.operator_id.iter().map(|_| node.keyring.clone()).collect();
         let config = EngineConfig {
             snapshot_interval: self.config.snapshot_interval,
+            checkpoint: node.checkpoint.clone(),
             ..EngineConfig::new(self.genesis.clone(), self.genesis_state.clone(), keyrings)
         };
         let stored_chain = self.shared_disk.as_ref().unwrap_or(&node.disk).chain_store().load_chain();

@@ -64,7 +64,7 @@ const PERIODIC_FLAG: u64 = 1 << 32;
 impl Holders {
     /// Creates the model for all operators of `world`.
     pub fn new(world: &World) -> Self {
-        let operator_count = world.config.operator_count;
+        let operator_count = world.config.list_joiners().end;
         let holders = std::iter::repeat_with(Holder::default).take(operator_count).collect();
         Self { holders, tickets: TicketCache::default(), uplinks: Uplinks::new(operator_count) }
     }
