@@ -45,6 +45,20 @@ fn node_without_peers_is_never_synced() {
 }
 
 #[test]
+fn recent_final_block_and_three_voters_make_a_restarted_node_synced_at_once() {
+    for (downtime_ms, voter_count, expects_synced) in [(200, 3, true), (200, 2, false), (4_200, 3, false)] {
+        let mut network = Network::start();
+        network.wait_until_final(ALL_NODES, 2);
+        network.stop_nodes(voter_count..ALL_NODES.end);
+        network.run_for(downtime_ms);
+        network.start_nodes([OBSERVER]);
+        network.run_for(500);
+        let is_synced = network.get_view(OBSERVER).is_synced();
+        assert_eq!(is_synced, expects_synced, "downtime_ms {downtime_ms}, voter_count {voter_count}");
+    }
+}
+
+#[test]
 fn node_without_a_mark_abstains_until_a_newer_certificate() {
     let mut network = Network::start();
     network.wait_until_final(ALL_NODES, 2);
