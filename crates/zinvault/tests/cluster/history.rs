@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Devnet, build_command, generate_content, poll_until, run_command, wait_until};
 
-fn get_events(devnet: &Devnet, file_id: &str) -> Vec<Value> {
+pub fn get_events(devnet: &Devnet, file_id: &str) -> Vec<Value> {
     let response = devnet.build_get(&format!("/v1/files/{file_id}/history")).send().unwrap();
     response.json::<Value>().unwrap()["events"].as_array().cloned().unwrap_or_default()
 }

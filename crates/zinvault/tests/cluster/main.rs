@@ -15,6 +15,7 @@ mod load;
 mod lost_quorum;
 mod openapi;
 mod partition;
+mod pruning;
 mod records_office;
 mod repair;
 mod restart;
