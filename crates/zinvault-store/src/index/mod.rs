@@ -5,8 +5,11 @@
 //! Memory grows with the number of volumes, never with the number of files.
 
 mod coverage;
+mod filter;
 mod manifest;
 mod run;
+#[cfg(all(feature = "test-utils", target_os = "linux"))]
+pub mod test_utils;
 #[cfg(test)]
 mod tests;
 
@@ -69,7 +72,7 @@ pub struct FileIndex {
 }
 
 impl FileIndex {
-    /// Opens or creates the index in `directory`. It reads the manifest and one page of each run.
+    /// Opens or creates the index in `directory`. It reads the manifest, the small runs and one page of each large run.
     pub fn open(directory: &Path) -> StoreResult<Self> {
         create_directory(directory)?;
         let opened = Manifest::read(directory).and_then(|manifest| Ok((manifest.open_runs(directory)?, manifest)));
@@ -148,8 +151,14 @@ impl FileIndex {
         let last = IndexEntry { key: *keys.end(), volume_id: VolumeId::MAX, deal_index: u32::MAX };
         let contents = self.contents.read();
         let mut entries: Vec<_> = contents.buffer.range(first..=last).copied().filter(&filter).collect();
-        let runs = contents.runs.clone();
+        let mut runs = contents.runs.clone();
         drop(contents);
+        if first.key == last.key {
+            runs.retain(|run| run.may_contain(first.key));
+            // The reads of all runs overlap, so an uncached look-up waits for the disk once.
+            #[cfg(target_os = "linux")]
+            runs.iter().for_each(|run| run.prefetch_pages(first.key));
+        }
         let result = runs.iter().try_for_each(|run| {
             let mut cursors = [run.scan(first.key)?];
             while let Some(entry) = pop_smallest_entry(&mut cursors)?.filter(|entry| *entry <= last) {

@@ -1,6 +1,7 @@
 //! A run: an immutable file of sorted, distinct entries in checksummed pages.
 //!
-//! Keys are hashes, so interpolating in a table of fixed size nearly always finds a key's page in one read.
+//! Keys are hashes, so interpolating in a table of fixed size nearly always finds a key's page in one read. A small
+//! run also has a filter in memory, so a look-up reads only the few large runs.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::filter::KeyFilter;
 use super::{FileKey, IndexEntry};
 use crate::durable::{FRAME_HEADER_LENGTH, append_frame, read_frame, remove_optional_file, sync_directory};
 use crate::{IoContext, StoreError, StoreResult};
@@ -23,6 +25,8 @@ const PAGES_PER_SYNC: u64 = 4096;
 const MAX_INTERPOLATION_READS: usize = 5;
 /// The number of equal parts of the key space whose first entries a run's table locates.
 const BUCKET_COUNT: usize = 4096;
+/// Run sizes grow geometrically, so the filters of all runs up to this size take at most 7 MiB together.
+const MAX_FILTERED_ENTRY_COUNT: u64 = 1 << 22;
 
 /// What the manifest records of a run.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -53,6 +57,7 @@ pub(super) struct Run {
     pub(super) info: RunInfo,
     pub(super) path: PathBuf,
     file: File,
+    filter: Option<KeyFilter>,
 }
 
 fn build_run_path(directory: &Path, number: u64) -> PathBuf {
@@ -82,13 +87,42 @@ impl Run {
         Self::open(directory, RunInfo { number, entry_count, bucket_starts: bucket_starts.into() })
     }
 
+    /// Reads all of a small run, to build its filter, and the last page of a large one.
     pub(super) fn open(directory: &Path, info: RunInfo) -> StoreResult<Self> {
         let path = build_run_path(directory, info.number);
-        let run = Self { info, file: File::open(&path).with_path("open", &path)?, path };
-        if let Some(last_page_index) = run.count_pages().checked_sub(1) {
-            run.read_page(last_page_index)?;
+        let mut run = Self { info, file: File::open(&path).with_path("open", &path)?, path, filter: None };
+        if run.info.entry_count <= MAX_FILTERED_ENTRY_COUNT {
+            run.filter = Some(run.build_filter()?);
+        } else {
+            run.read_page(run.count_pages() - 1)?;
         }
         Ok(run)
+    }
+
+    fn build_filter(&self) -> StoreResult<KeyFilter> {
+        let mut filter = KeyFilter::with_capacity(self.info.entry_count);
+        for page_index in 0..self.count_pages() {
+            self.read_page(page_index)?.iter().for_each(|entry| filter.insert(entry.key));
+        }
+        Ok(filter)
+    }
+
+    /// Returns false only if the run has no entry with `key`. It does not read the disk.
+    pub(super) fn may_contain(&self, key: FileKey) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.may_contain(key))
+    }
+
+    /// Starts one read of all pages that a search for `key` is likely to need, and does not wait for it.
+    #[cfg(target_os = "linux")]
+    pub(super) fn prefetch_pages(&self, key: FileKey) {
+        // In a bucket of n entries, the estimate's standard deviation is at most half the square root of n.
+        let margin = 3 * (self.info.entry_count / BUCKET_COUNT as u64).isqrt() / 2 + 1;
+        let estimate = self.info.estimate_entry_index(key);
+        let [first_offset, last_offset] = [estimate.saturating_sub(margin), estimate + margin]
+            .map(|entry_index| entry_index / PAGE_ENTRY_COUNT as u64 * PAGE_LENGTH as u64);
+        let length = std::num::NonZeroU64::new(last_offset - first_offset + PAGE_LENGTH as u64);
+        // If the hint fails, the search reads the pages itself.
+        let _ = rustix::fs::fadvise(&self.file, first_offset, length, rustix::fs::Advice::WillNeed);
     }
 
     /// Iterates over the entries whose key is at least `first_key`.

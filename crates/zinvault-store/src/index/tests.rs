@@ -124,3 +124,17 @@ fn flush_during_a_merge_is_kept() {
     index.compact(|| index.insert(2, 0, &[FileKey(5)]).and_then(|()| index.flush()).is_err()).unwrap();
     assert_eq!(scan_all(&FileIndex::open(directory.path()).unwrap()).unwrap().len(), 2001);
 }
+
+#[test]
+fn filter_of_a_reopened_run_passes_all_present_keys_and_few_absent_ones() {
+    let (directory, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(2));
+    let keys: Vec<_> = (0..20_000).map(|_| FileKey(rng.random())).collect();
+    let (present_keys, absent_keys) = keys.split_at(10_000);
+    let index = FileIndex::open(directory.path()).unwrap();
+    index.insert(0, 0, present_keys).and_then(|()| index.flush()).unwrap();
+
+    let run = FileIndex::open(directory.path()).unwrap().contents.read().runs[0].clone();
+    assert!(present_keys.iter().all(|&key| run.may_contain(key)));
+    let false_positive_count = absent_keys.iter().filter(|&&key| run.may_contain(key)).count();
+    assert!(false_positive_count < 250, "{false_positive_count} of 10,000 absent keys pass the filter");
+}
