@@ -52,7 +52,8 @@ pub struct ReceiptStore {
 }
 
 impl ReceiptStore {
-    pub(super) fn new(directory: &Path, account_id: AccountId, verifier: ReceiptVerifier) -> Self {
+    /// Creates the handle. `directory` is created when the first receipt is saved.
+    pub fn new(directory: &Path, account_id: AccountId, verifier: ReceiptVerifier) -> Self {
         let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.to_owned());
         let write_permits = Semaphore::new(MAX_CONCURRENT_WRITES);
         Self { directory, account_id, verifier, written_proofs: Mutex::default(), write_permits }

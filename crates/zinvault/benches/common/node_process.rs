@@ -34,7 +34,12 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Starts a node with the keys of test operator `key_index`, under an id that holds no volumes.
-    pub fn start(directory: &Path, name: &str, key_index: u64, bootstrap: Option<SocketAddr>) -> Result<Self> {
+    pub fn start(
+        directory: &Path,
+        name: &str,
+        key_index: u64,
+        bootstrap: impl IntoIterator<Item = SocketAddr>,
+    ) -> Result<Self> {
         let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
         let [http_listen, p2p_listen] = listeners.map(|listener| listener.local_addr().expect("the socket is bound"));
         let partition_file = directory.join("partition.json");
@@ -47,7 +52,7 @@ impl NodeProcess {
             operator_id: Some(Default::default()),
             http_listen,
             p2p: PeerConfig {
-                bootstrap: bootstrap.iter().map(ToString::to_string).collect(),
+                bootstrap: bootstrap.into_iter().map(|address| address.to_string()).collect(),
                 ..PeerConfig::new(p2p_listen)
             },
             chain: Default::default(),

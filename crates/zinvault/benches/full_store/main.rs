@@ -1,0 +1,158 @@
+//! Measures one real node whose data directory holds the ledger and file index of many deals. Prints one JSON object.
+//!
+//! The network has 600 voters. The node restarts just before its next snapshot, so it replays the most blocks, and it
+//! has three real peers, far from a quorum. It holds no replicas. The files go under `TMPDIR`, which must be on a disk. Linux only.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use zinvault_client::wire::LookupRequest;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+use zinvault_store::chain::ChainStore;
+use zinvault_store::index::test_utils::*;
+
+use common::generator::{BLOCKS_ABOVE_SNAPSHOT, Generator};
+use common::node_process::NodeProcess;
+
+/// The generator's full volumes have one deal for this many bytes.
+const MEAN_FILE_BYTES: u64 = 400_000;
+const PEER_NAMES: [&str; 3] = ["peer-0", "peer-1", "peer-2"];
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 10_000_000)]
+    deals: u64,
+    /// The full volumes that contain the deals. At the mean file size, a production volume has about 2,500.
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1..))]
+    volumes: u64,
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(2_000..))]
+    chain_blocks: u64,
+    /// The load during the blocks that a restart replays.
+    #[arg(long, default_value_t = 2_000)]
+    uploads_per_minute: usize,
+    /// The look-ups of each kind.
+    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
+    lookups: u32,
+    /// Passed by Cargo.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// The deals of the full volumes, and the state that the answers are checked against.
+struct Workload {
+    volumes: Vec<(VolumeId, u32)>,
+    final_state: State,
+    lookup_count: u32,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let workload = fill_directories(directory.path(), &Arguments::parse())?;
+    let peers =
+        (2..).zip(PEER_NAMES).map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, None));
+    let peers = peers.collect::<Result<Vec<_>>>()?;
+    let mut node =
+        NodeProcess::start(directory.path(), "measured", 0, peers.iter().map(|peer| peer.config.p2p.listen))?;
+    for process in peers.iter().chain([&node]) {
+        process.wait_for_metric("finalized_height", workload.final_state.height()).await?;
+    }
+    let mut report = json!({
+        "volume_count": workload.final_state.list_volumes().count(),
+        "uncached_restart": measure_restart(&mut node, &workload, false).await?,
+        "cached_restart": measure_restart(&mut node, &workload, true).await?,
+    });
+    for (name, is_cached) in [("cached_lookup", true), ("uncached_lookup", false)] {
+        report[name] = json!({
+            "hit": measure_lookups(&node, &workload, true, is_cached).await?,
+            "miss": measure_lookups(&node, &workload, false, is_cached).await?,
+        });
+    }
+    report["deal_count"] = json!(node.get_metric("file_index_entries").await);
+    for (name, field) in [("memory_mib", "VmRSS"), ("peak_memory_mib", "VmHWM")] {
+        report[name] = json!(read_process_counter(node.info.pid, "status", field).map(|kib| kib >> 10));
+    }
+    println!("{report}");
+    Ok(())
+}
+
+/// Writes the genesis file and all nodes' data. The last block is new, as in a running network.
+fn fill_directories(directory: &Path, arguments: &Arguments) -> Result<Workload> {
+    eprintln!("generating {} deals in {}", arguments.deals, directory.display());
+    let volume_bytes = arguments.deals.div_ceil(arguments.volumes) * MEAN_FILE_BYTES;
+    let parameters = Parameters { volume_bytes, ..Parameters::production() };
+    let mut generator = Generator::with_volumes(arguments.volumes as usize, parameters);
+    std::fs::write(directory.join("genesis.json"), generator.chain.genesis.to_json())?;
+
+    let volumes = generator.chain.state.list_volumes().filter(|volume| !volume.is_founding());
+    let volumes: Vec<_> =
+        volumes.map(|volume| (volume.id, volume.prefix.deal_count)).filter(|&(_, count)| count > 0).collect();
+    fill_index(&directory.join("measured/index"), &volumes)?;
+
+    let (store, _) = ChainStore::open(&directory.join("measured/chain"), &generator.chain.genesis, None)?;
+    generator.write_pruned_blocks(&store, arguments.chain_blocks - BLOCKS_ABOVE_SNAPSHOT)?;
+    for remaining_count in (0..BLOCKS_ABOVE_SNAPSHOT).rev() {
+        generator.uses_current_time = remaining_count == 0;
+        let block = generator.produce_block(arguments.uploads_per_minute / 6);
+        generator.finalize_tip(&store, block)?;
+    }
+    store.sync()?;
+    for name in PEER_NAMES {
+        std::fs::create_dir(directory.join(name))?;
+        // No file of an index is ever modified, so hard links serve as copies.
+        for options in [["-r", "measured/chain"], ["-rl", "measured/index"]] {
+            let status = std::process::Command::new("cp").args(options).arg(name).current_dir(directory).status()?;
+            ensure!(status.success(), "cp {options:?} {name} ended with {status}");
+        }
+    }
+    Ok(Workload { volumes, final_state: generator.chain.state, lookup_count: arguments.lookups })
+}
+
+/// Times a restart from SIGKILL to the first HTTP response, after which file bytes are served, and to the first look-up.
+async fn measure_restart(node: &mut NodeProcess, workload: &Workload, is_cached: bool) -> Result<Value> {
+    let started_at = Instant::now();
+    node.kill_process()?;
+    if !is_cached {
+        evict_directory(&node.config.data_dir)?;
+    }
+    node.restart_process()?;
+    node.wait_for_metric("finalized_height", workload.final_state.height()).await?;
+    let http_s = started_at.elapsed().as_secs_f64();
+    node.wait_for_response(LookupRequest { file_ids: vec![generate_file_id(workload.volumes[0].0, 0)] }).await?;
+    Ok(json!({"http_s": http_s, "lookup_s": started_at.elapsed().as_secs_f64()}))
+}
+
+/// Times look-ups of one file each over HTTP, and checks every answer.
+async fn measure_lookups(node: &NodeProcess, workload: &Workload, is_hit: bool, is_cached: bool) -> Result<Value> {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(is_cached.into());
+    let mut durations = Vec::new();
+    for _ in 0..workload.lookup_count {
+        let (volume_id, deal_count) = workload.volumes[rng.random_range(0..workload.volumes.len())];
+        let deal_index = rng.random_range(if is_hit { 0..deal_count } else { deal_count..u32::MAX });
+        let request = LookupRequest { file_ids: vec![generate_file_id(volume_id, deal_index)] };
+        if is_cached {
+            node.send_request(&request).await?;
+        } else {
+            evict_directory(&node.config.data_dir.join("index"))?;
+        }
+        let started_at = Instant::now();
+        let response = node.send_request(&request).await?;
+        durations.push(started_at.elapsed());
+
+        let holder_ids = workload.final_state.get_volume(volume_id).context("a full volume has expired")?.holder_ids();
+        let found = response.files[0].iter().map(|location| (location.volume_id, &location.operator_ids[..]));
+        let expected = is_hit.then_some((volume_id, &holder_ids[..]));
+        ensure!(found.eq(expected), "the look-up returned {response:?}, expected {expected:?}");
+    }
+    let [p50_ms, p99_ms] = compute_percentiles_ms(durations);
+    Ok(json!({"p50_ms": p50_ms, "p99_ms": p99_ms}))
+}
