@@ -110,7 +110,7 @@ check_files() {
 
 # A node fetches unreadable data again from its peers, which would hide a format change from the other checks.
 check_logs() {
-    if jq -r '.nodes[].log, .gateways[].log' cluster.json | xargs -d '\n' grep -iE 'corrupt|damaged|panicked'; then
+    if jq -r '.nodes[].log, .gateways[].log' cluster.json | xargs -d '\n' grep -iE 'corrupt|damaged|ignoring the snapshot|panicked'; then
         return 1
     fi
     echo "No process reports damaged data."

@@ -152,6 +152,14 @@ mod tests {
     }
 
     #[test]
+    fn released_manifest_still_opens() {
+        let file = File::open(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.1.0/manifest")).unwrap();
+        let entries: Vec<_> = ManifestReader::new(file).unwrap().map(Result::unwrap).collect();
+        let path = ArchivePath::new(b"tree/filing.txt".into()).unwrap();
+        assert_eq!(entries, [ManifestEntry { path, digest: FileDigest::from_bytes(b"A filing.\n") }]);
+    }
+
+    #[test]
     fn unusual_names_keep_their_bytes() {
         for bytes in [&b"a b/c\nd"[..], b"\xff\xfe", "caf\u{e9}".as_bytes(), "cafe\u{301}".as_bytes(), b"...", b"a\\b"]
         {
