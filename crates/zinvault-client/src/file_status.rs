@@ -6,6 +6,7 @@ use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::{Receipt, get_current_time_ms};
+use crate::wire::{ErrorCode, WireError};
 use crate::{Client, ClientError, FileDigest, Progress};
 
 /// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
@@ -89,6 +90,17 @@ impl Client {
     pub async fn get_receipt(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<Receipt, ClientError> {
         let receipt = self.find_deal(file_id, account_id).await?.receipt;
         receipt.ok_or_else(|| ClientError::Unavailable(format!("file {file_id} is recorded but not saved yet")))
+    }
+
+    /// Proves `receipt` again from the newest final block, so that a current checkpoint verifies it.
+    ///
+    /// Every node keeps the headers for this, so it needs no holder and also works after the file has expired.
+    pub async fn refresh_receipt(&self, receipt: &Receipt) -> Result<Receipt, ClientError> {
+        let chain = self.proofs.fetch_current_proof(receipt.get_chain_request()).await?;
+        receipt.replace_chain_proof(chain).map_err(|error| {
+            let message = format!("the receipt is not on the network's final chain: {error}");
+            ClientError::Refused(WireError::new(ErrorCode::InvalidReceipt, message))
+        })
     }
 
     /// Returns what an upload would cost `account_id` now: nothing if it has a live deal for the file.

@@ -194,6 +194,18 @@ impl Receipt {
         &self.volume.chain
     }
 
+    /// Returns the request that a newer chain proof for this receipt answers.
+    pub(crate) fn get_chain_request(&self) -> ChainProofRequest {
+        ChainProofRequest { seal_height: self.saved().seal_height(), outcome_height: self.volume.proof.outcome_height }
+    }
+
+    /// Proves the same deal and copies with `chain`. Fails unless `chain` has the receipt's blocks.
+    pub(crate) fn replace_chain_proof(&self, chain: Arc<SharedProof>) -> Result<Self, ReceiptError> {
+        let [found, expected] = [self.shared_proof(), &chain].map(|proof| proof.seal_block().hash.to_string().into());
+        compare_fields("block_hash", &found, &expected)?;
+        Ok(Self::new(DealProof::clone(&self.deal), VolumeProof::verify(self.volume.proof.clone(), chain)?)?)
+    }
+
     /// Describes what the receipt proves: its fields without the proofs, and the time of the block with the last copy.
     pub fn to_summary(&self) -> Value {
         let mut summary = serde_json::json!(self.to_document(ReceiptForm::Compact));

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use zinvault_client::receipt::{Receipt, ReceiptError, ReceiptForm};
+use zinvault_client::receipt::{Receipt, ReceiptError, ReceiptForm, ReceiptVerifier};
 use zinvault_client::wire::ErrorCode;
 use zinvault_client::{AccountKey, Client, ClientError, Content, Network, Progress, UploadRequest, read_checkpoint};
 use zinvault_ledger::crypto::Keyring;
@@ -203,6 +203,35 @@ async fn checkpoint_follows_disjoint_voter_sets_and_is_kept() {
     let path = directory.path().join("checkpoint.json");
     assert!(read_checkpoint(&path, &network).unwrap().voters.set_id >= 3);
     assert!(read_checkpoint(&path, &Network::from(&MockNetwork::start().await.genesis)).is_err());
+}
+
+#[tokio::test]
+async fn refreshed_receipt_verifies_against_a_checkpoint_that_shares_no_key_with_its_signers() {
+    let mock = MockNetwork::start_with_key_rotation(true).await;
+    let client = mock.start_client();
+    let old_receipt = run_upload(&client, make_request(b"an old filing")).await.unwrap();
+    (0..72).for_each(|_| mock.chain.lock().add_block());
+    // No operator knows the deal any longer, as after its expiry.
+    mock.chain.lock().entries.clear();
+
+    let verifier = ReceiptVerifier::new(client.fetch_checkpoint().await.unwrap(), 6);
+    let encode_receipt = |receipt: &Receipt| serde_json::to_vec(&receipt.to_document(ReceiptForm::Standalone)).unwrap();
+    let error = verifier.verify_json(&encode_receipt(&old_receipt)).unwrap_err();
+    assert!(matches!(error, ReceiptError::Chain(ChainProofError::UntrustedVoters { .. })), "{error}");
+
+    let json = encode_receipt(&client.refresh_receipt(&old_receipt).await.unwrap());
+    for verifier in [verifier, client.network().create_verifier()] {
+        assert_eq!(verifier.verify_json(&json).unwrap().to_summary(), old_receipt.to_summary());
+    }
+}
+
+#[tokio::test]
+async fn receipt_of_another_chain_with_the_same_founders_is_not_refreshed() {
+    let mock = MockNetwork::start().await;
+    let receipt = run_upload(&mock.start_client(), make_request(b"on a fork")).await.unwrap();
+    mock.replace_chain();
+    let error = mock.start_client().refresh_receipt(&receipt).await.unwrap_err();
+    assert!(matches!(&error, ClientError::Refused(refusal) if refusal.code == ErrorCode::InvalidReceipt), "{error}");
 }
 
 /// Lists every document that differs from `value` by one altered, added or removed field or item.

@@ -30,6 +30,11 @@ impl ProofCache {
         Self { light_client, entries: Mutex::default() }
     }
 
+    /// Fetches the verified proof without the cache, whose entries may end at an old certificate.
+    pub async fn fetch_current_proof(&self, request: ChainProofRequest) -> ProofResult {
+        fetch_proof(self.light_client.clone(), request).await
+    }
+
     /// Returns the verified proof. Concurrent callers share one request, and a failure is not cached.
     pub fn get_proof(&self, request: ChainProofRequest) -> impl Future<Output = ProofResult> + use<> {
         let mut entries = self.entries.lock();

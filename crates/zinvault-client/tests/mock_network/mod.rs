@@ -71,6 +71,15 @@ impl MockNetwork {
         operator_indices.into_iter().for_each(|index| self.behaviors.lock()[index] = behavior);
     }
 
+    /// Replaces the chain by one of the same voters and length, which has no deals.
+    pub fn replace_chain(&self) {
+        let (mut chain, mut new_chain) = (self.chain.lock(), Chain::new(self.genesis.build_trusted_voters(), false));
+        while new_chain.get_tip().height < chain.get_tip().height {
+            new_chain.add_block();
+        }
+        *chain = new_chain;
+    }
+
     pub fn start_client(&self) -> Arc<Client> {
         Client::start(Network::from(&self.genesis), &[], None).unwrap()
     }

@@ -89,6 +89,10 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     assert_eq!(saved["file_id"], file_id);
     run_command(&[&"verify", &receipt_path, &"--genesis", &devnet.cluster.genesis, &"--file", &input]);
     run_failing_command(&[&"verify", &receipt_path, &"--genesis", &devnet.cluster.genesis, &"--file", config]);
+    let (refreshed, checkpoint) = (devnet.get_path("refreshed.json"), devnet.get_path("checkpoint.json"));
+    run_command(&[&"verify", &receipt_path, &"--config", config, &"--output", &refreshed]);
+    run_command(&[&"checkpoint", &"--config", config, &"--output", &checkpoint]);
+    run_command(&[&"verify", &refreshed, &"--genesis", &devnet.cluster.genesis, &"--checkpoint", &checkpoint]);
     run_command(&[&"get", &file_id, &"--config", config, &"--output", &output]);
     assert!(std::fs::read(output).unwrap() == content);
 

@@ -24,7 +24,7 @@ pub enum Command {
     Put(put::Arguments),
     /// Download a file and verify every byte of it.
     Get(read::GetArguments),
-    /// Check a receipt offline and explain what it proves.
+    /// Check a receipt, offline or against the current voters, and explain what it proves.
     Verify(verify::Arguments),
     /// Show the state of the network or of one file.
     Status(status::StatusArguments),
@@ -63,7 +63,7 @@ impl Command {
         match self {
             Self::Put(arguments) => put::put_files(arguments, output).await,
             Self::Get(arguments) => read::get_file(arguments, output).await,
-            Self::Verify(arguments) => verify::verify_receipt(arguments, output),
+            Self::Verify(arguments) => verify::verify_receipt(arguments, output).await,
             Self::Status(arguments) => status::show_status(arguments, output).await,
             Self::History(arguments) => history::show_history(arguments, output).await,
             Self::Audit(arguments) => audit::audit_file(arguments, output).await,

@@ -1,6 +1,6 @@
 //! The arguments that select a network and an account, and the client that they start.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,11 @@ pub struct ConfigArguments {
 }
 
 impl ConfigArguments {
+    /// Selects the configuration at `path`, for a command whose `--config` is optional.
+    pub fn new(path: &Path) -> Self {
+        Self { config: path.to_owned() }
+    }
+
     /// Runs `operation` with a client, then stores the client's checkpoint for the next command.
     pub async fn run_with_client<T>(
         &self,
