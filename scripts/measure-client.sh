@@ -5,11 +5,12 @@
 #   receipt-delay COUNT time from the k-th block to the response, for COUNT uploads through the gateway
 #   large-file MIB      time and peak memory of put and get, and the gateway's read rate
 #   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
+#   directory COUNT     time and peak memory of put, for a tenth of COUNT files and for COUNT
 #   resume COUNT        put of COUNT files, killed at 60% and run again, then restore
 # STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
-measurement=${1:?expected reads, receipt-delay, large-file, interfaces or resume}
+measurement=${1:?expected reads, receipt-delay, large-file, interfaces, directory or resume}
 number=${2:?expected a number after the measurement}
 manifest_path=$(realpath "$(dirname "$0")/../Cargo.toml")
 # shellcheck source=scripts/devnet.sh
@@ -111,6 +112,13 @@ measure_interfaces() {
         run_library_example clients/0/client.toml "$file_count"
     done
     jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"
+}
+
+measure_directory() {
+    for file_count in $((number / 10)) "$number"; do
+        create_files "tree-$file_count" "$file_count" 2048
+        measure_command "put of $file_count files of 2 KiB" put "tree-$file_count"
+    done
 }
 
 measure_resume() {

@@ -43,7 +43,18 @@ pub fn write_toml_file<T: Serialize>(path: &Path, value: &T) -> Result<(), Confi
 /// Makes each relative path in `paths` relative to the directory of `config_path`.
 pub fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
     for path in paths {
+        if path.starts_with("~") {
+            tracing::warn!(?path, ?config_path, "`~` is not expanded: it names a directory beside the configuration");
+        }
         *path = get_parent_directory(config_path).join(&path);
+    }
+}
+
+/// Reports the entries of `nodes` that can never answer. They are no error, because the other nodes may suffice.
+fn warn_about_node_urls(urls: &[String]) {
+    let is_usable = |url: &str| url.trim() == url && reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
+    for url in urls.iter().filter(|url| !is_usable(url)) {
+        tracing::warn!(?url, "an entry of `nodes` is unusable; expected http://HOST:PORT");
     }
 }
 
@@ -69,6 +80,7 @@ impl ClientConfig {
     pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = read_toml_file(path)?;
         resolve_paths(path, config.key_file.iter_mut().chain(&mut config.data_dir).chain([&mut config.genesis]));
+        warn_about_node_urls(&config.nodes);
         Ok(config)
     }
 }
@@ -99,6 +111,14 @@ impl GatewayConfig {
         let mut config: Self = read_toml_file(path)?;
         let key_files = config.accounts.iter_mut().map(|account| &mut account.key_file);
         resolve_paths(path, key_files.chain([&mut config.genesis, &mut config.data_dir]));
+        warn_about_node_urls(&config.nodes);
+        for (index, GatewayAccount { token, .. }) in config.accounts.iter().enumerate() {
+            if token.trim() != token || !token.bytes().all(|byte| byte.is_ascii_graphic() || byte == b' ') {
+                tracing::warn!(
+                    "accounts[{index}].token must be printable ASCII without outer spaces to match a request"
+                );
+            }
+        }
         Ok(config)
     }
 }

@@ -20,8 +20,8 @@ pub enum KeyFileError {
     Create { path: PathBuf, cause: std::io::Error },
     #[error("key file {path} has mode {mode:o}, which gives other users access; run `chmod 600` on it")]
     NotOwnerOnly { path: PathBuf, mode: u32 },
-    #[error("{path} is not a key file of version {KEY_FILE_VERSION}")]
-    Malformed { path: PathBuf },
+    #[error("{path} is not a key file of version {KEY_FILE_VERSION}: {reason}")]
+    Malformed { path: PathBuf, reason: String },
     #[error("the operating system's random generator failed: {0}")]
     Random(getrandom::Error),
 }
@@ -58,15 +58,30 @@ pub fn read_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
     if mode & 0o077 != 0 {
         return Err(KeyFileError::NotOwnerOnly { path: path.to_owned(), mode });
     }
-    match serde_json::from_str(&zinvault_fs::read_text(file, MAX_KEY_FILE_LENGTH).map_err(to_error)?) {
-        Ok(KeyFile { version: KEY_FILE_VERSION, secret_seed }) => Ok(Keyring::from_seed(&secret_seed)),
-        _ => Err(KeyFileError::Malformed { path: path.to_owned() }),
-    }
+    let reason = match serde_json::from_str(&zinvault_fs::read_text(file, MAX_KEY_FILE_LENGTH).map_err(to_error)?) {
+        Ok(KeyFile { version: KEY_FILE_VERSION, secret_seed }) => return Ok(Keyring::from_seed(&secret_seed)),
+        Ok(KeyFile { version, .. }) => format!("its version is {version}"),
+        // The parser's own message may quote the seed.
+        Err(error) => format!(
+            r#"line {} column {} does not match {{"version":1,"secret_seed":"64 hexadecimal digits"}}"#,
+            error.line(),
+            error.column()
+        ),
+    };
+    Err(KeyFileError::Malformed { path: path.to_owned(), reason })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn malformed_key_file_is_reported_by_position_without_its_content() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), "{\n\"version\": \"c0ffee\"}").unwrap();
+        let message = read_key_file(file.path()).err().unwrap().to_string();
+        assert!(message.contains("line 2") && !message.contains("c0ffee"), "{message}");
+    }
 
     #[test]
     fn key_file_is_owner_only_and_never_overwritten() {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use zinvault::commands::Command;
-use zinvault::output::Output;
+use zinvault::output::{Output, format_error};
 use zinvault::process;
 
 /// A public archive network: upload a file, get a receipt that anyone can verify.
@@ -26,7 +26,7 @@ fn main() -> ExitCode {
     match arguments.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", format_error(&error));
             ExitCode::FAILURE
         }
     }

@@ -29,3 +29,18 @@ impl Output {
         writeln!(std::io::stdout().lock(), "{line}").context("cannot write to stdout")
     }
 }
+
+/// Formats `error` and its causes on one line. A cause that the message before it already quotes is left out.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn each_cause_is_printed_once() {
+        let error = anyhow::anyhow!("disk full").context("cannot write: disk full").context("put failed");
+        assert_eq!(super::format_error(&error), "put failed: cannot write: disk full");
+    }
+}

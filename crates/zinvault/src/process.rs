@@ -25,9 +25,16 @@ pub fn raise_file_limit() {
     }
 }
 
-/// Runs `future` on a new multi-threaded runtime. A command that sizes its own runtime builds it instead.
+/// Runs `future` on a new multi-threaded runtime. A command that limits its threads uses [`build_runtime`].
 pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new().context("cannot start the async runtime")?.block_on(future)
+}
+
+/// Builds a runtime with `worker_count` threads for tasks, and up to `max_blocking_count` that start on demand.
+pub fn build_runtime(worker_count: usize, max_blocking_count: usize) -> Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(worker_count).max_blocking_threads(max_blocking_count).enable_all();
+    builder.build().context("cannot start the async runtime")
 }
 
 /// Installs handlers for SIGINT and SIGTERM at once, and returns a future that completes on the first of them.

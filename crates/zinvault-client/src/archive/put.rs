@@ -245,6 +245,6 @@ impl Run {
                 result.inspect_err(|_| self.has_upload_failed.store(true, Ordering::Relaxed))?
             }
         };
-        archive.keep_receipt(receipt, form).await
+        Box::pin(archive.keep_receipt(receipt, form)).await
     }
 }

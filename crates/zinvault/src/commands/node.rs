@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use zinvault_node::Node;
 use zinvault_node::config::NodeConfig;
 
-use crate::process::listen_for_shutdown;
+use crate::process::{build_runtime, listen_for_shutdown};
 
 /// Threads for disk I/O and signature checks. They start on demand.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
@@ -25,12 +25,7 @@ pub struct Arguments {
 /// Runs a node until SIGINT or SIGTERM, or until one of its services fails.
 pub fn run(arguments: Arguments) -> Result<()> {
     let config = NodeConfig::read_file(&arguments.config)?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.threads.network.get())
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .enable_all()
-        .build()
-        .context("cannot start the async runtime")?;
+    let runtime = build_runtime(config.threads.network.get(), MAX_BLOCKING_THREAD_COUNT)?;
     let (stop, node) = runtime.block_on(async { anyhow::Ok((listen_for_shutdown()?, Node::start(config)?)) })?;
     let result = runtime.block_on(node.run_until(stop));
     // `node` holds the lock on the data directory until the last write has ended.

@@ -107,7 +107,7 @@ fn combine_signatures(paths: &[PathBuf]) -> Result<SignedDeposit> {
 async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<AccountId> {
     let (account_id, sequence) = (AccountId::from_first_key(&signed.deposit.first_key), signed.deposit.sequence);
     let batch = Batch::Deposit(signed);
-    client.submit_batch(batch.clone()).await?;
+    client.submit_batch(batch.clone()).await.with_context(|| format!("cannot submit deposit {sequence}"))?;
     for _ in 0..TIMEOUT_INTERVALS {
         tokio::time::sleep(client.network().block_interval()).await;
         if let Ok(Some(account)) = client.get_account_entry(account_id).await

@@ -10,7 +10,6 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::{FoundingFile, Genesis, GenesisAccount, Treasury};
 
 use super::operator::Description;
-use super::read_json_file;
 use crate::output::Output;
 use crate::parameters::{build_parameters, format_parameter_help};
 
@@ -50,7 +49,7 @@ fn parse_account(text: &str) -> Result<GenesisAccount> {
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let content = std::fs::read_to_string(&arguments.founding_file)
         .with_context(|| format!("cannot read {}", arguments.founding_file.display()))?;
-    let founders = arguments.founders.iter().map(|path| Ok(read_json_file::<Description>(path)?.operator));
+    let founders = arguments.founders.iter().map(|path| Ok(Description::read_file(path)?.operator));
     let threshold = arguments.treasury_threshold.unwrap_or(arguments.treasury_key.len() as u32 / 2 + 1);
     let genesis = Genesis {
         version: FORMAT_VERSION,

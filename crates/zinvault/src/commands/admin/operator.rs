@@ -102,13 +102,26 @@ pub struct Description {
     consent: Option<Signature>,
 }
 
+impl Description {
+    /// Reads the file at `path`, and checks its addresses again, since its author may have edited them.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let description: Self = read_json_file(path)?;
+        let OperatorProfile { p2p_address, url, .. } = &description.operator.profile;
+        parse_address(p2p_address).with_context(|| format!("{} has p2p_address {p2p_address:?}", path.display()))?;
+        parse_url(url).with_context(|| format!("{} has url {url:?}", path.display()))?;
+        Ok(description)
+    }
+}
+
 fn parse_address(text: &str) -> Result<String> {
+    ensure!(!text.contains(char::is_whitespace), "expected HOST:PORT without white space");
     let (host, port) = text.rsplit_once(':').context("expected HOST:PORT")?;
     ensure!(!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok(), "expected HOST:PORT");
     Ok(text.to_owned())
 }
 
 fn parse_url(text: &str) -> Result<String> {
+    ensure!(!text.contains(char::is_whitespace), "expected http://HOST:PORT without white space");
     ensure!(reqwest::Url::parse(text)?.scheme() == "http", "expected http://HOST:PORT");
     Ok(text.trim_end_matches('/').to_owned())
 }
@@ -162,7 +175,7 @@ fn write_description(arguments: DescribeArguments, output: Output) -> Result<()>
 }
 
 fn read_description(path: &Path) -> Result<(ProvenKeys, OperatorProfile)> {
-    let Description { operator, consent } = read_json_file(path)?;
+    let Description { operator, consent } = Description::read_file(path)?;
     let signature = consent.with_context(|| format!("{} was written without --genesis", path.display()))?;
     Ok((ProvenKeys { keys: operator.keys, signature }, operator.profile))
 }

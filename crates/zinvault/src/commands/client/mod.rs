@@ -15,7 +15,12 @@ mod verify;
 use anyhow::{Result, bail};
 
 use crate::output::Output;
-use crate::process::{listen_for_shutdown, run_async};
+use crate::process::{build_runtime, listen_for_shutdown};
+
+/// The allocator keeps freed memory for each thread, so thread counts bound a command's memory. See journal/manifests.md.
+const WORKER_THREAD_COUNT: usize = 4;
+/// Covers the concurrent receipt writes and hashes of `put`, and leaves threads for the reads of its uploads.
+const MAX_BLOCKING_THREAD_COUNT: usize = 48;
 
 /// A client subcommand with its arguments.
 #[derive(clap::Subcommand)]
@@ -51,7 +56,7 @@ pub enum Command {
 impl Command {
     /// Runs the subcommand. A signal cancels it, which deletes its temporary files.
     pub fn run(self, output: Output) -> Result<()> {
-        run_async(async {
+        build_runtime(WORKER_THREAD_COUNT, MAX_BLOCKING_THREAD_COUNT)?.block_on(async {
             tokio::select! {
                 result = self.dispatch(output) => result,
                 () = listen_for_shutdown()? => bail!("interrupted by a signal"),

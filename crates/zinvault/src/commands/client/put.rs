@@ -1,5 +1,6 @@
 //! `zinvault put`.
 
+use std::collections::HashSet;
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use zinvault_client::archive::{Archive, PutCounts, PutOptions, PutProgress, Quote};
+use zinvault_client::archive::{Archive, FileReport, PutCounts, PutOptions, PutProgress, Quote};
 
-use super::report::{Reporter, merge_fields};
+use super::report::{Reporter, format_path, merge_fields};
 use super::session::{ArchiveArguments, PaymentArguments};
 use crate::output::Output;
 
@@ -66,7 +67,18 @@ async fn store_paths(archive: &Archive, paths: &[PathBuf], options: &PutOptions,
     bar.set_style(ProgressStyle::with_template("{elapsed_precise} {bar:24} {wide_msg}")?);
     let (reporter, progress) = (Arc::new(Reporter::new(output)), PutProgress::default());
     let (task_reporter, task_bar) = (reporter.clone(), bar.clone());
-    let report_file = move |report| task_bar.suspend(|| task_reporter.report_file(report));
+    let named_paths: HashSet<_> = paths.iter().cloned().collect();
+    let report_file = move |report: FileReport| {
+        let shows_receipt_path = !output.is_json() && named_paths.contains(&report.path);
+        let receipt_path =
+            report.result.as_ref().ok().filter(|_| shows_receipt_path).map(|file| format_path(&file.receipt_path));
+        task_bar.suspend(|| {
+            task_reporter.report_file(report);
+            if let Some(receipt_path) = receipt_path {
+                eprintln!("receipt: {receipt_path}");
+            }
+        });
+    };
     let result = tokio::select! {
         result = archive.put_paths(paths, options, &progress, report_file) => result,
         never = show_progress(&progress, &bar) => match never {},
