@@ -19,6 +19,7 @@ mod link;
 mod message;
 mod network;
 mod rate_limit;
+mod runtime;
 mod service;
 mod transport;
 

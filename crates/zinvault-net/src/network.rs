@@ -15,6 +15,7 @@ use crate::address_book::AddressBook;
 use crate::config::Timing;
 use crate::inbox::Inbox;
 use crate::link::Link;
+use crate::runtime::PeerRuntime;
 use crate::service::{Command, LinkWaiter, Service};
 use crate::{InboundMessage, InboundRequest, MAX_BODY_LENGTH, NetworkConfig, Protocol, RequestError, Topic};
 
@@ -110,8 +111,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// Opens the listening socket. Call it inside a Tokio runtime, and spawn the returned future, which serves the
-    /// connections until it or the last handle is dropped.
+    /// Opens the listening socket. Spawn the returned future, which serves the connections on a thread of their own
+    /// until it or the last handle is dropped.
     pub fn start(
         mut config: NetworkConfig,
         keyring: &Keyring,
@@ -133,8 +134,12 @@ impl Network {
             request_inboxes: Default::default(),
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        let service = Service::listen(config, keyring, shared.clone()).map_err(to_error)?;
-        Ok((Self { shared, commands, local_key, listen_address }, service.run(command_receiver)))
+        let runtime = PeerRuntime::start().map_err(to_error)?;
+        let service = {
+            let _guard = runtime.handle().enter();
+            Service::listen(config, keyring, shared.clone()).map_err(to_error)?
+        };
+        Ok((Self { shared, commands, local_key, listen_address }, runtime.run_task(service.run(command_receiver))))
     }
 
     /// Returns this node's transport key.

@@ -111,7 +111,7 @@ impl Default for StorageConfig {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct ThreadConfig {
-    /// Threads for connections and HTTP. The default is the core count, at most 4.
+    /// Threads for HTTP and for the requests of peers. The default is the core count, at most 4.
     pub network: NonZeroUsize,
     /// Threads for sealing. The default is the core count.
     pub sealing: NonZeroUsize,
