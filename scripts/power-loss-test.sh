@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Usage: scripts/power-loss-test.sh load|check NETWORK_DIRECTORY RECORD_DIRECTORY [DEVNET_OPTION]... [-- BENCH_OPTION...]
+# Usage: scripts/power-loss-test.sh load|check NETWORK_DIRECTORY RECORD_DIRECTORY [DEVNET_OPTION]...
+#            [-- BENCH_OPTION...]
 # `load` uploads until the disk of NETWORK_DIRECTORY loses power, by default with `-- --rate 2000 --duration 3600`.
 # `check` then resumes the network, and checks that every accepted upload is saved and readable and that no receipt has
 # changed. RECORD_DIRECTORY must be on another disk.

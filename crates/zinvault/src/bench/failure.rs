@@ -59,6 +59,11 @@ impl DamagedVolume {
         self.repair_time.is_none() && self.holders.iter().all(|holder| failures.contains_key(holder))
     }
 
+    /// A holder that missed one scrape must not hide a later failure of the same volume.
+    fn was_repaired_before(&self, offset: Duration) -> bool {
+        self.repair_time.is_some_and(|repair_time| self.failure_offset + repair_time < offset)
+    }
+
     fn is_awaiting_repair(&self, failures: &Failures) -> bool {
         self.repair_time.is_none() && !self.is_lost(failures)
     }
@@ -83,18 +88,18 @@ pub async fn kill_and_time_repair(run: &Run) -> Result<Option<RepairReport>> {
     } else if !run.arguments.measure_repair {
         return Ok(None);
     }
-    let mut volumes = BTreeMap::new();
+    let (mut volumes, mut earlier_repair_time) = (BTreeMap::<_, DamagedVolume>::new(), None);
     loop {
         let (are_uploads_finished, failures) = (run.are_uploads_finished(), list_failures(run));
         let samples = run.statistics.lock().volume_samples.clone();
         for (volume_id, (file_id, holders)) in samples {
-            if let Some(&failure_offset) = holders.iter().filter_map(|holder| failures.get(holder)).min() {
-                volumes.entry(volume_id).or_insert(DamagedVolume {
-                    file_id,
-                    holders,
-                    failure_offset,
-                    repair_time: None,
-                });
+            let is_new_failure =
+                |offset: &&Duration| volumes.get(&volume_id).is_none_or(|volume| volume.was_repaired_before(**offset));
+            let failure_offsets = holders.iter().filter_map(|holder| failures.get(holder));
+            if let Some(&failure_offset) = failure_offsets.filter(is_new_failure).min() {
+                let earlier =
+                    volumes.insert(volume_id, DamagedVolume { file_id, holders, failure_offset, repair_time: None });
+                earlier_repair_time = earlier_repair_time.max(earlier.and_then(|volume| volume.repair_time));
             }
         }
         stream::iter(volumes.values_mut().filter(|volume| volume.is_awaiting_repair(&failures)))
@@ -102,7 +107,12 @@ pub async fn kill_and_time_repair(run: &Run) -> Result<Option<RepairReport>> {
             .await;
         if are_uploads_finished && !volumes.values().any(|volume| volume.is_awaiting_repair(&failures)) {
             let lost_volumes = volumes.values().filter(|volume| volume.is_lost(&failures)).count();
-            let repair_time = volumes.values().filter_map(|volume| volume.repair_time).max().unwrap_or_default();
+            let repair_time = volumes
+                .values()
+                .filter_map(|volume| volume.repair_time)
+                .chain(earlier_repair_time)
+                .max()
+                .unwrap_or_default();
             return Ok(Some(RepairReport {
                 killed_operators: failures.len(),
                 damaged_volumes: volumes.len() - lost_volumes,

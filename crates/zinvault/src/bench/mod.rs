@@ -56,7 +56,7 @@ pub struct Arguments {
     /// Seconds of sending. The run goes on until every upload has its receipt.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     duration: Option<u32>,
-    /// Consecutive rates instead of --rate and --duration, such as 20000:300,0:120,20000:300. Each is also reported apart.
+    /// Consecutive rates instead of --rate and --duration, such as 20000:300,0:120,20000:300.
     #[arg(long, value_name = "RATE:SECONDS,...", conflicts_with_all = ["rate", "duration"])]
     phases: Option<Schedule>,
     /// The mean of the log-normal file sizes, in bytes.

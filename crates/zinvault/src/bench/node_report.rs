@@ -54,7 +54,7 @@ impl NodeUsage {
 /// The blocks that left nodes' best chains.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Reorgs {
-    /// The share of heights at which any node replaced its tip. It misses all but a node's last reorg between two scrapes.
+    /// The share of heights at which any node replaced its tip. Each scrape shows one such height at most.
     reorged_height_fraction: f64,
     /// The blocks that the average node replaced, for each new height.
     node_mean_reorged_fraction: f64,

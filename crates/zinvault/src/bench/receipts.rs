@@ -18,7 +18,7 @@ use zinvault_ledger::ids::{FileId, Height};
 use crate::devnet::probe::get_json;
 
 const LONG_POLL_MS: u64 = 50_000;
-/// Other clients' pending uploads hide ready receipts from the gateway's count, so a sweep also follows this many blocks.
+/// Other clients' pending uploads hide ready receipts from the count, so a sweep also follows this many blocks.
 const MAX_BLOCKS_BETWEEN_SWEEPS: u64 = 3;
 
 #[derive(Deserialize)]
@@ -84,7 +84,7 @@ impl ReceiptFetcher {
         }
     }
 
-    /// Waits for the receipt of an upload that was just accepted. The permit delays the next request until it is dropped.
+    /// Waits for the receipt of an upload that was just accepted. Holding the permit delays the next request.
     pub async fn wait_for_receipt(&self, file_id: FileId) -> Result<(Bytes, SemaphorePermit<'_>)> {
         // The deal takes one block and its seals another.
         let earliest_height = self.tip_height.load(Relaxed) + 2 + self.confirmation_depth;
