@@ -40,6 +40,27 @@ fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
 }
 
 #[test]
+fn backdated_chains_after_a_stall_violate_no_promise() {
+    let report = run_on_ten_nodes(Scenario::Backdating, 4, ScenarioOptions::default());
+    assert!(report.violations == 0 && report.extra_figures["private_blocks"] > 6.0, "{report:#?}");
+}
+
+#[test]
+fn small_identities_get_copies_but_no_more_weight_than_capacity() {
+    let report = run_on_ten_nodes(Scenario::SmallIdentities, 1, ScenarioOptions::default());
+    // The coalition's one founder has a tenth of the weight.
+    let weight_share = report.extra_figures["attacker_max_weight_share"];
+    assert!(report.violations == 0 && (0.11..0.2).contains(&weight_share), "{report:#?}");
+}
+
+#[test]
+fn old_keys_deceive_only_a_joining_node_without_a_checkpoint() {
+    let options = ScenarioOptions { blocks: Some(80), ..ScenarioOptions::default() };
+    let report = run_seeds(Scenario::OldKeys, 0..2, &options, |_| ());
+    assert!(report.violations == 0 && report.extra_figures["fork_height_without_checkpoint"] > 0.0, "{report:#?}");
+}
+
+#[test]
 fn plain_epow_yields_to_junk_erases_buried_blocks_and_strands_the_last_uploads() {
     assert!(run_baseline(Scenario::JunkMining).extra_figures["attacker_block_share"] > 0.6);
     assert_eq!(run_baseline(Scenario::Partition).violated_properties, [Property::Agreement]);

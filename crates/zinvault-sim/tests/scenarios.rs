@@ -26,6 +26,11 @@ fn random_faults_violate_no_promise() {
 }
 
 #[test]
+fn joins_and_exits_during_faults_violate_no_promise() {
+    assert_seeds_pass(Scenario::Membership, 0..4);
+}
+
+#[test]
 fn forged_tickets_win_no_block() {
     let report =
         run_seed(Scenario::ForgedTickets, 0, &ScenarioOptions { nodes: Some(5), ..ScenarioOptions::default() });
@@ -54,4 +59,13 @@ fn mass_failure_is_repaired_in_time() {
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
     let report = run_seed(Scenario::MassFailure, 0, &options);
     assert!(report.violations == 0 && report.extra_figures["repaired_tb"] > 0.3, "{report:#?}");
+}
+
+#[test]
+fn mass_failure_is_repaired_with_two_minutes_of_slack_although_reorgs_drop_repairs() {
+    let options =
+        ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
+    let report = run_seed(Scenario::MassFailureReorgs, 0, &options);
+    let (repair_s, dropped_count) = (report.extra_figures["repair_s"], report.extra_figures["reorged_repair_outcomes"]);
+    assert!(report.violations == 0 && repair_s < 780.0 && dropped_count > 0.0, "{report:#?}");
 }

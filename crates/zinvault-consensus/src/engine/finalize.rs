@@ -42,6 +42,9 @@ impl<B: Backend> Engine<B> {
         delivery: Delivery,
         message: &FinalityMessage,
     ) -> Result<Verdict, MessageError> {
+        if self.are_voters_superseded() {
+            return Ok(Verdict::Ignore);
+        }
         match self.finality.handle_message(self.now_ms, &self.chain, peer, delivery, message) {
             finality::Verdict::Accept => Ok(Verdict::Accept),
             finality::Verdict::Ignore => Ok(Verdict::Ignore),

@@ -30,7 +30,10 @@ impl<B: Backend> Engine<B> {
         witness: &WitnessProof,
     ) -> Result<Verdict, MessageError> {
         let key = BlockRef::from(block.header());
-        if key.height <= self.finalized_height() || self.invalid_hashes.contains(&key.hash) {
+        if key.height <= self.finalized_height()
+            || self.invalid_hashes.contains(&key.hash)
+            || self.is_excluded_by_checkpoint(&key)
+        {
             return Ok(Verdict::Ignore);
         }
         // The block just above the cap is kept, because its certificate is usually about to count here too.

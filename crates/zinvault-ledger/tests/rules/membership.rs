@@ -121,3 +121,34 @@ fn exit_drains_without_losing_a_copy_and_returns_the_bond_after_unbonding() {
     );
     assert!(get_balance(&chain, owner_id) >= bond);
 }
+
+/// Registers three operators, has all three founders exit, and runs until all of their copies are sealed again.
+fn replace_all_founders(parameters: Parameters) -> TestChain {
+    let mut chain = start_chain_with(parameters, 3);
+    for index in 0..3 {
+        let (account_id, operator_id) = (derive_account_id(index), derive_operator_id(index));
+        let (keys, profile) = (prove_keys(&mut chain, 3 + index, account_id), build_profile(3 + index));
+        chain.produce_block(vec![
+            chain.sign_account_action(account_id, AccountAction::RegisterOperator { keys, profile }),
+            chain.sign_account_action(
+                get_operator(&chain, operator_id).owner_id,
+                AccountAction::ExitOperator { operator_id },
+            ),
+        ]);
+    }
+    chain.run_until(|state| state.get_operator(&derive_operator_id(3)).unwrap().usage.sealed_bytes > 0);
+    chain
+}
+
+#[test]
+fn chain_continues_when_all_voters_exit_at_once() {
+    let has_tickets =
+        |chain: &TestChain| (0..3).any(|it| get_operator(chain, derive_operator_id(it)).refresh.is_some());
+    assert!(!has_tickets(&replace_all_founders(build_parameters().disable_optional_rules())));
+
+    let mut chain = replace_all_founders(build_parameters());
+    let start_ms = chain.state.timestamp_ms();
+    chain.run_until(|state| (0..3).map(derive_operator_id).all(|id| !has_copies(state, id)));
+    run_for_intervals(&mut chain, 10);
+    assert!(chain.state.timestamp_ms() - start_ms < chain.state.parameters().intervals_to_ms(90));
+}

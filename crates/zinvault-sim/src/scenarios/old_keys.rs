@@ -88,6 +88,7 @@ pub(super) fn run_old_keys(seed: u64, options: &ScenarioOptions) -> Metrics {
     let world = &mut simulation.world;
     let deceived_height = world.nodes[genesis_node].get_view().map_or(0, |view| view.finalized.block.height);
     world.metrics.extra_figures.insert("fork_height_without_checkpoint", deceived_height as f64);
+    world.stop_node(genesis_node);
     world.heal_network();
     simulation.run_for(duration_ms.saturating_sub(simulation.world.now_ms()));
     check_recovery(&mut simulation);

@@ -11,7 +11,7 @@ use zinvault_ledger::certificate::Certificate;
 use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
 use zinvault_ledger::header::WitnessProof;
-use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::trust_audit_answer;
 use zinvault_ledger::voters::VoterSet;
@@ -59,10 +59,17 @@ impl<K: Ord, I: PartialEq + Clone, O: Clone> Memo<K, I, O> {
     }
 }
 
+/// A voter set's id and its first and last voter, which tell it from the set with that id on a certified fork.
+type VoterSetKey = (u64, [Option<(OperatorId, u64)>; 2]);
+
+fn get_set_key(set: &VoterSet) -> VoterSetKey {
+    (set.set_id, [set.voters.first(), set.voters.last()].map(|voter| voter.map(|it| (it.operator_id, it.weight))))
+}
+
 #[derive(Default)]
 struct Memos {
-    certificates: Memo<u64, Certificate, bool>,
-    witnesses: Memo<Hash, WitnessProof, Result<(), BlockError>>,
+    certificates: Memo<VoterSetKey, Certificate, bool>,
+    witnesses: Memo<(Hash, VoterSetKey), WitnessProof, Result<(), BlockError>>,
     batch_checks: Memo<Hash, Hash, Result<(), BatchError>>,
     candidates: Memo<u64, Arc<Block>, Result<(), BlockError>>,
     blocks: Memo<u64, Arc<Block>, Result<Arc<ChainBlock>, BlockError>>,
@@ -76,8 +83,7 @@ impl SimBackend {
     /// Finds the proof behind the challenge of `view`, if some node has verified it.
     pub fn find_witness(&self, view: &ChainView) -> Option<WitnessProof> {
         let results = self.0.witnesses.0.read();
-        let mut proofs =
-            results.get(&view.tip.block.height)?.get(&view.tip.block.hash)?.iter().map(|(proof, _)| *proof);
+        let mut proofs = results.get(&view.tip.block.height)?.values().flatten().map(|(proof, _)| *proof);
         proofs.find(|proof| proof.compute_challenge() == view.challenge)
     }
 
@@ -101,7 +107,7 @@ impl Backend for SimBackend {
     }
 
     fn verify_certificate(&self, network_id: &NetworkId, certificate: &Certificate, voters: &VoterSet) -> bool {
-        self.0.certificates.get_or_compute(certificate.target.height, voters.set_id, certificate, || {
+        self.0.certificates.get_or_compute(certificate.target.height, get_set_key(voters), certificate, || {
             certificate.verify_structure(network_id, voters).is_ok_and(|checks| self.verify_votes(&checks))
         })
     }
@@ -115,7 +121,7 @@ impl Backend for SimBackend {
         witness: &WitnessProof,
     ) -> Result<(), BlockError> {
         let verify = || RealBackend.verify_witness(network_id, voters, height, block_hash, witness);
-        self.0.witnesses.get_or_compute(height, *block_hash, witness, verify)
+        self.0.witnesses.get_or_compute(height, (*block_hash, get_set_key(voters)), witness, verify)
     }
 
     fn restore_batch(&self, batch: &Arc<Batch>) -> VerifiedBatch {

@@ -1,9 +1,11 @@
 //! Has peers prove their claims with finality certificates.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
+use zinvault_ledger::voters::sum_weights;
 use zinvault_seal::Hash;
 
 use crate::action::PeerId;
@@ -90,6 +92,30 @@ impl<B: Backend> Engine<B> {
     fn has_majority_of_signers(&self, proof: &FinalityProof) -> bool {
         let voters = self.chain.tree.root().state().child_voters();
         proof.sum_signer_weights(voters).is_ok_and(|weight| weight > voters.compute_total_weight() / 2)
+    }
+
+    /// Returns whether a third of the node's voter set has left by the checkpoint. Those keys can certify another chain
+    /// at no cost, so the node accepts nothing but a snapshot that the checkpoint verifies.
+    pub(in crate::engine) fn are_voters_superseded(&self) -> bool {
+        // Within this distance, peers may have no snapshot above the node's last final block.
+        let min_distance =
+            self.chain.config.snapshot_interval.saturating_add(self.chain.parameters().confirmation_depth);
+        let checkpoint = self.chain.config.checkpoint.as_ref();
+        checkpoint.filter(|it| it.block.height.saturating_sub(self.finalized_height()) > min_distance).is_some_and(
+            |checkpoint| {
+                let bonded_keys: BTreeSet<_> = checkpoint.voters.voters.iter().map(|voter| voter.signing_key).collect();
+                let set = self.chain.tree.root().state().child_voters();
+                let bonded_voters = set.voters.iter().filter(|voter| bonded_keys.contains(&voter.signing_key));
+                sum_weights(bonded_voters) < set.compute_quorum_weight()
+            },
+        )
+    }
+
+    /// Returns whether the checkpoint rules out `block`, or the voters that would certify it.
+    pub(in crate::engine) fn is_excluded_by_checkpoint(&self, block: &BlockRef) -> bool {
+        let checkpoint = self.chain.config.checkpoint.as_ref();
+        checkpoint.is_some_and(|it| it.block.height == block.height && it.block != *block)
+            || self.are_voters_superseded()
     }
 
     /// Verifies `proof` from the last final block, or else from the highest proven block.

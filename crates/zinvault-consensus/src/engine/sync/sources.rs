@@ -48,6 +48,9 @@ impl<B: Backend> Engine<B> {
                 ..Stall::default()
             };
         }
+        if self.are_voters_superseded() {
+            return Some((self.peers.choose_source(is_source)?, Request::SnapshotInfo));
+        }
         let prefers_snapshot = match (is_synced, self.chain.config.is_archive) {
             (true, _) => false,
             (false, true) => self.poll_blocks_unobtainable(height),
