@@ -28,6 +28,26 @@ A node that is behind skips voter sets as a light client does, which trusts a th
 not: it accepts a certificate above its cap only from the current or the next set. Otherwise 34% of the weight could push
 an online node onto a forged snapshot, although online nodes are to agree with up to 49% dishonest.
 
+## Restarting among 600 voters
+
+A node of a large network never hears a quorum, so every restart took the full 20 s of listening, against a target of
+10 s for serving. Small test networks hid this, because they always take the shortcut.
+
+| option | verdict |
+| --- | --- |
+| Listen for a shorter time | Not built. It lowers the margin for a node with an old disk. |
+| Dial voters until a quorum has reported | Not built. It needs 401 connections, above the default limit. |
+| Answer look-ups while unsynced | Not built. An old index omits newer deals, which causes a 404 or a second charge. |
+| Skip the wait if the final block is recent | Chosen. |
+
+A deal above the final block gets its receipt at least k + 1 minimum delays (56 s) after that block's timestamp. Less
+the clock tolerance, a final block under 42 s old therefore covers every file that has a receipt. Listening proves
+nothing of the kind. A clock that is far behind could make an old block look recent, so a timestamp in the future does
+not count, three voters must have sent their status, and no peer may be ahead. The signing mark applies as before.
+
+From the first HTTP response to the first look-up took 21 s before and 0.9 s after (measured, `full_store` benchmark).
+An idle network's final block can be older than 42 s, and the node then waits for the next one or for the 20 s.
+
 ## Slow snapshot sources
 
 No signature covers a snapshot's length, and at first only each 2 MiB part had a timeout, of two block intervals. A peer

@@ -35,6 +35,28 @@ Read-ahead was a wrong guess for the slow uncached look-ups: the median did not 
 mattered. At 100 million deals the table's one run, under heavier load, gave a p50 of 0.61 ms against 0.60 and 0.80 ms,
 and 10.2 MiB of memory, so its gain at that size is not yet shown.
 
+## Reads per look-up
+
+The uncached p99 at 100 million deals was 5.0 ms, with no slack. The index then has six runs, and a look-up read them in
+turn, although the four smallest held 2% of the entries.
+
+| uncached look-up at 100 million deals (measured, three alternating runs) | pages read | p50 |
+| --- | --- | --- |
+| Each run in turn | 6.3 | 0.64, 0.55, 0.66 ms |
+| Bloom filters on runs of up to 4 million entries | 2.3 | 0.21, 0.20, 0.26 ms |
+| `POSIX_FADV_WILLNEED` on all runs first, so that the reads overlap | 6.3 | 0.20, 0.18, 0.20 ms |
+| Both (chosen) | 2.3 | 0.14, 0.13, 0.13 ms |
+
+That machine had a load average above 40 on 8 cores, so its p99, 5.5 to 12.6 ms in all rows, only shows the scheduler.
+Filters on all runs would save the remaining reads of a miss, but take 125 MB and grow with the files (calculated).
+They are built when a run is opened, which takes 0.1 s for the whole index and leaves the file format as it was.
+
+## The index inside a node
+
+The index opened in a millisecond, so the restart target looked safe. It was not: the first benchmark of a real node
+answered look-ups 25 s after SIGKILL. The earlier figure of 3.9 s had stopped at the first HTTP response.
+`journal/catch-up.md` has the cause and the fix.
+
 ## Completeness
 
 A cursor ("all blocks up to this height") cannot describe a node that joined from a snapshot. The index instead records
