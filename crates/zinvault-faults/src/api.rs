@@ -171,18 +171,18 @@ impl<'a> Api<'a> {
         replicas
     }
 
-    /// Records the account's balance, and returns whether the first gateway answered.
-    pub fn record_balance(&self, account: usize) -> bool {
+    /// Records and returns the account's balance, if its gateway answers.
+    pub fn record_balance(&self, account: usize) -> Option<u64> {
         #[derive(Deserialize)]
         struct Account {
             account_id: String,
             balance: u64,
         }
-        let url = format!("{}/v1/account", self.info.gateways[0].url);
+        let url = format!("{}/v1/account", self.info.gateways[self.info.clients[account].gateway].url);
         let response = self.send_get(url, Some(self.build_authorization(account)));
-        let Some(Account { account_id, balance }) = self.parse_success(&response) else { return false };
+        let Account { account_id, balance } = self.parse_success(&response)?;
         self.recorder.record_event(Event::Balance { account_id, balance });
-        true
+        Some(balance)
     }
 
     pub fn get_tip_height(&self, node: usize) -> Option<u64> {

@@ -24,6 +24,18 @@ pub struct ProcessInfo {
     log: PathBuf,
 }
 
+impl ProcessInfo {
+    /// Returns the `host:port` of `url`.
+    pub fn get_address(&self) -> &str {
+        self.url.trim_start_matches("http://")
+    }
+
+    pub fn find_config_path(&self) -> Result<&String> {
+        let path = self.command.iter().skip_while(|argument| *argument != "--config").nth(1);
+        path.with_context(|| format!("command {:?} has no --config", self.command))
+    }
+}
+
 #[derive(Debug, Clone, Deserialize)]
 pub struct NodeInfo {
     #[serde(flatten)]
@@ -36,6 +48,10 @@ pub struct NodeInfo {
 pub struct ClientInfo {
     pub account_id: String,
     pub token: String,
+    pub config: PathBuf,
+    /// A gateway that accepts `token`.
+    #[serde(skip)]
+    pub gateway: usize,
 }
 
 /// The content of `cluster.json`.
@@ -47,6 +63,7 @@ pub struct ClusterInfo {
     pub nodes: Vec<NodeInfo>,
     pub gateways: Vec<ProcessInfo>,
     pub clients: Vec<ClientInfo>,
+    pub treasury_key: PathBuf,
 }
 
 /// A running network. Dropping it ends all of its processes.
@@ -72,6 +89,13 @@ pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> boo
         sleep(Duration::from_millis(250));
     }
     true
+}
+
+/// Runs `command` to its successful end, and returns its stdout.
+pub fn run_command(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(output.stdout)
 }
 
 /// A process has released its files once it is a zombie with no other thread.
@@ -168,7 +192,7 @@ impl<'a> Cluster<'a> {
             self.restarted_children.push(child);
         }
         for &process in processes {
-            let address = self.get_info(process).url.trim_start_matches("http://");
+            let address = self.get_info(process).get_address();
             if !wait_until(START_TIMEOUT, || TcpStream::connect(address).is_ok() || has_exited(self.pids[&process])) {
                 let reason = format!("does not listen {START_TIMEOUT:?} after its start");
                 self.recorder.record_event(Event::ProcessFailure { process, reason });
@@ -182,10 +206,8 @@ impl<'a> Cluster<'a> {
     /// Runs `zinvault devnet partition` or `zinvault devnet heal`.
     pub fn run_subcommand(&self, subcommand: &str, arguments: &[String]) -> Result<()> {
         let mut command = Command::new(self.binary);
-        let output =
-            command.args(["devnet", subcommand, "--data-dir"]).arg(&self.network_directory).args(arguments).output()?;
-        ensure!(output.status.success(), "devnet {subcommand} failed: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        run_command(command.args(["devnet", subcommand, "--data-dir"]).arg(&self.network_directory).args(arguments))
+            .map(drop)
     }
 }
 

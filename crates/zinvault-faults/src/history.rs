@@ -100,6 +100,16 @@ pub enum Event {
         reason: String,
     },
     FaultsEnded,
+    /// Recorded once the balance includes it.
+    Deposit {
+        account_id: String,
+        amount: u64,
+    },
+    /// A refused or failed file is about to be sent again, and the balance covers its price.
+    Resend {
+        account_id: String,
+        file_id: String,
+    },
     Upload {
         gateway: usize,
         account_id: String,

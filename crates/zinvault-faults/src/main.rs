@@ -5,6 +5,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod history;
+mod refusals;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use clap::Parser;
 use crate::api::Api;
 use crate::cluster::Cluster;
 use crate::history::{Event, Recorder, Setup};
+use crate::refusals::{LIMITED_GATEWAY, LimitedAccount};
 use crate::workload::Workload;
 
 /// Runs clients against a local network under seeded faults, and checks the recorded history against the promises.
@@ -72,17 +74,18 @@ fn record_history(arguments: &Arguments) -> Result<PathBuf> {
     let options = [
         format!("--operators={operators}"),
         format!("--base-port={base_port}"),
-        format!("--gateways={}", faults::GATEWAY_COUNT),
+        format!("--gateways={}", LIMITED_GATEWAY + 1),
     ];
     let mut cluster = Cluster::start_devnet(&binary, &directory, &options, &recorder)?;
-    let api = Api::new(cluster.info.clone(), &recorder, receipt_directory);
     recorder.record_event(Event::Setup(Setup {
-        confirmation_depth: api.info.confirmation_depth,
-        block_interval_ms: api.info.block_interval_ms,
-        operator_ids: api.info.nodes.iter().map(|node| node.operator_id.clone()).collect(),
+        confirmation_depth: cluster.info.confirmation_depth,
+        block_interval_ms: cluster.info.block_interval_ms,
+        operator_ids: cluster.info.nodes.iter().map(|node| node.operator_id.clone()).collect(),
     }));
+    let limited_account = LimitedAccount::configure_gateway(&mut cluster, &binary, &directory)?;
+    let api = Api::new(cluster.info.clone(), &recorder, receipt_directory);
     let schedule = faults::draw_schedule(*seed, usize::from(*operators), Duration::from_secs(arguments.duration));
-    let workload = Workload::new(&api);
+    let workload = Workload::new(&api, limited_account);
     workload.run_clients(*seed, arguments.rate, || {
         faults::run_schedule(&mut cluster, &schedule, faketime_library)?;
         Ok(cluster.list_processes())

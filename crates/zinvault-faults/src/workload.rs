@@ -15,9 +15,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::api::{Api, Upload};
 use crate::checks::{COPY_COUNT, RECOVERY_INTERVALS};
-use crate::cluster::wait_until;
+use crate::cluster::{run_command, wait_until};
 use crate::faults::GATEWAY_COUNT;
 use crate::history::{Event, Process};
+use crate::refusals::{LimitedAccount, LimitedClient};
 
 /// Threads for each of uploads, receipt polls and reads.
 const THREAD_COUNT: usize = 4;
@@ -25,6 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Workload<'a> {
     api: &'a Api<'a>,
+    limited_account: LimitedAccount,
     /// Uploads without a result, each with the time of its next poll and whether the gateway accepted it.
     poll_queue: Mutex<VecDeque<(Instant, Upload, bool)>>,
     pending_count: AtomicUsize,
@@ -44,10 +46,19 @@ fn run_in_parallel<T: Sync>(items: &[T], process_item: impl Fn(&T) + Sync) {
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(api: &'a Api<'a>) -> Self {
+    pub fn new(api: &'a Api<'a>, limited_account: LimitedAccount) -> Self {
         let next_heights = api.info.nodes.iter().map(|_| AtomicU64::new(0)).collect();
         let (poll_queue, pending_count, saved_uploads, have_faults_ended, is_finished) = Default::default();
-        Self { api, poll_queue, pending_count, saved_uploads, next_heights, have_faults_ended, is_finished }
+        Self {
+            api,
+            limited_account,
+            poll_queue,
+            pending_count,
+            saved_uploads,
+            next_heights,
+            have_faults_ended,
+            is_finished,
+        }
     }
 
     /// Runs the clients during `inject_faults`, which returns the surviving processes, and then observes the recovery.
@@ -68,6 +79,8 @@ impl<'a> Workload<'a> {
                 scope.spawn(move || self.send_reads(read_rng));
                 scope.spawn(|| self.poll_receipts());
             }
+            self.pending_count.fetch_add(1, SeqCst);
+            scope.spawn(move || self.run_limited_client(rng));
             for node in 0..self.next_heights.len() {
                 scope.spawn(move || self.follow_chain(node));
             }
@@ -88,14 +101,24 @@ impl<'a> Workload<'a> {
 
     fn record_balances(&self) {
         let account_count = self.api.info.clients.len();
-        wait_until(self.get_recovery_timeout(), || (0..account_count).all(|account| self.api.record_balance(account)));
+        wait_until(self.get_recovery_timeout(), || {
+            (0..account_count).all(|account| self.api.record_balance(account).is_some())
+        });
+    }
+
+    /// Counts as one pending upload until its last round has ended.
+    fn run_limited_client(&self, rng: ChaCha8Rng) {
+        let Self { api, limited_account: account, have_faults_ended, is_finished, .. } = self;
+        let record_saved_upload = &|upload| self.saved_uploads.lock().push(upload);
+        LimitedClient { api, account, have_faults_ended, is_finished, record_saved_upload }.run_rounds(rng);
+        self.pending_count.fetch_sub(1, SeqCst);
     }
 
     fn send_uploads(&self, mut rng: ChaCha8Rng, interval: Duration) {
         let mut sent_uploads: Vec<Upload> = Vec::new();
         while !self.have_faults_ended.load(SeqCst) {
             let start = Instant::now();
-            let account = draw_skewed_index(&mut rng, self.api.info.clients.len());
+            let account = draw_skewed_index(&mut rng, self.limited_account.index);
             let gateway = rng.random_range(0..GATEWAY_COUNT);
             let upload = match rng.random_range(0..100) {
                 // The same bytes again, through any gateway, from the same or any account.
@@ -205,17 +228,9 @@ impl<'a> Workload<'a> {
     /// Runs `zinvault verify` on every receipt that arrived.
     pub fn verify_receipts(&self, binary: &Path) {
         run_in_parallel(&self.api.receipts.lock(), |(receipt, path)| {
-            let error = match Command::new(binary)
-                .arg("verify")
-                .arg(path)
-                .arg("--genesis")
-                .arg(&self.api.info.genesis)
-                .output()
-            {
-                Ok(output) if output.status.success() => None,
-                Ok(output) => Some(String::from_utf8_lossy(&output.stderr).into_owned()),
-                Err(error) => Some(error.to_string()),
-            };
+            let mut command = Command::new(binary);
+            command.arg("verify").arg(path).arg("--genesis").arg(&self.api.info.genesis);
+            let error = run_command(&mut command).err().map(|error| error.to_string());
             let (account_id, file_id) = (receipt.account_id.clone(), receipt.file_id.clone());
             self.api.recorder.record_event(Event::Verification { account_id, file_id, error });
         });

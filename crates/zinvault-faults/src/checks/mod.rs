@@ -18,10 +18,11 @@ pub const RECOVERY_INTERVALS: u64 = 90;
 
 type Check = fn(&History) -> Vec<String>;
 
-pub const CHECKS: [(&str, Check); 10] = [
+pub const CHECKS: [(&str, Check); 11] = [
     ("receipt", uploads::check_receipts),
     ("upload-result", uploads::check_results),
     ("charge", uploads::check_charges),
+    ("refusal", uploads::check_refusals),
     ("read", reads::check_answers),
     ("availability", reads::check_availability),
     ("repair", reads::check_repair),
@@ -103,6 +104,13 @@ impl<'a> History<'a> {
             .any(|(arrival_ms, receipt)| *arrival_ms < time_ms && receipt.account_id == account_id)
     }
 
+    /// Returns whether the account depends on deposits, so that its balance may be too low for an upload.
+    fn has_deposits(&self, account_id: &str) -> bool {
+        self.entries
+            .iter()
+            .any(|entry| matches!(&entry.event, Event::Deposit { account_id: id, .. } if id == account_id))
+    }
+
     fn is_up_throughout(&self, process: Process, start_ms: u64, end_ms: u64) -> bool {
         let transitions = self.transitions.get(&process).map_or(&[][..], Vec::as_slice);
         transitions.iter().rfind(|(time_ms, _)| *time_ms < start_ms).is_none_or(|(_, is_up)| *is_up)
@@ -131,6 +139,7 @@ impl<'a> History<'a> {
                 Event::ReceiptPoll { status, .. } => format!("receipt_{status}"),
                 Event::Read { status, .. } => format!("read_{status}"),
                 Event::FileStatus { status, .. } => format!("status_{status}"),
+                Event::Resend { .. } => "resent_files".to_owned(),
                 Event::Fault(_) => "fault_episodes".to_owned(),
                 _ => continue,
             };

@@ -26,6 +26,7 @@ fn build_valid_history() -> Vec<(&'static str, Value)> {
     let poll = json!({"receipt_poll": {"gateway": 0, "account_id": "u", "file_id": "f", "status": 200}});
     let setup = json!({"confirmation_depth": 6, "block_interval_ms": 1000, "operator_ids": ["a", "b", "c", "d"]});
     let upload = json!({"gateway": 0, "account_id": "u", "file_id": "f", "sha256": "s", "size": 5, "status": 202});
+    let refusal = json!({"gateway": 0, "account_id": "u", "file_id": "f", "sha256": "s", "size": 5, "status": 402});
     let receipt = json!({
         "file_id": "f", "size": 5, "sha256": "s", "account_id": "u", "price": 10,
         "block_height": 2, "block_hash": "h2", "replicas": replicas,
@@ -33,7 +34,10 @@ fn build_valid_history() -> Vec<(&'static str, Value)> {
     let status = json!({"gateway": 0, "file_id": "f", "status": 200, "is_saved": true, "replicas": replicas});
     let events = [
         ("setup", json!({"setup": setup})),
-        ("first_balance", json!({"balance": {"account_id": "u", "balance": 100}})),
+        ("first_balance", json!({"balance": {"account_id": "u", "balance": 70}})),
+        ("refusal", json!({"upload": refusal})),
+        ("deposit", json!({"deposit": {"account_id": "u", "amount": 30}})),
+        ("resend", json!({"resend": {"account_id": "u", "file_id": "f"}})),
         ("upload", json!({"upload": upload})),
         ("genesis", build_block(0, 0, build_deal("founding", "founders"))),
         ("deal_block", build_block(0, 1, build_deal("f", "u"))),
@@ -103,6 +107,15 @@ fn wrong_charges_are_violations() {
     assert_violation("charge", "last_balance", "/event/balance/balance", json!(100));
     let deals = json!([{"type": "deal", "file_id": "f", "account_id": "u", "price": 10, "volume_id": 2}]);
     assert_violation("charge", "late_block_0", "/event/block/block/records", deals);
+}
+
+#[test]
+fn paid_failures_unjustified_refusals_and_failed_resends_are_violations() {
+    let poll = json!({"receipt_poll": {"gateway": 0, "account_id": "founders", "file_id": "founding", "status": 410}});
+    assert_violation("refusal", "fault", "/event", poll);
+    assert_violation("refusal", "resend", "/event/resend/file_id", json!("other"));
+    assert_violation("charge", "deposit", "/event/deposit/amount", json!(40));
+    assert_violation("upload-result", "deposit", "/event/deposit/account_id", json!("other"));
 }
 
 #[test]

@@ -58,6 +58,7 @@ pub fn check_results(history: &History) -> Vec<String> {
                 accepted.entry((gateway, account_id, file_id)).or_insert(entry);
             }
             Event::Upload { status: 0 | 429 | 503, .. } => {}
+            Event::Upload { account_id, status: 402, .. } if history.has_deposits(account_id) => {}
             Event::Upload { .. } => violations.push(format!("a valid upload was rejected: {entry:?}")),
             Event::ReceiptPoll { gateway, account_id, file_id, status } => {
                 let key = (gateway, account_id, file_id);
@@ -76,12 +77,14 @@ pub fn check_results(history: &History) -> Vec<String> {
     violations
 }
 
-/// An account has one deal for a file, and its balance falls by exactly the prices of its receipts.
+/// An account has one deal for a file, and its balance changes by exactly its deposits and the prices of its receipts.
 pub fn check_charges(history: &History) -> Vec<String> {
     let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
+    let mut deposits = BTreeMap::<&String, u64>::new();
     for entry in history.entries {
         match &entry.event {
             Event::Balance { account_id, balance } => balances.entry(account_id).or_default().push(*balance),
+            Event::Deposit { account_id, amount } => *deposits.entry(account_id).or_default() += amount,
             Event::Upload { account_id, .. } => _ = balances.entry(account_id).or_default(),
             _ => {}
         }
@@ -92,9 +95,11 @@ pub fn check_charges(history: &History) -> Vec<String> {
             .values()
             .filter_map(|receipts| receipts.iter().find(|(_, receipt)| receipt.account_id == *account_id));
         let expected_charge: u64 = receipts.map(|(_, receipt)| receipt.price).sum();
-        if !matches!(balances[..], [first, .., last] if first == last + expected_charge) {
+        let deposited = deposits.get(account_id).unwrap_or(&0);
+        if !matches!(balances[..], [first, .., last] if first + deposited == last + expected_charge) {
             violations.push(format!(
-                "account {account_id} has balances {balances:?}, expected a charge of {expected_charge}"
+                "account {account_id} has balances {balances:?}, expected deposits of {deposited} \
+                 and a charge of {expected_charge}"
             ));
         }
         for (file_id, deals) in &history.deals {
@@ -106,4 +111,22 @@ pub fn check_charges(history: &History) -> Vec<String> {
         }
     }
     violations
+}
+
+/// A refused or failed upload has no deal unless it later gets a receipt, and one that is sent again gets a receipt.
+pub fn check_refusals(history: &History) -> Vec<String> {
+    let violations = history.entries.iter().filter_map(|entry| match &entry.event {
+        Event::Upload { account_id, file_id, status: 402 | 429, .. }
+        | Event::ReceiptPoll { account_id, file_id, status: 410, .. } => {
+            let is_paid = history.list_deals(file_id).iter().any(|deal| deal.account_id == account_id);
+            (is_paid && !history.has_receipt_before(account_id, file_id, u64::MAX))
+                .then(|| format!("a refused or failed upload was paid for: {entry:?}"))
+        }
+        Event::Resend { account_id, file_id } => {
+            (!history.has_receipt_before(account_id, file_id, history.get_recovery_deadline_ms()))
+                .then(|| format!("a file that was sent again has no receipt by the deadline: {entry:?}"))
+        }
+        _ => None,
+    });
+    violations.collect()
 }
