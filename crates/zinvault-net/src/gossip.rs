@@ -109,7 +109,8 @@ pub(crate) fn build_gossip(topics: &[Topic], block_interval: Duration) -> gossip
         .validation_mode(gossipsub::ValidationMode::Anonymous)
         .message_id_fn(compute_message_id)
         .validate_messages()
-        .max_transmit_size(MAX_GOSSIP_LENGTH + 1024)
+        // Gossipsub compares this with its read buffer, which also holds up to 8 KiB of the next message.
+        .max_transmit_size(MAX_GOSSIP_LENGTH + (32 << 10))
         .max_control_message_size(MAX_GOSSIP_LENGTH / 2)
         // The author reaches all of its peers at once, which makes up for a narrow mesh and bridges one that a
         // partition has split. It costs a receiver at most one more copy.

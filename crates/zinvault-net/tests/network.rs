@@ -9,7 +9,9 @@ use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::Hash;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_net::faults::{FaultConfig, Partition};
-use zinvault_net::{MAX_BODY_LENGTH, Network, NetworkConfig, Protocol, RequestError, Topic, Verdict};
+use zinvault_net::{
+    MAX_BODY_LENGTH, MAX_GOSSIP_LENGTH, Network, NetworkConfig, Protocol, RequestError, Topic, Verdict,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -54,6 +56,10 @@ fn start_node(index: u8, config: NetworkConfig) -> TestNode {
 impl TestNode {
     fn set_addresses(&self, peers: &[&Self]) {
         self.network.set_addresses(peers.iter().map(|peer| (peer.key, peer.network.listen_address().to_string())));
+    }
+
+    fn get_ban_count(&self) -> u64 {
+        self.network.statistics().ban_count.load(Ordering::Relaxed)
     }
 
     async fn request_echo(&self, peer: PublicKey, length: usize) -> Result<(), RequestError> {
@@ -209,7 +215,102 @@ async fn only_accepted_gossip_is_relayed_and_rejected_gossip_leads_to_a_ban() {
     assert!(received_count > 100, "received_count is {received_count}");
 
     (0..40).for_each(|sequence| author.network.publish(Topic::Blocks, vec![2, sequence]));
-    wait_until(|| relay.network.statistics().ban_count.load(Ordering::Relaxed) > 0).await;
+    wait_until(|| relay.get_ban_count() > 0).await;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(relay.network.list_peers(), [receiver.key]);
+}
+
+/// Starts a server and two clients that are connected only to it.
+async fn start_server_with_clients() -> [TestNode; 3] {
+    let nodes = [0, 1, 2].map(|index| start_node(index, make_config()));
+    for client in &nodes[1..] {
+        client.set_addresses(&[&nodes[0]]);
+        wait_for_connectivity(client, &nodes[0], true).await;
+    }
+    nodes
+}
+
+/// Asserts that `server` refuses the redials of `banned_client`, and still serves `honest_client`.
+async fn assert_banned(server: &TestNode, banned_client: &TestNode, honest_client: &TestNode) {
+    sleep(Duration::from_secs(1)).await;
+    assert!(banned_client.request_echo(server.key, 1).await.is_err());
+    assert_eq!(honest_client.request_echo(server.key, 1).await, Ok(()));
+    assert_eq!(server.network.list_peers(), [honest_client.key]);
+}
+
+/// The server gives no verdict, so only the rate limit can cause the ban.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn gossip_flood_leads_to_a_ban_and_does_not_exclude_other_gossip() {
+    let [server, flooding_client, honest_client] = start_server_with_clients().await;
+    let started_at = Instant::now();
+    for sequence in (0u64..).take_while(|_| server.get_ban_count() == 0) {
+        assert!(started_at.elapsed() < TIMEOUT, "no ban after {:?}", server.network.statistics());
+        let mut body = sequence.to_le_bytes().to_vec();
+        body.resize(MAX_GOSSIP_LENGTH / 2, 0);
+        flooding_client.network.publish(Topic::Batches, body);
+        // Slowing down while many messages are in transit bounds the test's memory.
+        let received_count = server.network.statistics().received_message_count.load(Ordering::Relaxed);
+        sleep(Duration::from_millis(sequence.saturating_sub(received_count) / 8)).await;
+    }
+    assert_banned(&server, &flooding_client, &honest_client).await;
+
+    honest_client.network.publish(Topic::Batches, vec![1]);
+    let receive_message = || timeout(TIMEOUT, server.network.next_gossip(Topic::Batches));
+    let mut queued_bytes = 0;
+    while let Some(message) = Some(receive_message().await.unwrap()).filter(|message| message.peer != honest_client.key)
+    {
+        queued_bytes += message.body.len();
+    }
+    assert!(queued_bytes <= 32 << 20, "queued_bytes is {queued_bytes}");
+}
+
+#[tokio::test]
+async fn burst_of_more_than_32_invalid_messages_leads_to_a_ban() {
+    let [server, faulty_client, honest_client] = start_server_with_clients().await;
+    (0..32).for_each(|_| server.network.report_misbehavior(faulty_client.key));
+    assert_eq!(server.get_ban_count(), 0);
+    (0..8).for_each(|_| server.network.report_misbehavior(faulty_client.key));
+    assert_banned(&server, &faulty_client, &honest_client).await;
+}
+
+#[tokio::test]
+async fn flood_of_direct_messages_fills_only_the_queue_of_its_sender() {
+    let [server, flooding_client, honest_client] = start_server_with_clients().await;
+    let statistics = server.network.statistics();
+    wait_until(|| {
+        (0..16).for_each(|_| flooding_client.network.send(server.key, vec![0; 64 << 10]));
+        statistics.dropped_inbound_count.load(Ordering::Relaxed) > 0
+    })
+    .await;
+    honest_client.network.send(server.key, vec![1]);
+    let mut flood_message_count = 0;
+    while timeout(TIMEOUT, server.network.next_direct_message()).await.unwrap().peer != honest_client.key {
+        flood_message_count += 1;
+        sleep(Duration::from_millis(100)).await;
+        assert!(flood_message_count < 100, "the honest message waits behind the flood");
+    }
+}
+
+/// Gossipsub applies its length limit to its read buffer, which also holds the start of the next message.
+#[tokio::test]
+async fn consecutive_gossip_messages_of_the_maximum_length_arrive() {
+    let [server, client, _] = start_server_with_clients().await;
+    client.request_echo(server.key, 1).await.unwrap();
+    (0..3).for_each(|byte| client.network.publish(Topic::Batches, vec![byte; MAX_GOSSIP_LENGTH]));
+    for _ in 0..3 {
+        let message = timeout(TIMEOUT, server.network.next_gossip(Topic::Batches)).await.unwrap();
+        assert_eq!(message.body.len(), MAX_GOSSIP_LENGTH);
+    }
+}
+
+/// The first long message of a connection opens a stream, which spawns a task.
+#[tokio::test]
+async fn first_messages_of_a_connection_can_be_sent_from_outside_the_runtime() {
+    let (client, server) = (start_node(0, make_config()), start_node(1, make_config()));
+    client.set_addresses(&[&server]);
+    for length in [1, 1, MAX_BODY_LENGTH] {
+        let network = client.network.clone();
+        std::thread::spawn(move || network.send(server.key, vec![0; length])).join().unwrap();
+        assert_eq!(timeout(TIMEOUT, server.network.next_direct_message()).await.unwrap().body.len(), length);
+    }
 }

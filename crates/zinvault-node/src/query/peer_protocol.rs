@@ -33,17 +33,21 @@ pub(super) enum PeerRequest {
 /// Answers one request at a time, which bounds what peers can make the disk do.
 pub(super) async fn serve_requests(context: Arc<NodeContext>) -> anyhow::Result<()> {
     loop {
-        let (request, shared) = (context.network.next_request(Protocol::Index).await, context.clone());
-        let response = run_blocking(move || answer_request(&shared, &request.body)).await;
+        let (inbound, shared) = (context.network.next_request(Protocol::Index).await, context.clone());
+        let Ok(request) = codec::decode(&inbound.body, MAX_REQUEST_LENGTH) else {
+            context.network.report_misbehavior(inbound.peer);
+            continue;
+        };
+        let response = run_blocking(move || answer_request(&shared, request)).await;
         if let Some(response) = response.filter(|response| response.len() <= MAX_BODY_LENGTH) {
-            request.responder.respond(response);
+            inbound.responder.respond(response);
         }
     }
 }
 
 /// Returns `None` to refuse the request.
-fn answer_request(context: &NodeContext, body: &[u8]) -> Option<Vec<u8>> {
-    Some(match codec::decode(body, MAX_REQUEST_LENGTH).ok()? {
+fn answer_request(context: &NodeContext, request: PeerRequest) -> Option<Vec<u8>> {
+    Some(match request {
         PeerRequest::IndexShard(request) => codec::encode(&scan_shard(&context.catalog.index, request)?),
         PeerRequest::History(request) => codec::encode(&answer_sync_request(&context.catalog.history, request)?),
         PeerRequest::SavedProofs { volume_id, first_height } => {

@@ -5,6 +5,7 @@ mod chain;
 mod cheating;
 mod disk_faults;
 mod file_index;
+mod flooding_peer;
 mod founders;
 mod harness;
 mod history;
