@@ -112,7 +112,7 @@ impl Archive {
             && let Ok(permit) = unsent_permits.clone().acquire_owned().await
         {
             add_manifest_entry(&mut manifest, &file)?;
-            tasks.spawn(run.clone().store_file(file, FileProgress::new(progress, permit)));
+            tasks.spawn(run.clone().store_file(Box::new(file), FileProgress::new(progress, permit)));
             let result = if tasks.len() < MAX_PENDING_FILES { tasks.try_join_next() } else { tasks.join_next().await };
             if let Some(Err(error)) = result {
                 std::panic::resume_unwind(error.into_panic());
@@ -213,7 +213,8 @@ pub(super) fn scale_timeout(timeout: Duration, size: u64) -> Duration {
 }
 
 impl Run {
-    async fn store_file(self: Arc<Self>, file: ScannedFile, file_progress: Arc<FileProgress>) {
+    /// `file` is boxed, because a future keeps the space of its arguments for as long as the file is pending.
+    async fn store_file(self: Arc<Self>, file: Box<ScannedFile>, file_progress: Arc<FileProgress>) {
         let path = file.path.clone();
         let result = self.obtain_receipt(file, &file_progress).await;
         {
@@ -225,10 +226,10 @@ impl Run {
 
     async fn obtain_receipt(
         &self,
-        file: ScannedFile,
+        file: Box<ScannedFile>,
         progress: &Arc<FileProgress>,
     ) -> Result<StoredFile, ArchiveError> {
-        let ScannedFile { path, is_root, entry, local_receipt } = file;
+        let ScannedFile { path, is_root, entry, local_receipt } = *{ file };
         let (archive, digest) = (&self.archive, entry?.digest);
         let form = if is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
         let receipt = match local_receipt {
@@ -246,5 +247,19 @@ impl Run {
             }
         };
         Box::pin(archive.keep_receipt(receipt, form)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn task_of_a_pending_file_is_small() {
+        fn get_future_size<A, B, C, F>(_: impl Fn(A, B, C) -> F) -> usize {
+            size_of::<F>()
+        }
+        let size = get_future_size(Run::store_file);
+        assert!(size <= 512, "each of {MAX_PENDING_FILES} tasks takes {size} bytes");
     }
 }
