@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use libp2p::swarm::ConnectionId;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
+use libp2p::swarm::{ConnectionId, DialError};
 use rand::seq::IteratorRandom;
 use zinvault_ledger::crypto::PublicKey;
 
@@ -30,6 +30,7 @@ pub(super) enum DialTarget {
 pub(super) struct Dialer {
     pub lookups: FuturesUnordered<BoxFuture<'static, (DialTarget, Option<SocketAddr>)>>,
     pub bootstrapped_at: Option<Instant>,
+    warned_at: Option<Instant>,
     /// Targets that are being resolved or dialed.
     active_targets: HashSet<DialTarget>,
     dials: HashMap<ConnectionId, DialTarget>,
@@ -88,6 +89,18 @@ impl Service {
             Some(target) if is_established => drop(self.dialer.active_targets.remove(&target)),
             Some(target) => self.fail_dial(target),
             None => {}
+        }
+    }
+
+    /// Logs `error`. A node that has no peer at all warns, once in each idle timeout.
+    pub(super) fn report_dial_error(&mut self, error: &DialError) {
+        let is_due =
+            self.dialer.warned_at.get_or_insert_with(Instant::now).elapsed() >= self.shared.timing.idle_timeout;
+        if is_due && self.peers.is_empty() {
+            self.dialer.warned_at = Some(Instant::now());
+            tracing::warn!(%error, "no peer is reachable; check the network, or list a running node in p2p.bootstrap");
+        } else {
+            tracing::trace!(%error, "dial failed");
         }
     }
 

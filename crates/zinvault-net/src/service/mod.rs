@@ -151,7 +151,7 @@ impl Service {
             SwarmEvent::Behaviour(BehaviourEvent::Links(link)) => self.add_link(link),
             SwarmEvent::ConnectionEstablished { connection_id, .. } => self.finish_dial(connection_id, true),
             SwarmEvent::OutgoingConnectionError { connection_id, error, .. } => {
-                tracing::trace!(%error, "dial failed");
+                self.report_dial_error(&error);
                 self.finish_dial(connection_id, false);
             }
             SwarmEvent::ConnectionClosed { peer_id, num_established: 0, cause, .. } => {
