@@ -12,6 +12,8 @@ use crate::{StoreError, StoreResult};
 
 /// The room for one header's frame.
 const HEADER_SLOT_LENGTH: u64 = 576;
+/// The offset of a higher header does not fit a file offset.
+const MAX_HEIGHT: Height = i64::MAX as u64 / HEADER_SLOT_LENGTH;
 
 pub(super) struct HeaderFiles {
     headers: PositionedFile,
@@ -71,6 +73,9 @@ impl HeaderFiles {
     }
 
     pub fn build_path(&self, height: Height, anchor_height: Height) -> StoreResult<Option<Vec<Hash>>> {
+        if anchor_height > MAX_HEIGHT {
+            return Ok(None);
+        }
         // `Err(None)` stands for a missing node.
         let path = merkle::build_path(height, anchor_height, |id| self.read_node(id).map_err(Some)?.ok_or(None));
         path.map(Some).or_else(|error| error.map_or(Ok(None), Err))

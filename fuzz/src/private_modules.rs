@@ -1,0 +1,83 @@
+//! Decoders that their crates do not export. Compiling the source files here also avoids linking libp2p.
+
+#![allow(dead_code, reason = "only the decoding half of each module is used")]
+
+use std::io::Write;
+use std::path::Component;
+
+use zinvault_client::FileDigest;
+use zinvault_ledger::batch::Batch;
+
+use crate::fixture::{CONTENT, FIXTURE};
+use crate::targets::{Case, build_borsh_case};
+
+#[path = "../../crates/zinvault-node/src/ingest/messages.rs"]
+mod ingest;
+#[path = "../../crates/zinvault-client/src/archive/manifest.rs"]
+mod manifest;
+#[path = "../../crates/zinvault-gateway/src/http/range.rs"]
+mod range;
+#[path = "../../crates/zinvault-gateway/src/spool/format.rs"]
+mod spool;
+
+pub fn list_cases() -> Vec<Case> {
+    let Some(Batch::Deals(batch)) = FIXTURE.list_batches().find(|batch| matches!(batch, Batch::Deals(_))) else {
+        panic!("the fixture has no deal batch");
+    };
+    let request = ingest::AcknowledgeRequest {
+        volume_id: 0,
+        tip_height: 1,
+        deals: batch.deals.clone(),
+        contents: vec![CONTENT.into()],
+    };
+    let digest = FileDigest::from_bytes(CONTENT);
+    let spool_header = spool::RecordHeader { account_id: Default::default(), digest, synced_length: 0 };
+    vec![
+        build_borsh_case([request]),
+        build_borsh_case([ingest::AcknowledgeResponse::Acknowledged(batch.acknowledgements[0].clone())]),
+        build_borsh_case::<ingest::RangeRequest>([]),
+        Case::new([build_manifest(digest)], check_manifest),
+        Case::new([[&spool_header.encode(), CONTENT].concat().repeat(2)], check_spool_file),
+        Case::new(["dbytes=0-9", "dbytes=-5", "dbytes=7-"].map(Vec::from), check_range_header),
+    ]
+}
+
+fn write_temporary_file(content: &[u8]) -> tempfile::NamedTempFile {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(content).unwrap();
+    file
+}
+
+fn build_manifest(digest: FileDigest) -> Vec<u8> {
+    let [root_name, path] = ["a", "a/b/c"].map(|path| manifest::ArchivePath::new(path.into()).unwrap());
+    let mut builder = manifest::ManifestBuilder::new(vec![root_name]).unwrap();
+    builder.add_entry(&manifest::ManifestEntry { path, digest }).unwrap();
+    std::fs::read(builder.write_file(None).unwrap().0).unwrap()
+}
+
+/// No path in a manifest leaves the output directory.
+fn check_manifest(input: &[u8]) -> bool {
+    let Ok(reader) = manifest::ManifestReader::new(write_temporary_file(input).into_file()) else { return false };
+    let root_names = reader.header.root_names.clone();
+    for path in reader.map_while(Result::ok).map(|entry| entry.path).chain(root_names) {
+        assert!(path.as_path().components().all(|component| matches!(component, Component::Normal(_))), "{path:?}");
+    }
+    true
+}
+
+/// Every recovered upload lies within the file.
+fn check_spool_file(input: &[u8]) -> bool {
+    let records = spool::recover_records(write_temporary_file(input).path()).unwrap_or_default();
+    assert!(records.iter().all(|(header, offset)| offset + header.digest.size <= input.len() as u64), "{records:?}");
+    !records.is_empty()
+}
+
+/// A selected range is not empty and lies within the file, whose size is the first byte of `input`.
+fn check_range_header(input: &[u8]) -> bool {
+    let Some((&size, header)) = input.split_first() else { return false };
+    let range::Selection::Part(range) = range::select_range(&String::from_utf8_lossy(header), size.into()) else {
+        return false;
+    };
+    assert!(!range.is_empty() && range.end <= size.into(), "range is {range:?}, and size is {size}");
+    true
+}
