@@ -70,14 +70,53 @@ were therefore compiled into one binary and sampled in turn. The columns are thr
 - Telling a square from a non-square by parity, not by comparing 32 bytes, took the shared code from 5.0% to 3.6% of the
   benchmark's profile.
 
-## Results against the targets
+## Decoding and small files
 
-| target | range over all runs of the kept kernels |
+The first version missed the decoding target without AVX-512, at 1.2x to 1.6x, and on files of 1 KiB, at 1.1x. Portable
+encoding fell to 0.97x on a loaded host. The figures below are the best of 101 samples of 32 KiB at a load average near
+40, against the peer's best in the same process. Medians were useless there, because preemption hits the peer's longer
+samples more often.
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| sign and feedback in the kernel's registers | decode, AVX2 | 1.16x | 1.92x |
+| | decode, AVX-512 F | 1.85x | 2.73x |
+| | decode, IFMA | 2.57x | 3.33x |
+| | decode, portable | 1.27x | 1.28x |
+| decode in place from the last word, without a copy | decode, AVX2 | 1.9x | 2.0x to 2.2x |
+| keys and leaves hashed across files | IFMA, 1 KiB files relative to large ones, decode | 33% | 85% |
+| | the same, encode | 82% | 100% |
+| portable squaring with fewer carry chains | encode | 1.43x | 1.73x |
+| | decode | 1.28x | 1.4x |
+
+- Decoding no longer propagates any rare carry. One test of the lowest limb of a word and of its square covers the values
+  above the prime, the borrow of the negation and the carry of the last fold. It fails for one word in 2^31, and that
+  vector is then decoded by the exact scalar code.
+- `H(copy_key, salt)` has a key for each file and a 32-byte input, and the `blake3` crate can batch neither. It is now a
+  loop over 16 lanes that the compiler vectorizes for each kernel, tested against the crate. The other two steps use the
+  crate's batch function, so `SealKey` holds the ids and not their hash.
+
+Scalar squarings, in ns for each word, best of 300:
+
+| variant | encode | decode |
+| --- | --- | --- |
+| row by row, doubled by shifts | 9.5 | 12.6 |
+| non-overlapping products in one chain, doubled by `adc` | 8.9 | 11.7 |
+| the same, with the mixed products added twice (kept) | 7.4 | 10.4 |
+| the same with x86's `_addcarry_u64` | 7.3 | 9.6 |
+| input negated to 255 bits and doubled before multiplying | 8.3 | 10.9 |
+
+What failed, for decoding with AVX2, whose plain loop had 1.9x:
+
+| variant | against the peer |
 | --- | --- |
-| IFMA encode, 8x | 8.0x to 11.3x |
-| encode without IFMA, 1x to 2x | AVX-512 F 4.0x to 5.6x; AVX2 1.8x to 2.8x; portable 0.97x to 1.4x |
-| decode, 2x | IFMA 2.6x to 3.2x; AVX-512 F 1.9x to 2.5x; AVX2 and portable 1.2x to 1.6x, a miss |
-| 8 threads, 7x | 7.0x and 8.0x with other work running; 2.0x at a load average of 30 |
+| separate loops to unpack, square and pack, for shorter dependency chains | 1.8x to 1.9x |
+| scalar assembly with `mulx`, `adcx` and `adox` | 1.6x |
+| the portable code compiled with BMI2 | 1.5x |
+| one vector and 1, 2 or 4 such scalar words in turn, to use the integer pipes too | 1.5x to 2.0x |
 
-Decoding files of 1 KiB is bound by their three unbatched key-derivation compressions, at 1.1x to 1.2x. A read of such a
-file costs far more in HTTP, so this was left alone.
+So the guess of a latency limit was wrong. The time follows the instruction count: about 75 for a word with AVX2, of which
+16 are multiplications. The peer takes 14 ns for a word and the portable squaring alone takes 7.4, so portable code cannot
+reach twice the peer's ADX assembly. No CPU that runs that assembly normally selects the portable kernel. Against the
+peer's C code, which it uses on other architectures, the portable kernel has 1.8x to 2.2x for encoding and 3.4x to 3.7x for
+decoding on this machine.
