@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::thread::JoinHandle;
 
 /// A sync starts once this many bytes have been written since the start of the previous one.
@@ -13,19 +14,29 @@ const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundSync {
     unsynced_bytes: u64,
+    /// The offsets that each sync evicts from the page cache.
+    eviction_range: Option<Range<u64>>,
     thread: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl BackgroundSync {
+    /// Has later syncs evict `byte_range`, which follows all earlier ones, from the page cache.
+    ///
+    /// A long write then reuses the same few pages. It displaces no cached data, and avoids first accesses to memory,
+    /// which limit a writer to about 250 MB/s in a virtual machine that returns its free pages to the host.
+    pub fn extend_eviction_range(&mut self, byte_range: Range<u64>) {
+        self.eviction_range.get_or_insert(byte_range.clone()).end = byte_range.end;
+    }
+
     /// Counts `length` bytes that were just written to `file`, and starts a sync if one is due.
     pub fn record_write(&mut self, file: &File, length: usize) -> io::Result<()> {
         self.unsynced_bytes += length as u64;
         let is_idle = self.thread.as_ref().is_none_or(JoinHandle::is_finished);
         if self.unsynced_bytes >= if is_idle { MIN_SYNC_BYTES } else { MAX_UNSYNCED_BYTES } {
             self.join_sync()?;
-            let file = file.try_clone()?;
-            self.thread =
-                Some(std::thread::Builder::new().name("file-sync".to_owned()).spawn(move || file.sync_data())?);
+            let (file, eviction_range) = (file.try_clone()?, self.eviction_range.clone().unwrap_or_default());
+            let sync_file = move || file.sync_data().map(|()| evict_pages(&file, eviction_range));
+            self.thread = Some(std::thread::Builder::new().name("file-sync".to_owned()).spawn(sync_file)?);
             self.unsynced_bytes = 0;
         }
         Ok(())
@@ -36,6 +47,16 @@ impl BackgroundSync {
         let join_thread =
             |thread: JoinHandle<_>| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         self.thread.take().map_or(Ok(()), join_thread)
+    }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn evict_pages(file: &File, byte_range: Range<u64>) {
+    #[cfg(target_os = "linux")]
+    if let Some(length) = std::num::NonZero::new(byte_range.end - byte_range.start)
+        && let Err(error) = rustix::fs::fadvise(file, byte_range.start, Some(length), rustix::fs::Advice::DontNeed)
+    {
+        tracing::debug!(%error, ?byte_range, "cannot evict synced bytes from the page cache");
     }
 }
 

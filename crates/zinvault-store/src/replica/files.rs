@@ -98,10 +98,11 @@ impl DataFile {
         self.open_for_writing()?.write_all_at(bytes, offset).with_path("write", &self.path)
     }
 
-    /// Like [`Self::write_at`], for one of many writes that `background_sync` flushes meanwhile.
+    /// Like [`Self::write_at`], for one of many writes that `background_sync` flushes and evicts meanwhile.
     pub fn stream_at(&self, offset: u64, bytes: &[u8], background_sync: &mut BackgroundSync) -> StoreResult<()> {
         let file = self.open_for_writing()?;
         file.write_all_at(bytes, offset).with_path("write", &self.path)?;
+        background_sync.extend_eviction_range(offset..offset + bytes.len() as u64);
         background_sync.record_write(&file, bytes.len()).with_path("sync", &self.path)
     }
 
