@@ -15,8 +15,7 @@ which is 32 MB for each day since genesis. All figures here are calculated.
 
 The last was chosen and is the only one built. Votes sign the hash of their set. If the signers hold over a third of a
 trusted set's weight, one of them is honest, so the set is real; a quorum of that set then proves finality. Tendermint's
-light client skips by the same argument. Aggregation would save 26 KB of the roughly 90 KB that a block's receipts
-share, for more than ten times the CPU.
+light client skips by the same argument. `journal/certificates.md` has the measured comparison with aggregates.
 
 ## Limit
 
