@@ -205,8 +205,6 @@ define_parameters! {
     early_repair_intervals: 3, 3, [0, 100_000];
     /// Blocks for which a suspended founder keeps its starting weight while the quorum has a reserve; 0 for none
     founder_retention_blocks: 8_640, 8_640, [0, 1 << 28];
-    /// 1 if an operator without an open volume gets the next one only up to the mean queue position; 0 if always
-    limit_assignment_priority: 1, 1, [0, 1];
     /// Most further open volumes of an operator that is behind in the queue, one for each volume beyond the band
     catch_up_volumes: 8, 8, [0, 64];
     /// 1 if leaving operators keep their refresh volumes until the others can produce blocks; 0 if not

@@ -70,9 +70,11 @@ impl Metrics {
         Self { seed_count: 1, failed_seeds, node_count, operator_count, simulated_ms, ..self }
     }
 
-    /// Adds the measurements of another run. Of sizes and of `extra_figures`, the greater is kept.
+    /// Adds the measurements of another run. Of sizes and of `extra_figures`, the greater is kept, except that
+    /// a figure whose name starts with `mean_` is averaged over the seeds.
     pub fn merge_run(mut self, other: Self) -> Self {
         self.seed_count += other.seed_count;
+        let other_share = other.seed_count as f64 / self.seed_count as f64;
         self.failed_seeds.extend(other.failed_seeds);
         self.node_count = self.node_count.max(other.node_count);
         self.operator_count = self.operator_count.max(other.operator_count);
@@ -91,7 +93,8 @@ impl Metrics {
         self.reorged_heights.extend(other.reorged_heights);
         self.max_reorg_depth = self.max_reorg_depth.max(other.max_reorg_depth);
         for (name, value) in other.extra_figures {
-            self.extra_figures.entry(name).and_modify(|known| *known = known.max(value)).or_insert(value);
+            let known = self.extra_figures.entry(name).or_insert(value);
+            *known = if name.starts_with("mean_") { *known + (value - *known) * other_share } else { known.max(value) };
         }
         self
     }

@@ -45,13 +45,6 @@ pub(super) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
     median_index.map_or(0, |index| queue[index.max(MIN_BAND_WIDTH - 1).min(queue.len() - 1)].0)
 }
 
-/// Computes the mean queue position by capacity, rounded up.
-fn compute_mean_position(candidates: &[&Candidate]) -> u64 {
-    let total_bytes: u128 = candidates.iter().map(|candidate| u128::from(candidate.capacity_bytes)).sum();
-    let products = candidates.iter().map(|it| u128::from(it.queue_position) * u128::from(it.capacity_bytes));
-    products.fold(0, u128::saturating_add).div_ceil(total_bytes.max(1)) as u64
-}
-
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
 fn prefer_candidates(candidates: &mut Vec<&Candidate>, min_count: usize, predicate: impl Fn(&Candidate) -> bool) {
     if candidates.iter().filter(|candidate| predicate(candidate)).take(min_count).count() == min_count {
@@ -138,26 +131,19 @@ impl Transition<'_> {
 
         let mut band: Vec<_> = candidates.iter().filter(|candidate| candidate.free_bytes >= volume_bytes).collect();
         prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_unreliable);
-        // Small identities that fill their volumes with junk would otherwise all stay at the front of the band.
-        let is_priority_limited = self.parameters.limit_assignment_priority > 0;
-        let max_priority_position = if is_priority_limited { compute_mean_position(&band) } else { u64::MAX };
-        let has_priority = |candidate: &Candidate| {
-            let has_no_copies = candidate.free_bytes == candidate.capacity_bytes;
-            candidate.open_volume_count == 0 && (has_no_copies || candidate.queue_position <= max_priority_position)
-        };
         let reference = restrict_to_band(&mut band);
         band.retain(|candidate| {
             let limit = count_slots(candidate) + self.count_catch_up_slots(candidate, reference);
             candidate.open_volume_count < limit.min(target_count / 2).max(count_slots(candidate))
         });
         let is_needed = (self.state.count_open_volumes() as u64) < target_count + catch_up_count
-            || band.iter().copied().any(has_priority);
+            || band.iter().any(|candidate| candidate.open_volume_count == 0);
         if !is_needed || band.len() < REPLICA_COUNT {
             return None;
         }
         // Only the first holder is drawn from those without an open volume, who may all come from one closed volume.
         let mut choices = band.clone();
-        prefer_candidates(&mut choices, 1, has_priority);
+        prefer_candidates(&mut choices, 1, |candidate| candidate.open_volume_count == 0);
         let mut holder_ids = [OperatorId::ZERO; REPLICA_COUNT];
         for holder_id in &mut holder_ids {
             *holder_id = self.draw_candidate(&choices, reference)?;

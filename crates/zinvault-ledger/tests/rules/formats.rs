@@ -94,7 +94,7 @@ fn state_proofs_show_presence_and_absence_under_the_header() {
 fn block_hash_matches_the_committed_vector() {
     assert_eq!(
         SAMPLE.1.block.compute_hash().to_string(),
-        "11820d4135a365a7b858d57b7232cb3434216b5e089357f5139fbda8cced1e4c"
+        "b8da87ec8486b54fdcf2a3b1746bcceb9041941891ebda20df66ac3cb06ed143"
     );
 }
 

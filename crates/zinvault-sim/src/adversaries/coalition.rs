@@ -142,8 +142,10 @@ impl Actor for ShareMeter {
     }
 
     fn finish_run(&mut self, world: &mut World) {
+        let block_share = self.block_count as f64 / world.final_state.height().max(1) as f64;
         let figures = [
-            ("attacker_block_share", self.block_count as f64 / world.final_state.height().max(1) as f64),
+            ("attacker_block_share", block_share),
+            ("mean_attacker_block_share", block_share),
             ("attacker_weight_share", self.coalition.compute_weight_share(world, world.final_state.voters())),
             ("attacker_max_weight_share", self.max_weight_share),
             ("attacker_sealed_share", self.coalition.compute_share(world, |operator| operator.usage.sealed_bytes)),

@@ -61,5 +61,7 @@ impl Actor for PrivateChain {
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
         let max_backdating_s = world.metrics.extra_figures.entry("max_backdating_s").or_default();
         *max_backdating_s = max_backdating_s.max(to_seconds(self.backdatings_ms.remove(&block.hash).unwrap_or(0)));
+        let has_succeeded = *max_backdating_s > to_seconds(RELEASE_INTERVAL_MS);
+        world.metrics.extra_figures.insert("mean_backdating_success", f64::from(has_succeeded));
     }
 }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
-use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::AuditDemand;
 use zinvault_ledger::state::State;
@@ -27,6 +27,9 @@ const OUTSIDE_PERIOD_INTERVALS: u64 = 3;
 /// The consecutive failures of one copy that other operators' demands may excuse. An accomplice could otherwise keep
 /// a demand open to shield the holder.
 const MAX_EXCUSED_FAILURE_COUNT: u32 = 4;
+/// The most demands at one tip after excusable failures. A partition would otherwise cause one for every copy checked
+/// on the other side, although a few for each operator suffice.
+const MAX_ROUTINE_DEMANDS_PER_TIP: u32 = 2;
 
 /// Why a copy is checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,6 +81,8 @@ pub struct SpotCheckPlanner {
     rng: ChaCha20Rng,
     copies: BTreeMap<(VolumeId, OperatorId), WatchedCopy>,
     next_outside_check_ms: u64,
+    /// The tip height of the last demand after a routine check, and the number of such demands at that height.
+    routine_demands: (Height, u32),
 }
 
 impl SpotCheckPlanner {
@@ -88,6 +93,7 @@ impl SpotCheckPlanner {
             rng: ChaCha20Rng::from_seed(secret_seed),
             copies: BTreeMap::new(),
             next_outside_check_ms: 0,
+            routine_demands: (0, 0),
         }
     }
 
@@ -136,12 +142,14 @@ impl SpotCheckPlanner {
                 copy.failure_count += 1;
                 copy.failure_count
             });
+            let demand_count = if self.routine_demands.0 == state.height() { self.routine_demands.1 } else { 0 };
             // One missed deadline suspends all copies of a silent operator. More demands would only load it on return.
-            let is_excused =
-                failure_count <= MAX_EXCUSED_FAILURE_COUNT && is_silent_under_obligation(state, &holder_id);
+            let is_excused = failure_count <= MAX_EXCUSED_FAILURE_COUNT
+                && (demand_count >= MAX_ROUTINE_DEMANDS_PER_TIP || is_silent_under_obligation(state, &holder_id));
             if is_excused || replica.version != check.version || !is_checkable(replica) {
                 return None;
             }
+            self.routine_demands = (state.height(), demand_count + 1);
         }
         let is_sealed = |position: &u64| *position < replica.version.sealed_chunk_count;
         Some(AuditDemand {

@@ -153,3 +153,14 @@ fn a_demand_is_submitted_again_after_a_reorg_but_not_once_it_is_recorded() {
     audited.run_for_intervals(20);
     assert_eq!(audited.demand_count, 1);
 }
+
+#[test]
+fn failed_routine_checks_yield_two_demands_per_tip_until_they_fail_five_times() {
+    let mut audited = AuditedChain::start(7);
+    let (state, (planner, _)) = (&audited.chain.state, audited.auditors.values_mut().next().unwrap());
+    planner.plan_checks(0, state);
+    let mut checks = planner.plan_checks(60_000, state);
+    checks.truncate(6);
+    let demand_counts = [(); 5].map(|()| checks.iter().filter_map(|it| planner.handle_failure(it, state)).count());
+    assert_eq!(demand_counts, [2, 0, 0, 0, 6]);
+}
