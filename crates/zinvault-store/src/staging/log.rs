@@ -201,6 +201,8 @@ impl Log {
 /// Lists the intact records of the log file at `path`. Nothing is appended to a recovered file.
 pub(super) fn recover_log_file(path: PathBuf) -> StoreResult<Vec<StagedFile>> {
     let file = File::open(&path).with_path("open", &path)?;
+    // The earlier process may have died before it synced records that will now replace a durable copy.
+    file.sync_data().with_path("sync", &path)?;
     let mut reader = BufReader::new(&file);
     let (mut records, mut content, mut offset) = (Vec::new(), Vec::new(), 0);
     while let Some((deal, frame_length)) = super::read_deal_frame(&mut reader, &path)? {
