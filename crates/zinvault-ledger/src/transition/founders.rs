@@ -12,7 +12,7 @@ use crate::operator::{Membership, Operator};
 
 /// Finality must survive the further loss of this many of the largest voters.
 const RESERVE_VOTER_COUNT: usize = 3;
-/// It must also survive the further loss of this fraction of the weight that is not suspended.
+/// It must also survive the further loss of this fraction of the weight that is not failing.
 const RESERVE_WEIGHT_DIVISOR: u64 = 10;
 
 impl Transition<'_> {
@@ -22,7 +22,7 @@ impl Transition<'_> {
             .filter(|operator| operator.has_founder_weight)
             .filter(|founder| founder.usage.founding_copy_count == 0 || self.is_drained(founder));
         let (mut retained, mut lapsing): (Vec<_>, Vec<_>) = replaced.partition(|it| self.may_retain_weight(it));
-        retained.retain(|founder| founder.is_suspended);
+        retained.retain(|founder| self.is_failing(founder));
         retained.sort_unstable_by_key(|founder| (founder.status_height, founder.registration_index));
         if !retained.is_empty() {
             let founder_weight = self.parameters.compute_founder_weight();
@@ -32,23 +32,27 @@ impl Transition<'_> {
         lapsing.into_iter().map(|founder| founder.id).collect()
     }
 
-    /// Returns whether a founder lost its founding copies only by silence, which has ended or is recent.
+    /// A partition causes a probation too, if it lets some of an operator's records through and not others.
+    fn is_failing(&self, operator: &Operator) -> bool {
+        operator.is_suspended || self.now_ms() < operator.probation_end_ms
+    }
+
+    /// Returns whether a founder lost its founding copies only by missed deadlines, and is not long suspended.
     fn may_retain_weight(&self, founder: &Operator) -> bool {
         let silent_block_count = if founder.is_suspended { self.height() - founder.status_height } else { 0 };
         let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
         silent_block_count < self.parameters.founder_retention_blocks
             && is_founding_file_paid
             && founder.membership == Membership::Active
-            && founder.probation_end_ms <= self.now_ms()
     }
 
-    /// Computes how much suspended weight must go, beside that of `lapsing`, for the quorum to have its reserve.
+    /// Computes how much failing weight must go, beside that of `lapsing`, for the quorum to have its reserve.
     fn compute_excess_silent_weight(&self, lapsing: &[&Operator]) -> u64 {
         let (mut silent_weight, mut live_weights) = (0, Vec::new());
         for voter in &self.state.next_voters().unwrap_or(self.state.voters()).voters {
             let is_lapsing = lapsing.iter().any(|founder| founder.id == voter.operator_id);
             let weight = voter.weight.saturating_sub(u64::from(is_lapsing) * self.parameters.compute_founder_weight());
-            if self.state.get_operator(&voter.operator_id).is_none_or(|operator| operator.is_suspended) {
+            if self.state.get_operator(&voter.operator_id).is_none_or(|operator| self.is_failing(operator)) {
                 silent_weight += weight;
             } else {
                 live_weights.push(weight);
