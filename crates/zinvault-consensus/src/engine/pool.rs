@@ -8,16 +8,40 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::error::{BatchError, Rejection};
 use zinvault_ledger::ids::{Height, OperatorId};
+use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
-/// The limit on all waiting batches. At the limit only the node's own batches are admitted.
-const MAX_WAITING_BYTES: usize = 128 << 20;
-/// The part of that limit that deals may fill, so that uploads cannot displace seal records and audit answers.
-const MAX_DEAL_BYTES: usize = 96 << 20;
+/// An operator or the treasury may keep this much waiting in a section that others have filled.
+const GUARANTEED_OPERATOR_BYTES: usize = 256 << 10;
 const MAX_RESEND_BACKOFF: u64 = 4;
+const MAX_LOCAL_BYTES: usize = 128 << 20;
 const MAX_OPERATOR_BYTES: usize = 16 << 20;
 const MAX_ACCOUNT_BYTES: usize = 32 << 10;
+
+/// A part of the pool with a limit of its own, so that deals, audit answers and seal records cannot displace each other.
+#[derive(Debug, Clone, Copy)]
+enum Section {
+    /// The node's own batches, and those of blocks.
+    Required,
+    /// Deals and the other records of accounts.
+    Deals,
+    Answers,
+    Other,
+}
+
+impl Section {
+    const COUNT: usize = Self::Other as usize + 1;
+
+    fn get_max_bytes(self) -> usize {
+        match self {
+            Self::Required => usize::MAX,
+            Self::Deals => 96 << 20,
+            Self::Answers => 64 << 20,
+            Self::Other => 32 << 20,
+        }
+    }
+}
 
 /// The party whose share of the pool a batch uses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +52,7 @@ pub(crate) enum Quota {
     Block,
     Treasury,
     Deals(OperatorId),
+    Answers(OperatorId),
     Operator(OperatorId),
     Account(PublicKey),
 }
@@ -46,7 +71,11 @@ impl Quota {
                 holders.find_map(|holder| check_operator(holder.operator_id, holder.signer.key)).map(Self::Deals)
             }
             Batch::Seals(signed) => check_operator(signed.body.operator_id, signed.signer.key).map(Self::Operator),
-            Batch::Operator(signed) => check_operator(signed.body.operator_id, signed.signer.key).map(Self::Operator),
+            Batch::Operator(signed) => {
+                let is_answer = matches!(signed.body.action, OperatorAction::AnswerAudit(_));
+                let operator_id = check_operator(signed.body.operator_id, signed.signer.key)?;
+                Some(if is_answer { Self::Answers(operator_id) } else { Self::Operator(operator_id) })
+            }
             Batch::Account(signed) => {
                 let key = signed.signer.key;
                 (state.get_account(&signed.body.account_id)?.key == key).then_some(Self::Account(key))
@@ -55,13 +84,24 @@ impl Quota {
         }
     }
 
-    /// Returns the limits on this quota's bytes and on the bytes of the whole pool.
-    fn get_limits(self) -> (usize, usize) {
+    fn get_section(self) -> Section {
         match self {
-            Self::Local | Self::Block => (MAX_WAITING_BYTES, usize::MAX),
-            Self::Deals(_) => (MAX_OPERATOR_BYTES, MAX_DEAL_BYTES),
-            Self::Operator(_) | Self::Treasury => (MAX_OPERATOR_BYTES, MAX_WAITING_BYTES),
-            Self::Account(_) => (MAX_ACCOUNT_BYTES, MAX_DEAL_BYTES),
+            Self::Local | Self::Block => Section::Required,
+            Self::Deals(_) | Self::Account(_) => Section::Deals,
+            Self::Answers(_) => Section::Answers,
+            Self::Operator(_) | Self::Treasury => Section::Other,
+        }
+    }
+
+    /// Returns the limit on this quota's bytes when its section has `section_bytes`.
+    fn get_max_bytes(self, section_bytes: usize) -> usize {
+        let is_section_full = section_bytes > self.get_section().get_max_bytes();
+        match self {
+            Self::Answers(_) | Self::Operator(_) | Self::Treasury if is_section_full => GUARANTEED_OPERATOR_BYTES,
+            _ if is_section_full => 0,
+            Self::Local | Self::Block => MAX_LOCAL_BYTES,
+            Self::Deals(_) | Self::Answers(_) | Self::Operator(_) | Self::Treasury => MAX_OPERATOR_BYTES,
+            Self::Account(_) => MAX_ACCOUNT_BYTES,
         }
     }
 }
@@ -90,7 +130,7 @@ pub(crate) struct Pool {
     entries: BTreeMap<Hash, PoolEntry>,
     /// The batches that the best chain does not include, in order of arrival.
     waiting: BTreeMap<u64, Hash>,
-    waiting_bytes: usize,
+    bytes_by_section: [usize; Section::COUNT],
     bytes_by_quota: BTreeMap<Quota, usize>,
     next_sequence: u64,
 }
@@ -101,7 +141,7 @@ impl Pool {
     }
 
     pub fn get_usage(&self) -> PoolUsage {
-        PoolUsage { batch_count: self.waiting.len(), byte_count: self.waiting_bytes }
+        PoolUsage { batch_count: self.waiting.len(), byte_count: self.bytes_by_section.iter().sum() }
     }
 
     /// Lists the batches that the best chain does not include, in order of arrival.
@@ -114,10 +154,9 @@ impl Pool {
         if self.entries.contains_key(&batch.hash()) {
             return true;
         }
-        let (max_quota_bytes, max_total_bytes) = quota.get_limits();
         let quota_bytes = self.bytes_by_quota.get(&quota).copied().unwrap_or(0);
         let length = batch.encoded_length();
-        if quota_bytes + length > max_quota_bytes || self.waiting_bytes + length > max_total_bytes {
+        if quota_bytes + length > quota.get_max_bytes(self.bytes_by_section[quota.get_section() as usize] + length) {
             return false;
         }
         self.create_entry(now_ms, batch, quota);
@@ -151,7 +190,7 @@ impl Pool {
             && self.waiting.insert(entry.sequence, *hash).is_none()
         {
             entry.waiting_since_height = tip_height;
-            self.waiting_bytes += entry.batch.encoded_length();
+            self.bytes_by_section[entry.quota.get_section() as usize] += entry.batch.encoded_length();
             *self.bytes_by_quota.entry(entry.quota).or_default() += entry.batch.encoded_length();
         }
     }
@@ -200,7 +239,7 @@ impl Pool {
         if let Some(entry) = self.entries.get(hash)
             && self.waiting.remove(&entry.sequence).is_some()
         {
-            self.waiting_bytes -= entry.batch.encoded_length();
+            self.bytes_by_section[entry.quota.get_section() as usize] -= entry.batch.encoded_length();
             let quota_bytes = self.bytes_by_quota.entry(entry.quota).or_default();
             *quota_bytes -= entry.batch.encoded_length();
             if *quota_bytes == 0 {

@@ -9,6 +9,8 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::state::State;
+use zinvault_ledger::transition::ANSWER_RESERVE_BYTES;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
@@ -148,9 +150,14 @@ impl<B: Backend> Engine<B> {
 
     /// Refuses `candidate` if it leaves an obligation open whose deadline is near and whose answer has long been
     /// gossiped. The producer is sent those answers, in case it lacks them.
+    ///
+    /// An omission is excused if answers that are as urgent fill the block's reserve. Otherwise no candidate would pass
+    /// once the urgent answers exceed a block, and ledger time would never reach their deadlines.
     fn refuse_if_censoring(&mut self, candidate: &ChainBlock) -> bool {
         let (parent, state) = (self.tip_node().state(), candidate.state());
-        let near_deadlines_ms = parent.ledger_time_ms()..=state.ledger_time_ms() + 2 * self.timing.idle_interval_ms;
+        let near_end_ms = state.ledger_time_ms() + 2 * self.timing.idle_interval_ms + 1;
+        let excused_ms = find_reserve_end_ms(parent, &candidate.batches).unwrap_or(u64::MAX);
+        let near_deadlines_ms = parent.ledger_time_ms()..near_end_ms.min(excused_ms);
         let omitted_answers: Vec<VerifiedBatch> = (self.pool.list_waiting())
             .filter(|entry| entry.arrival_ms + self.timing.clock_tolerance_ms <= self.now_ms)
             .map(|entry| &entry.batch)
@@ -195,4 +202,17 @@ impl<B: Backend> Engine<B> {
         self.actions.push_back(Action::Publish(message));
         self.wake_now();
     }
+}
+
+/// Finds the earliest deadline up to which the answers in `batches` fill [`ANSWER_RESERVE_BYTES`].
+fn find_reserve_end_ms(parent: &State, batches: &[VerifiedBatch]) -> Option<u64> {
+    let mut answers: Vec<_> = (batches.iter())
+        .filter_map(|batch| Some((parent.find_answer_deadline_ms(batch.batch())?, batch.encoded_length())))
+        .collect();
+    answers.sort_unstable();
+    let mut answer_bytes = 0;
+    answers.into_iter().find_map(|(deadline_ms, length)| {
+        answer_bytes += length;
+        (answer_bytes >= ANSWER_RESERVE_BYTES).then_some(deadline_ms)
+    })
 }

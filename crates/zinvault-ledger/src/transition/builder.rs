@@ -14,6 +14,10 @@ use crate::ids::OperatorId;
 use crate::records::OperatorAction;
 use crate::state::State;
 
+/// Audit answers precede deals, the earliest deadline first, until they take this much of a block. Further answers get
+/// only the room that is left, so that the demands which follow a partition do not stop uploads.
+pub const ANSWER_RESERVE_BYTES: usize = crate::block::MAX_BODY_LENGTH / 2;
+
 /// What the producer decides about a block, apart from its batches.
 #[derive(Debug, Clone)]
 pub struct BlockTemplate {
@@ -50,7 +54,7 @@ fn get_priority(batch: &Batch) -> u8 {
 
 /// Builds and signs a child of `parent`'s tip from those `offered_batches` that apply and fit.
 ///
-/// Batches of one kind keep their order, so the seal batch that covers an upload ticket should come first. The
+/// Other batches of one kind keep their order, so the seal batch that covers an upload ticket should come first. The
 /// template is not checked: see [`super::verify_candidate`] and [`super::verify_ticket_record`].
 pub fn build_block(
     parent: &State,
@@ -67,11 +71,29 @@ pub fn build_block(
         Header { height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, ..Header::default() };
 
     let mut seen_hashes = BTreeSet::new();
-    let mut batches: Vec<_> = offered_batches.into_iter().filter(|batch| seen_hashes.insert(batch.hash())).collect();
-    batches.sort_by_key(|batch| get_priority(batch.batch()));
+    let mut offered: Vec<_> = (offered_batches.into_iter())
+        .filter(|batch| seen_hashes.insert(batch.hash()))
+        .map(|batch| (parent.find_answer_deadline_ms(batch.batch()), batch))
+        .collect();
+    offered.sort_by_key(|(answer_deadline_ms, batch)| (get_priority(batch.batch()), *answer_deadline_ms));
     let mut transition = Transition::begin_block(parent, &header);
-    let mut skipped = Vec::new();
-    batches.retain(|batch| transition.apply_batch(batch).map_err(|error| skipped.push((batch.hash(), error))).is_ok());
+    let (mut batches, mut skipped) = (Vec::new(), Vec::new());
+    let mut include_batch = |batch: VerifiedBatch| {
+        let result = transition.apply_batch(&batch).map_err(|error| skipped.push((batch.hash(), error)));
+        result.map(|()| batches.push(batch)).is_ok()
+    };
+    let (mut answer_bytes, mut deferred_answers) = (0, Vec::new());
+    for (answer_deadline_ms, batch) in offered {
+        let (is_answer, length) = (answer_deadline_ms.is_some(), batch.encoded_length());
+        if is_answer && answer_bytes >= ANSWER_RESERVE_BYTES {
+            deferred_answers.push(batch);
+        } else if include_batch(batch) && is_answer {
+            answer_bytes += length;
+        }
+    }
+    for answer in deferred_answers {
+        include_batch(answer);
+    }
 
     let (header, applied) = transition.finish_block(header, &ticket, &batches);
     let batch_hashes = batches.iter().map(VerifiedBatch::hash).collect();

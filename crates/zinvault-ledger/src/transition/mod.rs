@@ -22,7 +22,7 @@ mod seals;
 
 use zinvault_seal::merkle;
 
-pub use self::builder::{BlockTemplate, BuiltBlock, build_block};
+pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_block};
 pub use self::candidate::{verify_candidate, verify_ticket_record};
 use self::context::Transition;
 pub use self::epoch::RestartError;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
-use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring};
+use zinvault_ledger::records::{AccountAction, AccountRecord, AuditAnswer, OperatorAction, Signable};
+use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring, derive_operator_id};
 
 use super::probe::Probe;
 use super::start_chain;
@@ -37,4 +37,24 @@ fn junk_records_cannot_fill_the_pool() {
     let built = chain.produce_block(vec![upload, chain.verify_batch(Batch::Account(sign_withdrawal(0, 1)))]);
     probe.deliver_block(&chain, &built, 0);
     assert_eq!(probe.engine.get_pool_usage(), Default::default());
+}
+
+#[test]
+fn junk_answers_displace_neither_deals_nor_the_answers_of_others() {
+    let mut chain = start_chain();
+    let mut probe = Probe::start(&chain, Vec::new());
+    let upload = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"file");
+    let mut proof = chain.run_lottery().ticket.proof;
+    let mut deliver_answer = |operator_index, obligation_id, path_length| {
+        proof.replica_path = vec![Default::default(); path_length];
+        let answer = AuditAnswer { volume_id: u32::MAX, obligation_id, samples: vec![proof.clone()], hits: Vec::new() };
+        let batch = chain.sign_operator_action(derive_operator_id(operator_index), OperatorAction::AnswerAudit(answer));
+        probe.engine.handle_gossiped_batch(probe.now_ms, batch)
+    };
+    let verdicts: Vec<_> = (0..70).map(|index| deliver_answer(index % 6, index as u64, 32_000)).collect();
+    assert_eq!((&verdicts[60], &verdicts[69]), (&Verdict::Accept, &Verdict::Ignore));
+    let verdicts: Vec<_> = (70..80).map(|obligation_id| deliver_answer(0, obligation_id, 4_000)).collect();
+    assert_eq!(verdicts[9], Verdict::Ignore);
+    assert_eq!(deliver_answer(6, 0, 4_000), Verdict::Accept);
+    assert_eq!(probe.engine.handle_gossiped_batch(probe.now_ms, upload), Verdict::Accept);
 }

@@ -1,9 +1,13 @@
 //! When a witness signs, and when a producer issues its candidate.
 
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::block::MAX_BODY_LENGTH;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::lottery::list_witnesses;
-use zinvault_ledger::records::{AccountAction, AuditDemand};
-use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id, derive_operator_keyring};
+use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction};
+use zinvault_ledger::test_utils::{
+    TestChain, derive_account_id, derive_operator_id, derive_operator_keyring, trust_audit_answer,
+};
 use zinvault_ledger::transition::BuiltBlock;
 use zinvault_seal::Hash;
 
@@ -140,6 +144,26 @@ fn postdated_candidate_does_not_make_a_producer_yield() {
     assert!(probe.take_actions().iter().any(is_candidate));
 }
 
+/// Produces empty blocks until the deadline of `answer` is near.
+fn approach_deadline(chain: &mut TestChain, answer: &VerifiedBatch) -> Vec<BuiltBlock> {
+    let deadline_ms = chain.state.find_answer_deadline_ms(answer.batch()).unwrap();
+    let end_ms = deadline_ms - 2 * chain.genesis.parameters.idle_interval_ms();
+    std::iter::from_fn(|| (chain.state.ledger_time_ms() < end_ms).then(|| chain.produce_block(Vec::new()))).collect()
+}
+
+/// Starts the first witness of the next block, with all of `blocks` final.
+fn start_witness_above(chain: &TestChain, blocks: &[BuiltBlock]) -> Probe {
+    let mut probe = start_witness(chain, chain.state.height() + 1, 0);
+    // The blocks below carry proofs that the test made with this witness's key.
+    probe.engine.mark.witness_height = chain.state.height();
+    for built in blocks {
+        built.batches.iter().for_each(|batch| drop(probe.deliver_message(&Message::Batch(batch.to_shared()))));
+        probe.deliver_block(chain, built, 0);
+        probe.deliver_certificate(chain, built);
+    }
+    probe
+}
+
 #[test]
 fn witness_refuses_a_candidate_that_omits_a_long_gossiped_answer_near_its_deadline() {
     let mut chain = start_chain();
@@ -151,20 +175,10 @@ fn witness_refuses_a_candidate_that_omits_a_long_gossiped_answer_near_its_deadli
     let demand = AccountAction::DemandAudit(AuditDemand { volume_id, holder_id, positions: Vec::new() });
     blocks.push(chain.produce_block(vec![chain.sign_account_action(account_id, demand)]));
     let answer = chain.perform_duties(holder_id, Hash::ZERO).remove(0);
-    let deadline_ms = chain.state.find_answer_deadline_ms(answer.batch()).unwrap();
-    while chain.state.ledger_time_ms() + 2 * chain.genesis.parameters.idle_interval_ms() < deadline_ms {
-        blocks.push(chain.produce_block(Vec::new()));
-    }
+    blocks.extend(approach_deadline(&mut chain, &answer));
 
     for (gossip_age_ms, is_refused) in [(0, false), (2_000, true)] {
-        let mut probe = start_witness(&chain, chain.state.height() + 1, 0);
-        // The blocks below carry proofs that the test made with this witness's key.
-        probe.engine.mark.witness_height = chain.state.height();
-        for built in &blocks {
-            built.batches.iter().for_each(|batch| drop(probe.deliver_message(&Message::Batch(batch.to_shared()))));
-            probe.deliver_block(&chain, built, 0);
-            probe.deliver_certificate(&chain, built);
-        }
+        let mut probe = start_witness_above(&chain, &blocks);
         let censoring = build_delayed_block(&chain, 2_000);
         probe.advance_to(censoring.block.header().timestamp_ms - gossip_age_ms);
         assert_eq!(probe.deliver_message(&Message::Batch(answer.to_shared())), Verdict::Accept);
@@ -176,4 +190,57 @@ fn witness_refuses_a_candidate_that_omits_a_long_gossiped_answer_near_its_deadli
         let expected = if is_refused { complete } else { censoring };
         assert_eq!(take_witnessed_hashes(&mut probe), [expected.block.compute_hash()]);
     }
+}
+
+#[test]
+fn urgent_answers_above_the_block_limit_stop_neither_deals_nor_the_witness() {
+    let mut chain = start_chain();
+    let mut blocks = vec![chain.run_block(Vec::new()), chain.run_block(Vec::new())];
+    let operator_ids: Vec<_> = (0..OPERATOR_COUNT).map(derive_operator_id).collect();
+    let mut demands = Vec::new();
+    for &holder_id in &operator_ids {
+        for volume in chain.state.list_operator_volumes(&holder_id) {
+            let demand =
+                OperatorAction::DemandAudit(AuditDemand { volume_id: volume.id, holder_id, positions: Vec::new() });
+            let demander_ids = operator_ids.iter().filter(|&&id| id != holder_id);
+            demands.extend(demander_ids.map(|&id| chain.sign_operator_action(id, demand.clone())));
+        }
+    }
+    blocks.push(chain.produce_block(demands));
+    let mut padded_proof = blocks[0].block.ticket.proof.clone();
+    padded_proof.replica_path = vec![Hash::ZERO; 31_000];
+    let mut answers = Vec::new();
+    for holder_id in &operator_ids {
+        for (volume_id, obligation) in chain.state.list_obligations(holder_id).take(6) {
+            let answer = AuditAnswer {
+                volume_id,
+                obligation_id: obligation.id,
+                samples: vec![padded_proof.clone()],
+                hits: Vec::new(),
+            };
+            answers
+                .push(trust_audit_answer(chain.sign_operator_action(*holder_id, OperatorAction::AnswerAudit(answer))));
+        }
+    }
+    let answer_length = answers[0].encoded_length();
+    assert!(answers.len() * answer_length > MAX_BODY_LENGTH);
+    blocks.extend(approach_deadline(&mut chain, &answers[0]));
+    // Repeated deals are skipped. They make the batches larger than the room that answers alone would leave.
+    let uploads = [b"first", b"other"].map(|content| {
+        let deal = chain.build_deal(derive_account_id(0), content);
+        let batch = chain.acknowledge_deals(chain.find_writable_volume().unwrap(), vec![chain.sign_deal(deal); 4_000]);
+        VerifiedBatch::assume_verified(Batch::Deals(batch))
+    });
+    assert!(2 * uploads[0].encoded_length() > answer_length);
+
+    let mut probe = start_witness_above(&chain, &blocks);
+    let mut template = chain.run_lottery();
+    probe.advance_to(template.timestamp_ms);
+    template.timestamp_ms += 2_000;
+    let batches: Vec<_> = answers.into_iter().chain(uploads.clone()).collect();
+    batches.iter().for_each(|batch| drop(probe.engine.handle_gossiped_batch(probe.now_ms, batch.clone())));
+    let candidate = chain.build_block(template, batches);
+    assert!(!candidate.skipped.is_empty() && uploads.iter().all(|upload| candidate.batches.contains(upload)));
+    deliver_candidate(&mut probe, &candidate);
+    assert_eq!(take_witnessed_hashes(&mut probe), [candidate.block.compute_hash()]);
 }
