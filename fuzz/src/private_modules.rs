@@ -49,7 +49,7 @@ fn write_temporary_file(content: &[u8]) -> tempfile::NamedTempFile {
 }
 
 fn build_manifest(digest: FileDigest) -> Vec<u8> {
-    let [root_name, path] = ["a", "a/b/c"].map(|path| manifest::ArchivePath::new(path.into()).unwrap());
+    let [root_name, path] = ["...", "a/.b/c./..d"].map(|path| manifest::ArchivePath::new(path.into()).unwrap());
     let mut builder = manifest::ManifestBuilder::new(vec![root_name]).unwrap();
     builder.add_entry(&manifest::ManifestEntry { path, digest }).unwrap();
     std::fs::read(builder.write_file(None).unwrap().0).unwrap()

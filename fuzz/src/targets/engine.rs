@@ -131,36 +131,44 @@ pub fn list_messages() -> Vec<Message> {
         .collect()
 }
 
-/// Builds runs that follow the chain up to each message and then spell it out, and runs that download the chain.
-fn build_seeds(messages: &[Message]) -> Vec<Vec<u8>> {
-    let encode_step = |step: Step| borsh::to_vec(&step).unwrap();
-    let encode_delivery = |message: &Message| encode_step(Step::Deliver { is_gossip: false, message: message.clone() });
-    let encode_greetings = |status| {
-        let status = encode_delivery(&Message::Status { status, expects_reply: false });
-        [1, 2, 3].map(|peer_index| [encode_step(Step::Connect { peer_index }), status.clone()].concat()).concat()
-    };
-    let (mut seeds, mut prefix) = (Vec::new(), encode_greetings(Status::default()));
+fn encode_step(step: Step) -> Vec<u8> {
+    borsh::to_vec(&step).unwrap()
+}
+
+/// Encodes the steps in which three peers connect and report `status`.
+fn encode_connections(status: Status) -> Vec<u8> {
+    let status =
+        encode_step(Step::Deliver { is_gossip: false, message: Message::Status { status, expects_reply: false } });
+    [1, 2, 3].map(|peer_index| [encode_step(Step::Connect { peer_index }), status.clone()].concat()).concat()
+}
+
+/// Pairs each message with the steps after which the engine can use it: following the chain, or downloading it.
+fn build_scripts(messages: &[Message]) -> Vec<(Vec<u8>, Message)> {
+    let (mut scripts, mut steps) = (Vec::new(), encode_connections(Status::default()));
     let mut now_ms = FIXTURE.genesis.timestamp_ms;
     for (message_index, message) in (0..=u8::MAX).zip(messages) {
         if let Message::Candidate { block, .. } = message {
             let tick_count = block.header().timestamp_ms.saturating_sub(now_ms).div_ceil(TICK_MS);
-            prefix.extend(encode_step(Step::AdvanceTime { tick_count: tick_count.try_into().unwrap() }));
+            steps.extend(encode_step(Step::AdvanceTime { tick_count: tick_count.try_into().unwrap() }));
             now_ms += tick_count * TICK_MS;
         }
-        seeds.push([prefix.clone(), encode_delivery(message)].concat());
-        prefix.extend(encode_step(Step::DeliverValid { message_index, is_gossip: message.get_topic().is_some() }));
-    }
-    let tip = FIXTURE.get_tip().block.to_ref();
-    for is_pruned in [false, true] {
-        let mut prefix = encode_step(Step::AdvanceTime { tick_count: u8::MAX }).repeat(8);
-        prefix.extend(encode_greetings(Status { finalized: tip, tip, tip_witness_rank: 0 }));
-        for _ in 0..10 {
-            let responses = messages.iter().filter(|message| matches!(message, Message::Response { .. }));
-            seeds.extend(responses.map(|response| [prefix.clone(), encode_delivery(response)].concat()));
-            prefix.extend(encode_step(Step::AnswerRequest { is_pruned }));
+        scripts.push((steps.clone(), message.clone()));
+        if matches!(
+            message,
+            Message::Block { .. } | Message::Batches { .. } | Message::Finality(FinalityMessage::Certificate(_))
+        ) {
+            steps.extend(encode_step(Step::DeliverValid { message_index, is_gossip: message.get_topic().is_some() }));
         }
     }
-    seeds
+    let tip = FIXTURE.get_tip().block.to_ref();
+    let mut steps = encode_step(Step::AdvanceTime { tick_count: u8::MAX }).repeat(8);
+    steps.extend(encode_connections(Status { finalized: tip, tip, tip_witness_rank: 0 }));
+    for _ in 0..10 {
+        let responses = messages.iter().filter(|message| matches!(message, Message::Response { .. }));
+        scripts.extend(responses.map(|response| (steps.clone(), response.clone())));
+        steps.extend(encode_step(Step::AnswerRequest { is_pruned: true }));
+    }
+    scripts
 }
 
 pub fn list_cases() -> Vec<Case> {
@@ -172,12 +180,26 @@ pub fn list_cases() -> Vec<Case> {
     let honest_digests = checks.map(|check| *check.digest.as_hash()).collect();
     let mut peers = Peers { messages: list_messages(), honest_digests, stores: [build_store(), build_store()] };
     peers.stores[1].prune_blocks(u64::MAX);
-    let seeds = build_seeds(&peers.messages);
-    assert_eq!(peers.run_steps(seeds.last().unwrap()), FIXTURE.get_tip().proof.header.height);
-    vec![Case::new(seeds, move |input| {
-        peers.run_steps(input);
+    let (scripts, peers) = (build_scripts(&peers.messages), Arc::new(peers));
+    // Both kinds of script must get past the handover to the second voter set.
+    for (steps, _) in [&scripts[peers.messages.len() - 1], scripts.last().unwrap()] {
+        assert!(peers.run_steps(steps) > FIXTURE.genesis.parameters.epoch_length);
+    }
+    let append_message =
+        |steps: &[u8], message| [steps, &encode_step(Step::Deliver { is_gossip: false, message })].concat();
+    let check_steps = move |steps: &[u8]| {
+        peers.run_steps(steps);
         true
-    })]
+    };
+    let step_seeds: Vec<_> = scripts.iter().map(|(steps, message)| append_message(steps, message.clone())).collect();
+    let message_seeds: Vec<_> = (0u16..).zip(scripts.iter().map(|(_, message)| message.clone())).collect();
+    vec![
+        Case::new(step_seeds, check_steps.clone()),
+        // A script index replaces the steps, so that nearly every mutation alters the message.
+        Case::from_values(message_seeds, move |(script_index, message)| {
+            check_steps(&append_message(&scripts[usize::from(script_index) % scripts.len()].0, message))
+        }),
+    ]
 }
 
 impl Peers {
