@@ -58,7 +58,24 @@ has the same flaw. A total timeout that doubles costs 2^n for n faulty peers in 
 A peer could also evade every timeout by reconnecting or by lowering its claim, and then always outranked an honest peer
 that had failed once. Lowering the claim now counts as a failure, and a new connection takes the last rank. The test of
 that found a third stall: with fewer than four peers that reported pruning, two silent peers kept the node asking for
-blocks. Failed downloads now count towards those four. An archive node still waits while any peer claims the blocks.
+blocks. Failed downloads now count towards those four.
+
+## Faulty block sources
+
+An archive node takes a snapshot only as a last resort, since that leaves a permanent gap. At first it waited while any
+peer claimed the blocks, and only a failure lowered a peer's rank. Tests in virtual time, with one honest and two faulty
+peers, showed three defects:
+
+| case | before | now |
+| --- | --- | --- |
+| The honest peer has pruned the blocks; the others are silent, reconnect, or send blocks without certificates. | No catch-up in 120 intervals | A snapshot |
+| The honest peer has the blocks and timed out once; the others send blocks without certificates. | No catch-up in 120 intervals | All blocks |
+| The first peer to answer has pruned the blocks, and the second has them. | A snapshot at once | All blocks |
+
+The alternatives were compared by reasoning. A minimum rate would fail an honest peer on a slow link, and a faulty one
+would stay just above it. Alternating by request gives a faulty peer a whole timeout for each 2 MiB from an honest one.
+Peers therefore get equal time slices of 8 intervals, and f faulty peers beside h honest ones slow a download by about
+(f + h) / h (calculated). Peers cost nothing, so only the connection limit bounds f.
 
 ## What is stored
 

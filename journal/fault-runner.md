@@ -38,8 +38,24 @@ Each seed ran once, and no check changed after a run. Seeds 1 and 2 were recorde
 checked with `--check-history`. Their logs show that the faults took effect: paused receipts, loss reports, and
 timestamps an hour ahead on the skewed node.
 
+## Refused and failed uploads
+
+No upload of those runs got 402, 410 or 429. Lowering the limits of the two gateways would have reduced the uploads that
+are pending during faults. A third gateway therefore has a limit of 16 and one account that receives the price of five
+files at a time. Each burst of 14 uploads exceeds both. One file of each kind of failure is sent again after the next
+deposit. The others are abandoned, because sending all again would hide a failed deal that the deposit makes payable.
+
+Measured as above, with 7 operators and `--rate 400`. Seeds 1 and 2 used the release build of 88ff936, and seed 3 a later
+one. Seed 1 recorded its `setup` line too late, and was checked after moving that line to the start.
+
+| `--seed` | saved files | 402 | 410 | 429 | sent again and saved | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 860 | 3 | 21 | 14 | 8 | 0 |
+| 2 | 855 | 2 | 10 | 12 | 5 | 0 |
+| 3 | 868 | 2 | 10 | 12 | 5 | 0 |
+
 ## Gaps
 
-- No upload got 410 or 429, so these runs do not show that a failed or refused upload costs nothing.
+- Every 410 comes from an overspent balance, and every 429 from the limit on pending uploads.
 - Unit tests show that each check fails on a bad history. The runner has not been tried on a deliberately broken binary.
 - Seed 3 drew both partitions in one pair, so its two-way partition lasted only until the next command.

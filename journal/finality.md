@@ -53,6 +53,12 @@ the rest of its round, and a round that needs its vote never ends.
 **Lost messages are pulled.** Gossipsub drops a message that it has seen recently, so publishing a vote again is not
 enough. A stalled node also asks one peer for its whole round.
 
+**Early messages of the next voter set are verified.** They first shared an unverified buffer of 512 KiB, which any peer
+could fill, so that the node had to pull the real votes after a timeout. A quota for each peer would fall to many
+identities. The next set is final before its handover block can be imported, so its votes now go into a vote log of
+their own, where each voter can fill only its own entries. They are verified again at the handover, which costs at most
+one more check for each early vote.
+
 ## A wrong guess: the link delay as the gossip bound
 
 The first version used `delay_bound_ms` (2 s) for every wait. At 1,000 nodes a vote takes several hops, and a
