@@ -2,17 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 use zinvault_ledger::ids::OperatorId;
 
-use super::Node;
+use super::{ConnectionPools, Node};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_QUORUM: usize = 5;
 
 /// Each operator's base URL.
@@ -21,7 +18,7 @@ pub(crate) type OperatorUrls = BTreeMap<OperatorId, String>;
 /// The operators on the ledger, and the nodes from the configuration.
 #[derive(Debug)]
 pub(crate) struct Directory {
-    http: reqwest::Client,
+    pools: ConnectionPools,
     configured_nodes: Vec<Arc<Node>>,
     operators: RwLock<BTreeMap<OperatorId, Arc<Node>>>,
 }
@@ -29,15 +26,9 @@ pub(crate) struct Directory {
 impl Directory {
     /// Creates a directory that has no operators yet.
     pub fn new(configured_urls: &[String]) -> Result<Self, reqwest::Error> {
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .tcp_nodelay(true)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .build()?;
-        let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &http)).collect();
-        Ok(Self { http, configured_nodes, operators: RwLock::default() })
+        let pools = ConnectionPools::new()?;
+        let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &pools)).collect();
+        Ok(Self { pools, configured_nodes, operators: RwLock::default() })
     }
 
     /// Returns the operators' URLs.
@@ -50,7 +41,7 @@ impl Directory {
         let mut operators = self.operators.write();
         let get_node = |id: &OperatorId, url: &String| match operators.get(id) {
             Some(node) if node.url == *url => node.clone(),
-            _ => Node::new(Some(*id), url, &self.http),
+            _ => Node::new(Some(*id), url, &self.pools),
         };
         *operators = urls.iter().map(|(id, url)| (*id, get_node(id, url))).collect();
     }

@@ -170,8 +170,8 @@ mod tests {
     const DELAY: Duration = Duration::from_millis(100);
 
     fn make_nodes(behaviors: &[&str]) -> Vec<Arc<Node>> {
-        let http = reqwest::Client::new();
-        behaviors.iter().map(|behavior| Node::new(None, behavior, &http)).collect()
+        let pools = crate::transport::ConnectionPools::new().unwrap();
+        behaviors.iter().map(|behavior| Node::new(None, behavior, &pools)).collect()
     }
 
     /// Behaves as the node's `url` says, without any I/O.

@@ -4,8 +4,10 @@ mod batcher;
 mod directory;
 mod hedge;
 mod node;
+mod pools;
 
 pub(crate) use batcher::{Batch, Batcher};
 pub(crate) use directory::{Directory, OperatorUrls, sort_by_health};
 pub(crate) use hedge::{Hedge, HedgeDelay};
 pub(crate) use node::{CallError, Node};
+use pools::ConnectionPools;

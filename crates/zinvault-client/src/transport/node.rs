@@ -10,6 +10,7 @@ use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::OperatorId;
 
+use super::ConnectionPools;
 use crate::wire::{self, ErrorBody, ErrorCode, Request, UploadResponse, WireError};
 
 /// The longest wait for a response's headers, and for each further part of its body.
@@ -85,14 +86,14 @@ pub(crate) struct Node {
     /// `None` for a node from the configuration, which never counts toward a quorum.
     pub operator_id: Option<OperatorId>,
     pub url: String,
-    http: reqwest::Client,
+    pools: ConnectionPools,
     backoff: Mutex<Option<Backoff>>,
 }
 
 impl Node {
     /// Creates the endpoint at the base URL `url`.
-    pub fn new(operator_id: Option<OperatorId>, url: &str, http: &reqwest::Client) -> Arc<Self> {
-        Arc::new(Self { operator_id, url: url.to_owned(), http: http.clone(), backoff: Mutex::new(None) })
+    pub fn new(operator_id: Option<OperatorId>, url: &str, pools: &ConnectionPools) -> Arc<Self> {
+        Arc::new(Self { operator_id, url: url.to_owned(), pools: pools.clone(), backoff: Mutex::new(None) })
     }
 
     /// Sends `request` and decodes the response, without verifying it.
@@ -102,21 +103,24 @@ impl Node {
 
     /// Like [`Node::send_request`], for a request that the node may hold for `wait`.
     pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
-        let response = timeout(wait + READ_TIMEOUT, self.build_post(R::PATH).body(codec::encode(request)).send());
+        let response = timeout(
+            wait + READ_TIMEOUT,
+            self.build_post(&self.pools.queries, R::PATH).body(codec::encode(request)).send(),
+        );
         decode_response(response.await??, R::MAX_RESPONSE_LENGTH).await
     }
 
     /// Uploads `body` under `deal`. The caller applies the timeout, which depends on the file's size.
     pub async fn send_upload(&self, deal: &SignedDeal, body: reqwest::Body) -> Result<UploadResponse, CallError> {
         let request = self
-            .build_post(wire::UPLOAD_PATH)
+            .build_post(&self.pools.uploads, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
             .header(reqwest::header::CONTENT_LENGTH, deal.deal.size);
         decode_response(request.body(body).send().await?, MAX_SHORT_RESPONSE_LENGTH).await
     }
 
-    fn build_post(&self, path: &str) -> reqwest::RequestBuilder {
-        self.http.post(format!("{}{path}", self.url.trim_end_matches('/')))
+    fn build_post(&self, pool: &reqwest::Client, path: &str) -> reqwest::RequestBuilder {
+        pool.post(format!("{}{path}", self.url.trim_end_matches('/')))
     }
 
     /// Returns whether the node failed recently.
