@@ -109,11 +109,17 @@ impl StoredVersion {
     pub fn read_unverified_outboard(&self, deal_index: u32, byte_range: Range<u64>) -> StoreResult<Vec<u8>> {
         let deal = self.get_deal(deal_index)?;
         let end = byte_range.end.min(content::get_outboard_length(deal.entry.size));
-        let mut bytes = vec![0; end.saturating_sub(byte_range.start) as usize];
-        if !bytes.is_empty() {
-            let result = self.files.get_outboards().read_at(deal.outboard_offset + byte_range.start, &mut bytes);
-            result.map_err(|error| self.classify_error(error))?;
+        if byte_range.start >= end {
+            return Ok(Vec::new());
         }
+        let outboards = self.files.get_outboards();
+        let read_at = |offset, bytes: &mut [u8]| {
+            outboards.read_at(deal.outboard_offset + offset, bytes).map_err(|error| self.classify_error(error))
+        };
+        // Reading the last byte first limits the allocation to the file's length, whatever size the log states.
+        read_at(end - 1, &mut [0])?;
+        let mut bytes = vec![0; (end - byte_range.start) as usize];
+        read_at(byte_range.start, &mut bytes)?;
         Ok(bytes)
     }
 
