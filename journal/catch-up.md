@@ -38,15 +38,18 @@ A node of a large network never hears a quorum, so every restart took the full 2
 | Listen for a shorter time | Not built. It lowers the margin for a node with an old disk. |
 | Dial voters until a quorum has reported | Not built. It needs 401 connections, above the default limit. |
 | Answer look-ups while unsynced | Not built. An old index omits newer deals, which causes a 404 or a second charge. |
-| Skip the wait if the final block is recent | Chosen. |
+| Skip the wait if the final block is recent | Built, then removed. |
+| Hear a random sample of the weight | Chosen. |
 
 A deal above the final block gets its receipt at least k + 1 minimum delays (56 s) after that block's timestamp. Less
-the clock tolerance, a final block under 42 s old therefore covers every file that has a receipt. Listening proves
-nothing of the kind. A clock that is far behind could make an old block look recent, so a timestamp in the future does
-not count, three voters must have sent their status, and no peer may be ahead. The signing mark applies as before.
+the clock tolerance, a final block under 42 s old therefore covers every file that has a receipt. With that rule, the
+time from the first HTTP response to the first look-up fell from 21 s to 0.9 s (measured, `full_store` benchmark). But it
+trusts the clock: a virtual machine restored with its old disk and its old clock passes it.
 
-From the first HTTP response to the first look-up took 21 s before and 0.9 s after (measured, `full_store` benchmark).
-An idle network's final block can be older than 42 s, and the node then waits for the next one or for the 20 s.
+The node now draws 24 voters by weight, dials them, and needs the statuses of 17 draws. A third of the weight reaches
+that with a probability of 0.0002. It succeeds in 99.8% of starts with 10% of the weight offline, where requiring all of
+8 draws would succeed in 43% (all calculated). Otherwise the 20 s wait applies. So it does in the benchmarks, whose node
+can reach only a few of its 600 voters.
 
 ## Slow snapshot sources
 

@@ -105,11 +105,15 @@ impl Peers {
         self.draw_distinct(count, eligible)
     }
 
+    pub fn draw_hash(&mut self) -> Hash {
+        self.random_state = hash_value("peer-sample", &self.random_state);
+        self.random_state
+    }
+
     fn draw_distinct(&mut self, count: usize, mut eligible: Vec<PeerId>) -> Vec<PeerId> {
         (0..count.min(eligible.len()))
             .map(|_| {
-                self.random_state = hash_value("peer-sample", &self.random_state);
-                let [first, second, third, ..] = self.random_state.0;
+                let [first, second, third, ..] = self.draw_hash().0;
                 eligible.swap_remove(u32::from_le_bytes([first, second, third, 0]) as usize % eligible.len())
             })
             .collect()

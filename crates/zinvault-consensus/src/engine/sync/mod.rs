@@ -7,6 +7,7 @@ mod download;
 mod proofs;
 mod snapshot;
 mod sources;
+mod voter_sample;
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::Height;
@@ -23,8 +24,6 @@ use crate::view::UnsyncedReason;
 /// The number of peers with which a synced node exchanges its status in each interval.
 const STATUS_PEER_COUNT: usize = 2;
 const UNSYNCED_STATUS_PEER_COUNT: usize = 16;
-/// The voters whose status a node needs before a recent final block makes it synced, in case its clock is behind.
-const MIN_HEARD_VOTER_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct SyncState {
@@ -33,6 +32,8 @@ pub(super) struct SyncState {
     /// When an unsynced node first heard from a peer, or last learned that it is far behind.
     listening_since_ms: Option<u64>,
     last_status_ms: Option<u64>,
+    /// Empty while the node is synced.
+    sampled_voters: Vec<PeerId>,
     download: Option<Download>,
     /// The last block of the last response. A response may end before the next certificate, or within a block.
     last_downloaded: Option<BlockRef>,
@@ -115,49 +116,41 @@ impl<B: Backend> Engine<B> {
             for peer in self.peers.sample_peers(peer_count, |_, _| true) {
                 self.send_status(peer, true);
             }
+            if !self.chain.is_synced {
+                self.connect_sampled_voters();
+            }
         }
         self.advance_download();
         if !self.chain.is_synced && self.poll_caught_up() {
             tracing::info!(finalized_height = self.finalized_height(), "the node is synced");
             self.chain.is_synced = true;
+            self.sync.sampled_voters.clear();
             self.wake_now();
         }
     }
 
-    /// The node has caught up when it has all that is proven final, and either a quorum reports nothing more, its
-    /// final block is recent, or it has listened long enough to at least one peer.
+    /// The node has caught up when it has all that is proven final, and either a quorum or a sample of the voters
+    /// reports nothing more, or it has listened long enough to at least one peer.
     fn poll_caught_up(&mut self) -> bool {
         let claimed_height =
             self.peers.by_id.values().filter_map(|peer| peer.status).map(|status| status.finalized.height).max();
         if claimed_height.is_none() {
             self.sync.listening_since_ms = None;
-        } else {
-            self.sync.listening_since_ms.get_or_insert(self.now_ms);
+        } else if self.sync.listening_since_ms.is_none() {
+            self.sync.listening_since_ms = Some(self.now_ms);
+            // The host may not have known the voters' addresses at the start.
+            self.connect_sampled_voters();
         }
         if self.finalized_height() < self.get_sync_target() {
             return false;
         }
         // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
         let is_peer_ahead = claimed_height.is_some_and(|height| height > self.finalized_height() + 1);
-        if !is_peer_ahead && (self.peers.has_heard_quorum() || self.is_final_block_recent()) {
+        if !is_peer_ahead && (self.peers.has_heard_quorum() || self.has_heard_sampled_voters()) {
             return true;
         }
         let wait_ms = if is_peer_ahead { 2 * self.timing.download_timeout_ms } else { self.timing.download_timeout_ms };
         self.sync.listening_since_ms.is_some_and(|since_ms| self.poll_elapsed(since_ms, wait_ms))
-    }
-
-    /// Returns whether some voters have sent a status, and no deal above the final block can have a receipt yet.
-    ///
-    /// A receipt needs `confirmation_depth` blocks above the deal's, each at least `min_delay_ms` after its parent.
-    fn is_final_block_recent(&self) -> bool {
-        let (parameters, tolerance_ms) = (self.chain.parameters(), self.timing.clock_tolerance_ms);
-        let max_age_ms = ((parameters.confirmation_depth + 1) * parameters.min_delay_ms).saturating_sub(tolerance_ms);
-        let age_ms = self.now_ms.checked_sub(self.finalized.state.timestamp_ms());
-        let heard_voters = (self.peers.by_id.iter())
-            .filter(|(id, peer)| peer.status.is_some() && self.peers.voter_weights.by_peer.contains_key(id));
-        self.finalized_height() > 0
-            && age_ms.is_some_and(|age_ms| age_ms < max_age_ms)
-            && heard_voters.count() >= MIN_HEARD_VOTER_COUNT
     }
 
     fn get_sync_target(&self) -> Height {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS};
-use zinvault_ledger::test_utils::derive_account_id;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, TestChain, derive_account_id};
 
 use super::network::{ALL_NODES, Network, OBSERVER};
+use super::{build_config, derive_peer_id};
 use crate::message::TARGET_MESSAGE_LENGTH;
-use crate::{MemoryStore, Message, MessageError, Request, Response, UnsyncedReason};
+use crate::*;
 
 fn restart_with_empty_disk(network: &mut Network, index: usize) {
     network.nodes[index].store = MemoryStore::default();
@@ -45,16 +47,20 @@ fn node_without_peers_is_never_synced() {
 }
 
 #[test]
-fn recent_final_block_and_three_voters_make_a_restarted_node_synced_at_once() {
-    for (downtime_ms, voter_count, expects_synced) in [(200, 3, true), (200, 2, false), (4_200, 3, false)] {
-        let mut network = Network::start();
-        network.wait_until_final(ALL_NODES, 2);
-        network.stop_nodes(voter_count..ALL_NODES.end);
-        network.run_for(downtime_ms);
-        network.start_nodes([OBSERVER]);
-        network.run_for(500);
-        let is_synced = network.get_view(OBSERVER).is_synced();
-        assert_eq!(is_synced, expects_synced, "downtime_ms {downtime_ms}, voter_count {voter_count}");
+fn statuses_of_voters_that_the_node_drew_make_it_synced_at_once_and_those_of_others_do_not() {
+    let chain = TestChain::new(Parameters::dev(), 60, 1);
+    for (are_drawn, now_ms) in [(true, GENESIS_TIMESTAMP_MS + 86_400_000), (false, GENESIS_TIMESTAMP_MS)] {
+        let mut engine =
+            Engine::new(now_ms, build_config(&chain, Vec::new()), RealBackend, StoredChain::default(), None).unwrap();
+        engine.handle_timeout(now_ms);
+        let actions: Vec<_> = std::iter::from_fn(|| engine.poll_action()).collect();
+        let is_drawn = |peer| actions.iter().any(|action| matches!(action, Action::Connect(dialed) if *dialed == peer));
+        for peer in (0..60).map(derive_peer_id).filter(|&peer| is_drawn(peer) == are_drawn).take(30) {
+            engine.handle_peer_connected(now_ms, peer);
+            let status = Message::Status { status: Status::default(), expects_reply: false };
+            engine.handle_message(now_ms, peer, Delivery::Direct, &status);
+        }
+        assert_eq!(engine.build_view().is_synced(), are_drawn);
     }
 }
 
