@@ -23,8 +23,7 @@ pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile
 
 /// Syncs `file`, renames it to `path` and syncs the directory.
 pub fn commit_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    publish_file(file, path)?;
     sync_directory(get_parent_directory(path))
 }
 
@@ -50,14 +49,20 @@ pub fn replace_single_writer_file(path: &Path, content: &[u8]) -> io::Result<()>
 pub fn create_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let mut file = create_temporary_file(path, mode)?;
     file.write_all(content)?;
-    commit_new_file(file, path)
+    publish_new_file(file, path)?;
+    sync_directory(get_parent_directory(path))
 }
 
-/// Like [`commit_file`], but fails if `path` exists.
-pub fn commit_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
+/// Syncs `file` and renames it to `path`. Until the directory is synced, a power loss may undo the rename.
+pub fn publish_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
     file.as_file().sync_all()?;
-    file.persist_noclobber(path)?;
-    sync_directory(get_parent_directory(path))
+    Ok(file.into_temp_path().persist(path)?)
+}
+
+/// Like [`publish_file`], but fails if `path` exists.
+pub fn publish_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    Ok(file.into_temp_path().persist_noclobber(path)?)
 }
 
 #[cfg(test)]

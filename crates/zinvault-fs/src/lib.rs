@@ -6,8 +6,8 @@ mod lock;
 mod text;
 
 pub use atomic::{
-    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, commit_new_file, create_new_file, create_temporary_file, replace_file,
-    replace_single_writer_file,
+    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_file, publish_new_file,
+    replace_file, replace_single_writer_file,
 };
 pub use directory::{create_directory, get_parent_directory, sync_directory};
 pub use lock::{lock_directory, lock_path};

@@ -1,7 +1,7 @@
 //! Receipts on the local disk. A compact receipt's chain proof lies in the `proofs` directory beside it.
 
 use std::collections::HashSet;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +12,9 @@ use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
-use zinvault_fs::{DEFAULT_MODE, get_parent_directory, replace_file};
+use zinvault_fs::{
+    DEFAULT_MODE, create_temporary_file, get_parent_directory, publish_file, replace_file, sync_directory,
+};
 
 /// Enough for the file system to merge their syncs.
 const MAX_CONCURRENT_WRITES: usize = 32;
@@ -25,9 +27,11 @@ fn read_bounded_text(path: &Path) -> io::Result<String> {
     zinvault_fs::read_text(std::fs::File::open(path)?, MAX_RECEIPT_LENGTH)
 }
 
+/// The file's directory entry is durable only after [`sync_directory`].
 fn write_document(path: &Path, receipt: &Receipt, form: ReceiptForm) -> Result<(), ArchiveError> {
     let json = serde_json::to_string_pretty(&receipt.to_document(form)).with_path("write", path)? + "\n";
-    replace_file(path, json.as_bytes(), DEFAULT_MODE).with_path("write", path)
+    let mut file = create_temporary_file(path, DEFAULT_MODE).with_path("write", path)?;
+    file.write_all(json.as_bytes()).and_then(|()| publish_file(file, path)).with_path("write", path)
 }
 
 /// Reads and verifies a receipt of either form.
@@ -39,7 +43,8 @@ pub fn read_receipt_file(path: &Path, verifier: &ReceiptVerifier) -> Result<Rece
 
 /// Writes a receipt that needs no other file.
 pub fn write_standalone_receipt(path: &Path, receipt: &Receipt) -> Result<(), ArchiveError> {
-    write_document(path, receipt, ReceiptForm::Standalone)
+    write_document(path, receipt, ReceiptForm::Standalone)?;
+    sync_directory(get_parent_directory(path)).with_path("write", path)
 }
 
 /// One account's receipts in a directory, which other accounts may share.
@@ -98,13 +103,28 @@ impl ReceiptStore {
 
     /// Writes `receipt` durably and returns its path.
     pub async fn save_receipt(self: &Arc<Self>, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
+        self.write_receipt(receipt, form, sync_directory).await
+    }
+
+    /// Writes a compact receipt, which is durable once the caller has synced [`ReceiptStore::directory`].
+    pub(super) async fn publish_receipt(self: &Arc<Self>, receipt: Receipt) -> Result<PathBuf, ArchiveError> {
+        self.write_receipt(receipt, ReceiptForm::Compact, |_| Ok(())).await
+    }
+
+    async fn write_receipt(
+        self: &Arc<Self>,
+        receipt: Receipt,
+        form: ReceiptForm,
+        sync_entry: fn(&Path) -> io::Result<()>,
+    ) -> Result<PathBuf, ArchiveError> {
         let (_permit, store) = (self.write_permits.acquire().await, self.clone());
         run_blocking(move || {
             if form == ReceiptForm::Compact {
                 store.save_chain_proof(&receipt)?;
             }
             let path = store.get_receipt_path(&receipt.entry().file_id);
-            write_document(&path, &receipt, form).map(|()| path)
+            write_document(&path, &receipt, form)?;
+            sync_entry(&store.directory).with_path("write", &path).map(|()| path)
         })
         .await
     }

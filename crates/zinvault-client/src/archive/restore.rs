@@ -1,15 +1,15 @@
 //! Restores the files of an account's manifests, with their receipts.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
 use zinvault_ledger::ids::FileId;
 
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, ManifestEntry, StoredFile, run_blocking};
 use crate::FileDigest;
-use crate::receipt::ReceiptForm;
-use zinvault_fs::commit_new_file;
+use zinvault_fs::publish_new_file;
 
 /// High enough to fill look-up batches. [`Archive::reserve_download`] bounds the memory.
 const MAX_CONCURRENT_FILES: usize = 1024;
@@ -18,6 +18,7 @@ impl Archive {
     /// Restores [`Archive::list_entries`] under `output_directory`, and passes each result to `report_file`.
     ///
     /// An existing file is never replaced: with the expected content it counts as restored, otherwise as failed.
+    /// The files and receipts are durable on return. A power loss before that leaves each one complete or missing.
     pub async fn restore_files(
         &self,
         manifest_id: FileId,
@@ -31,13 +32,18 @@ impl Archive {
             report_file(FileReport { path: output_directory.join(entry.path.as_path()), result });
             Ok(())
         };
-        self.list_entries(Some(manifest_id)).try_for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry).await
+        let mut directories = BTreeSet::from([self.receipts.directory().to_owned()]);
+        let entries = self.list_entries(Some(manifest_id)).inspect_ok(|entry| {
+            directories.extend(entry.path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
+        });
+        let result = entries.try_for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry).await;
+        result.and(run_blocking(move || sync_directories(&directories)).await)
     }
 
     async fn restore_file(&self, entry: &ManifestEntry, output_directory: &Path) -> Result<StoredFile, ArchiveError> {
         self.restore_content(entry, output_directory).await?;
         let receipt = self.client.get_receipt(entry.digest.file_id, Some(self.account.id)).await?;
-        self.keep_receipt(receipt, ReceiptForm::Compact).await
+        Ok(StoredFile { receipt_path: self.receipts.publish_receipt(receipt.clone()).await?, receipt })
     }
 
     async fn restore_content(&self, entry: &ManifestEntry, output_directory: &Path) -> Result<(), ArchiveError> {
@@ -49,10 +55,18 @@ impl Archive {
             .with_path("restore", &path)?
         {
             let file = self.client.download_to_temporary_file(entry.digest.file_id, &path).await?;
-            run_blocking(move || commit_new_file(file, &path).with_path("restore", &path)).await?;
+            run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await?;
         }
         Ok(())
     }
+}
+
+/// A path that is no directory is skipped: the files below it have been reported as failed.
+fn sync_directories(paths: &BTreeSet<PathBuf>) -> Result<(), ArchiveError> {
+    paths
+        .iter()
+        .filter(|path| path.is_dir())
+        .try_for_each(|path| zinvault_fs::sync_directory(path).with_path("sync", path))
 }
 
 /// Creates the directories above `entry`, and returns whether the file is still missing.
