@@ -11,7 +11,7 @@ use zinvault_node::SealerFixture;
 use zinvault_seal::Hash;
 use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::replica::test_utils::{SealedFile, open_store};
-use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore};
+use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, StoredVersion};
 
 #[derive(Parser)]
 struct Options {
@@ -32,6 +32,12 @@ struct Options {
     bench: bool,
 }
 
+fn verify_content(version: &StoredVersion, file: &SealedFile) {
+    for (index, expected) in (0..).zip(file.content.chunks(SEGMENT_LENGTH)) {
+        assert!(version.read_segment(0, index).unwrap().content == expected, "segment {index} has wrong bytes");
+    }
+}
+
 /// Returns the job's rate in MB/s. The file comes from two holders that serve `peer_store`, or else from staging.
 async fn measure_job(mut fixture: SealerFixture, file: &SealedFile, peer_store: Option<&Arc<ReplicaStore>>) -> f64 {
     let upload = if let Some(store) = peer_store {
@@ -40,6 +46,8 @@ async fn measure_job(mut fixture: SealerFixture, file: &SealedFile, peer_store: 
             file.append_to(&mut writer);
             writer.commit().unwrap();
         }
+        // This loads the holders' pack into the page cache, since real holders do not share the node's disk.
+        verify_content(&store.get_volume(fixture.volume_id).unwrap().unwrap().versions()[0], file);
         fixture.start_co_holders(store).await;
         fixture.build_upload(&file.content)
     } else {
@@ -49,9 +57,7 @@ async fn measure_job(mut fixture: SealerFixture, file: &SealedFile, peer_store: 
     let start_time = Instant::now();
     let version = fixture.seal_volume(view).await;
     let rate = file.content.len() as f64 / start_time.elapsed().as_secs_f64() / 1e6;
-    for (index, expected) in (0..).zip(file.content.chunks(SEGMENT_LENGTH)) {
-        assert!(version.read_segment(0, index).unwrap().content == expected, "segment {index} has wrong bytes");
-    }
+    verify_content(&version, file);
     rate
 }
 

@@ -18,6 +18,9 @@ const MIN_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 48;
 /// The window holds one request for each such part of the round-trip time, which sustains about 40 MB/s.
 const REQUEST_SPACING: Duration = Duration::from_millis(25);
+/// The least window after a fast response. It feeds eight sealing threads, and cannot time out on such a link.
+const FAST_LINK_WINDOW: usize = 16;
+const FAST_RESPONSE_TIME: Duration = Duration::from_millis(100);
 
 /// Consecutive segments of one file.
 #[derive(Debug, Clone)]
@@ -63,7 +66,7 @@ impl VolumeSource {
             ready: Default::default(),
             round_trip: None,
         };
-        stream.fill_window();
+        stream.fill_window(MIN_WINDOW);
         stream
     }
 
@@ -104,14 +107,14 @@ impl SegmentStream {
             };
             self.ready = result?.into_iter();
             self.round_trip = Some(self.round_trip.map_or(duration, |shortest| shortest.min(duration)));
-            self.fill_window();
+            self.fill_window(if duration < FAST_RESPONSE_TIME { FAST_LINK_WINDOW } else { MIN_WINDOW });
         }
         Ok(self.ready.next())
     }
 
-    fn fill_window(&mut self) {
+    fn fill_window(&mut self, min_window: usize) {
         let window = self.round_trip.unwrap_or_default().div_duration_f32(REQUEST_SPACING) as usize;
-        while self.in_flight.len() < window.clamp(MIN_WINDOW, MAX_WINDOW) && !self.unrequested.is_empty() {
+        while self.in_flight.len() < window.clamp(min_window, MAX_WINDOW) && !self.unrequested.is_empty() {
             let (source, batch) = (self.source.clone(), self.take_batch());
             self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let start = Instant::now();
