@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::Vector;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::Hash;
 
@@ -47,6 +48,13 @@ impl VersionDelta {
     pub fn chunk_count(&self) -> u64 {
         self.new_extents.last().map_or(self.kept_chunk_count, Extent::end_position)
     }
+}
+
+/// Fails unless the deal of `entry` starts at `expected_position`, where the deal before it ends.
+pub(super) fn check_first_chunk(entry: &DealEntry, expected_position: u64) -> StoreResult<()> {
+    ensure_argument(entry.first_chunk == expected_position, || {
+        format!("the deal has first_chunk {}, expected {expected_position}", entry.first_chunk)
+    })
 }
 
 impl StoredVersion {
@@ -115,6 +123,11 @@ impl StoredVersion {
         ensure_argument(kept_deal_count <= self.deals.deal_count(), || {
             format!("kept_deal_count {kept_deal_count} exceeds deal_count {}", self.deals.deal_count())
         })?;
+        let mut end_chunk = self.deals.count_chunks(kept_deal_count);
+        for StoredDeal { entry, .. } in &delta.new_deals {
+            check_first_chunk(entry, end_chunk)?;
+            end_chunk = entry.end_chunk();
+        }
         let deals = self.deals.splice(kept_deal_count, &delta.new_deals);
         let (chunk_count, deal_chunk_count) = (delta.chunk_count(), deals.count_chunks(deals.deal_count()));
         ensure_argument(chunk_count <= deal_chunk_count, || {

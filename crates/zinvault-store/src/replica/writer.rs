@@ -12,7 +12,7 @@ use super::deals::StoredDeal;
 use super::extent::{Extent, PackNumber, push_extent};
 use super::files::DataFile;
 use super::log::{Durability, VolumeSlot};
-use super::version::{STRIPE_CHUNK_COUNT, StoredVersion, VersionDelta, ensure_argument};
+use super::version::{STRIPE_CHUNK_COUNT, StoredVersion, VersionDelta, check_first_chunk, ensure_argument};
 use super::volume::LogRecord;
 use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreResult};
@@ -110,9 +110,7 @@ impl VersionWriter {
             Some(deal) => deal.entry.end_chunk(),
             None => self.base.deals().count_chunks(self.delta.kept_deal_count),
         };
-        ensure_argument(entry.first_chunk == expected_position, || {
-            format!("the deal has first_chunk {}, expected {expected_position}", entry.first_chunk)
-        })?;
+        check_first_chunk(&entry, expected_position)?;
         let expected_length = get_outboard_length(entry.size);
         ensure_argument(outboard.len() as u64 == expected_length, || {
             format!("the outboard has {} bytes, expected {expected_length}", outboard.len())
