@@ -5,6 +5,7 @@
 //! of the real size and rate name unknown obligations: the node checks their signatures, pools them and relays them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
 use zinvault_store::chain::ChainStore;
 
-const OPERATOR_COUNT: usize = 600;
+pub const OPERATOR_COUNT: usize = 600;
 const ACCOUNT_COUNT: usize = 9_000;
 const VOLUME_COUNT: usize = 40_000;
 /// The hashes in a chunk proof's paths: 9 in a 280 KB file, 12 among a volume's deals and 20 in its replica.
@@ -47,16 +48,23 @@ pub struct Generator {
 
 impl Generator {
     pub fn new() -> Self {
-        Self::with_volumes(VOLUME_COUNT, Parameters::production())
+        Self::with_volumes(VOLUME_COUNT, Parameters::production(), |_| None)
     }
 
     /// Starts from a state with `volume_count` full volumes of `parameters.volume_bytes`.
-    pub fn with_volumes(volume_count: usize, parameters: Parameters) -> Self {
+    /// `find_address` gives the address of each reachable operator, by its index.
+    pub fn with_volumes(
+        volume_count: usize,
+        parameters: Parameters,
+        find_address: impl Fn(usize) -> Option<SocketAddr>,
+    ) -> Self {
         let parameters = Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
         // An address without a port is never resolved or dialed.
-        genesis.founders.iter_mut().for_each(|founder| founder.profile.p2p_address = "none".to_owned());
+        for (index, founder) in genesis.founders.iter_mut().enumerate() {
+            founder.profile.p2p_address = find_address(index).map_or("none".to_owned(), |address| address.to_string());
+        }
         let mut chain = TestChain::from_genesis(genesis);
         chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, volume_count);
         Self { chain, uses_current_time: false, rng: StdRng::seed_from_u64(1) }

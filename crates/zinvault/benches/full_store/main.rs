@@ -1,11 +1,14 @@
 //! Measures one real node whose data directory holds the ledger and file index of many deals. Prints one JSON object.
 //!
 //! The network has 600 voters. The node restarts just before its next snapshot, so it replays the most blocks, and it
-//! has three real peers, far from a quorum. It holds no replicas. The files go under `TMPDIR`, which must be on a disk. Linux only.
+//! has three real peers. The other voters only report their status. It holds no replicas. The files go under
+//! `TMPDIR`, which must be on a disk. Linux only.
 
 #[path = "../common/mod.rs"]
 mod common;
+mod stand_in_voters;
 
+use std::net::TcpListener;
 use std::path::Path;
 use std::time::Instant;
 
@@ -20,12 +23,14 @@ use zinvault_ledger::state::State;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::index::test_utils::*;
 
-use common::generator::{BLOCKS_ABOVE_SNAPSHOT, Generator};
+use common::generator::{BLOCKS_ABOVE_SNAPSHOT, Generator, OPERATOR_COUNT};
 use common::node_process::NodeProcess;
 
 /// The generator's full volumes have one deal for this many bytes.
 const MEAN_FILE_BYTES: u64 = 400_000;
 const PEER_NAMES: [&str; 3] = ["peer-0", "peer-1", "peer-2"];
+/// Lower key indices belong to the real nodes.
+const FIRST_STAND_IN_INDEX: usize = 5;
 
 #[derive(Parser)]
 struct Arguments {
@@ -57,10 +62,16 @@ struct Workload {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let workload = fill_directories(directory.path(), &Arguments::parse())?;
+    zinvault::process::raise_file_limit();
+    let listeners = (FIRST_STAND_IN_INDEX..OPERATOR_COUNT).map(|_| TcpListener::bind("127.0.0.1:0"));
+    let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
+    let workload = fill_directories(directory.path(), &Arguments::parse(), &listeners)?;
     let peers =
         (2..).zip(PEER_NAMES).map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, None));
     let peers = peers.collect::<Result<Vec<_>>>()?;
+    for (key_index, listener) in (FIRST_STAND_IN_INDEX..).zip(listeners) {
+        stand_in_voters::start_voter(key_index, listener, &workload.final_state, peers[0].config.devnet.clone())?;
+    }
     let mut node =
         NodeProcess::start(directory.path(), "measured", 0, peers.iter().map(|peer| peer.config.p2p.listen))?;
     for process in peers.iter().chain([&node]) {
@@ -86,11 +97,12 @@ async fn main() -> Result<()> {
 }
 
 /// Writes the genesis file and all nodes' data. The last block is new, as in a running network.
-fn fill_directories(directory: &Path, arguments: &Arguments) -> Result<Workload> {
+fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpListener]) -> Result<Workload> {
     eprintln!("generating {} deals in {}", arguments.deals, directory.display());
     let volume_bytes = arguments.deals.div_ceil(arguments.volumes) * MEAN_FILE_BYTES;
     let parameters = Parameters { volume_bytes, ..Parameters::production() };
-    let mut generator = Generator::with_volumes(arguments.volumes as usize, parameters);
+    let find_address = |index: usize| listeners[index.checked_sub(FIRST_STAND_IN_INDEX)?].local_addr().ok();
+    let mut generator = Generator::with_volumes(arguments.volumes as usize, parameters, find_address);
     std::fs::write(directory.join("genesis.json"), generator.chain.genesis.to_json())?;
 
     let volumes = generator.chain.state.list_volumes().filter(|volume| !volume.is_founding());

@@ -1,0 +1,40 @@
+//! Voters that listen on loopback ports and only answer status requests, so that a restarted node can sample them.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::Result;
+use zinvault_consensus::{Message, Status};
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::derive_operator_keyring;
+use zinvault_net::faults::FaultConfig;
+use zinvault_net::{Network, NetworkConfig};
+
+/// Replaces `listener` by test operator `key_index`, whose last final block has `state`.
+pub fn start_voter(key_index: usize, listener: TcpListener, state: &State, faults: Option<FaultConfig>) -> Result<()> {
+    let config = NetworkConfig {
+        network_id: *state.network_id(),
+        listen_address: listener.local_addr()?,
+        advertise_address: None,
+        bootstrap_addresses: Vec::new(),
+        max_connection_count: 16,
+        topics: Vec::new(),
+        block_interval: Duration::from_millis(state.parameters().block_interval_ms()),
+        faults,
+    };
+    drop(listener);
+    let (network, service) = Network::start(config, &derive_operator_keyring(key_index))?;
+    let tip = BlockRef { height: state.height(), hash: state.tip_hash() };
+    let reply = Message::Status { status: Status { finalized: tip, tip, tip_witness_rank: 0 }, expects_reply: false };
+    tokio::spawn(service);
+    tokio::spawn(async move {
+        loop {
+            let message = network.next_direct_message().await;
+            if let Ok(Message::Status { expects_reply: true, .. }) = Message::decode(&message.body) {
+                network.send(message.peer, reply.encode());
+            }
+        }
+    });
+    Ok(())
+}
