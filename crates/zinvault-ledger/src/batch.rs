@@ -165,7 +165,7 @@ pub(crate) fn check_distinct<T: Ord>(
 pub struct VerifiedBatch {
     hash: Hash,
     record_leaf: Hash,
-    encoded_length: usize,
+    pub(crate) encoded_length: usize,
     batch: Arc<Batch>,
     /// Set only by `test_utils::trust_audit_answer`.
     pub(crate) is_answer_trusted: bool,

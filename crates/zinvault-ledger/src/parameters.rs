@@ -209,8 +209,6 @@ define_parameters! {
     catch_up_volumes: 8, 8, [0, 64];
     /// 1 if leaving operators keep their refresh volumes until the others can produce blocks; 0 if not
     retain_last_tickets: 1, 1, [0, 1];
-    /// 1 if the fork whose next lottery starts first wins a tie; 0 if the lower witness rank does
-    timestamp_tie_break: 1, 1, [0, 1];
 }
 
 impl Parameters {
@@ -281,6 +279,11 @@ impl Parameters {
     /// Computes the bond for `capacity_bytes`.
     pub fn compute_bond(&self, capacity_bytes: u64) -> Credits {
         multiply_divide(capacity_bytes, self.bond_per_gib, GIB).max(self.min_bond)
+    }
+
+    /// Computes an upper bound on the capacity that `bond` pays for.
+    pub(crate) fn compute_max_capacity(&self, bond: Credits) -> u64 {
+        if self.bond_per_gib == 0 { u64::MAX } else { multiply_divide(bond.saturating_add(1), GIB, self.bond_per_gib) }
     }
 
     /// Computes what a copy of `chunk_count` chunks counts for in assignment and in weight.

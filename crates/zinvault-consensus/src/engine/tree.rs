@@ -95,7 +95,6 @@ pub(crate) struct BlockTree {
     nodes: BTreeMap<BlockRef, TreeNode>,
     confirmation_depth: u64,
     witness_timeout_ms: u64,
-    has_timestamp_tie_break: bool,
 }
 
 /// Names the parent of `header`.
@@ -110,7 +109,6 @@ impl BlockTree {
             nodes: BTreeMap::new(),
             confirmation_depth: parameters.confirmation_depth,
             witness_timeout_ms: parameters.witness_timeout_ms,
-            has_timestamp_tie_break: parameters.timestamp_tie_break > 0,
         };
         tree.insert_node(now_ms, root);
         tree
@@ -183,17 +181,13 @@ impl BlockTree {
         }
     }
 
-    /// Chooses the highest descendant of `base` that is not held back. The earlier start of the next lottery breaks a
-    /// tie, so that a first witness gains nothing by signing late; then the lower rank, and then the lower challenge.
+    /// Chooses the highest descendant of `base` that is not held back. The lower witness rank breaks a tie, then the
+    /// lower challenge.
     pub fn choose_tip(&self, now_ms: u64, base: &BlockRef) -> ForkChoice {
         let mut choice = ForkChoice { tip: *base, next_release_ms: None };
         let Some(mut best) = self.get(base) else { return choice };
-        let get_priority = |node: &TreeNode| {
-            let rank_delay_ms = u64::from(node.witness_rank()) * self.witness_timeout_ms;
-            let start_ms =
-                self.has_timestamp_tie_break.then(|| node.state().timestamp_ms().saturating_add(rank_delay_ms));
-            (node.block().height, Reverse((start_ms, node.witness_rank(), node.compute_challenge())))
-        };
+        let get_priority =
+            |node: &TreeNode| (node.block().height, Reverse(node.witness_rank()), Reverse(node.compute_challenge()));
         // For each eligible block, the time from which the rank timers of its children count.
         let mut start_times_ms = BTreeMap::from([(*base, best.extendable_since_ms.unwrap_or(now_ms))]);
         for (block, node) in self.nodes.range(base..) {

@@ -130,3 +130,9 @@ pub fn trust_audit_answer(mut batch: VerifiedBatch) -> VerifiedBatch {
     batch.is_answer_trusted = true;
     batch
 }
+
+/// Makes `batch` count for `padding_length` more bytes in blocks and pools, in place of omitted chunk proofs.
+pub fn pad_batch(mut batch: VerifiedBatch, padding_length: usize) -> VerifiedBatch {
+    batch.encoded_length += padding_length;
+    batch
+}

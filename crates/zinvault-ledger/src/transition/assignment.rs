@@ -101,7 +101,7 @@ impl Transition<'_> {
             open_volume_count: operator.usage.open_volume_count,
             backlog_bytes: operator.usage.backlog_bytes,
             sealing_rate: operator.profile.sealing_rate,
-            is_unreliable: self.now_ms() < operator.probation_end_ms || self.is_unresponsive(operator),
+            is_unreliable: self.now_ms() < operator.probation_end_ms || self.unresponsive_ids.contains(&operator.id),
         }
     }
 

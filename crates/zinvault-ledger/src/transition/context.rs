@@ -35,14 +35,16 @@ pub(super) struct Transition<'a> {
     pub(super) new_deal_ids: BTreeMap<DealId, Height>,
     /// The volumes to reconcile at the end of the block.
     pub(super) dirty_volume_ids: BTreeSet<VolumeId>,
+    /// The silent operators of a mass failure, which assignment avoids.
+    pub(super) unresponsive_ids: BTreeSet<OperatorId>,
     body_size: BodySize,
 }
 
 impl<'a> Transition<'a> {
     pub(super) fn new(parent: &'a State) -> Self {
-        let (outcomes, appended, new_deal_ids, dirty_volume_ids, body_size) = Default::default();
+        let (outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size) = Default::default();
         let (parameters, state) = (parent.parameters(), parent.clone());
-        Self { parameters, state, outcomes, appended, new_deal_ids, dirty_volume_ids, body_size }
+        Self { parameters, state, outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size }
     }
 
     /// Advances to the block of `header`, whose commitments are not read.

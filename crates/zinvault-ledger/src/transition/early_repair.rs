@@ -9,10 +9,15 @@ use super::seals::compute_sealing_ms;
 use crate::ids::{OperatorId, REPLICA_COUNT};
 use crate::operator::Operator;
 use crate::volume::{Replica, ReplicaStatus};
+use crate::voters::sum_weights;
+
+/// At most this fraction of the weight becomes unresponsive. Witnesses do not yet protect answers this early, so the
+/// producers of a few consecutive blocks could otherwise exclude all other operators from assignment.
+const MAX_SILENT_WEIGHT_DIVISOR: u64 = 5;
 
 impl Transition<'_> {
     /// Returns whether the operator has recorded nothing in the `early_repair_intervals` since a demand on it.
-    pub(super) fn is_unresponsive(&self, operator: &Operator) -> bool {
+    fn is_unresponsive(&self, operator: &Operator) -> bool {
         let silence_ms = self.parameters.intervals_to_ms(self.parameters.early_repair_intervals);
         if silence_ms == 0 || operator.is_suspended || self.now_ms() < operator.last_active_ms + silence_ms {
             return false;
@@ -42,11 +47,19 @@ impl Transition<'_> {
                 self.store_volume(volume);
             }
         }
+        if is_mass_failure {
+            self.unresponsive_ids = silent_ids;
+        }
     }
 
     /// Returns whether the others need more than `repair_backlog_intervals` to seal the copies of `silent_ids` and of
     /// the suspended operators. A smaller loss has time to spare, so a single reboot in a large network moves no data.
     fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
+        let set = self.state.voters();
+        let silent_weight = sum_weights(set.voters.iter().filter(|voter| silent_ids.contains(&voter.operator_id)));
+        if silent_weight > set.compute_total_weight() / MAX_SILENT_WEIGHT_DIVISOR {
+            return false;
+        }
         let (mut failed_bytes, mut sealing_rate) = (0u64, 0u64);
         for operator in self.state.list_operators() {
             if operator.is_suspended || silent_ids.contains(&operator.id) {

@@ -32,14 +32,17 @@ impl Transition<'_> {
         lapsing.into_iter().map(|founder| founder.id).collect()
     }
 
-    /// A partition causes a probation too, if it lets some of an operator's records through and not others.
+    /// A partition causes a probation too, if it lets some of an operator's records through and not others. An operator
+    /// without a sealed copy cannot be audited, so its death would go unnoticed.
     fn is_failing(&self, operator: &Operator) -> bool {
-        operator.is_suspended || self.now_ms() < operator.probation_end_ms
+        operator.is_suspended || operator.usage.sealed_bytes == 0 || self.now_ms() < operator.probation_end_ms
     }
 
-    /// Returns whether a founder lost its founding copies only by missed deadlines, and is not long suspended.
+    /// Returns whether a founder lost its founding copies only by missed deadlines, and has not been suspended
+    /// or without a copy for long.
     fn may_retain_weight(&self, founder: &Operator) -> bool {
-        let silent_block_count = if founder.is_suspended { self.height() - founder.status_height } else { 0 };
+        let is_unproven = founder.is_suspended || founder.usage.sealed_bytes == 0;
+        let silent_block_count = if is_unproven { self.height() - founder.status_height } else { 0 };
         let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
         silent_block_count < self.parameters.founder_retention_blocks
             && is_founding_file_paid

@@ -56,8 +56,10 @@ impl Transition<'_> {
     fn revert_queue_position(&mut self, operator_id: &OperatorId, chunk_count: u64) {
         if self.parameters.early_repair_intervals > 0 {
             let counted_bytes = self.parameters.compute_counted_bytes(chunk_count);
+            // The capacity may have been lowered since the assignment, but the bond has not.
+            let capacity_bytes = self.parameters.compute_max_capacity(self.get_operator(operator_id).bond);
+            let distance = compute_queue_distance(counted_bytes, capacity_bytes);
             let operator = self.get_operator_mut(operator_id);
-            let distance = compute_queue_distance(counted_bytes, operator.active_capacity_bytes);
             operator.queue_position = operator.queue_position.saturating_sub(distance);
         }
     }

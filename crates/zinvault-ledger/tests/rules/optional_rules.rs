@@ -1,8 +1,10 @@
 //! Each rule that a genesis parameter enables, beside the behaviour of a genesis document without it.
 
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{AccountAction, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::volume::ReplicaStatus;
@@ -18,13 +20,13 @@ fn silence_founders(chain: &mut TestChain, founder_count: u32) -> Vec<OperatorId
     silent_ids
 }
 
-/// Starts ten operators with `volume_count` full volumes, and silences one for ten blocks.
-fn run_short_outage(parameters: Parameters, volume_count: usize) -> (TestChain, State) {
+/// Starts ten operators with `volume_count` full volumes, and silences `silent_count` for ten blocks.
+fn run_short_outage(parameters: Parameters, volume_count: usize, silent_count: u32) -> (TestChain, State) {
     let mut chain = TestChain::new(Parameters { refresh_window_chunks: 1, ..parameters }, 10, 0);
     chain.state = build_state_with_full_volumes(&chain.genesis, volume_count);
     chain.run_until(State::is_idle);
     let earlier_state = chain.state.clone();
-    silence_founders(&mut chain, 1);
+    silence_founders(&mut chain, silent_count);
     (0..10).for_each(|_| drop(chain.produce_block(Vec::new())));
     (chain, earlier_state)
 }
@@ -36,23 +38,37 @@ fn count_repairs(state: &State) -> usize {
 #[test]
 fn repair_starts_before_the_suspension_only_in_a_mass_failure() {
     let count_early_repairs =
-        |parameters, volume_count| count_repairs(&run_short_outage(parameters, volume_count).0.state);
+        |parameters, volume_count| count_repairs(&run_short_outage(parameters, volume_count, 1).0.state);
     assert_matches!(count_early_repairs(Parameters::production(), 600), 170..=190);
     assert_eq!(count_early_repairs(Parameters::production(), 100), 0);
     assert_eq!(count_early_repairs(Parameters::production().disable_optional_rules(), 600), 0);
 }
 
 #[test]
+fn silence_of_over_a_fifth_of_the_weight_closes_no_volume_before_the_deadline() {
+    let (chain, earlier_state) = run_short_outage(Parameters::production(), 600, 3);
+    assert_eq!((count_repairs(&chain.state), chain.state.next_volume_id()), (0, earlier_state.next_volume_id()));
+}
+
+#[test]
 fn return_from_a_short_outage_cancels_early_repairs_and_restores_the_queue() {
-    let (mut chain, earlier_state) = run_short_outage(Parameters::production(), 600);
+    let (mut chain, earlier_state) = run_short_outage(Parameters::production(), 600, 1);
+    // A lower capacity must not enlarge the distance that is taken back.
+    let (operator_id, profile) =
+        (derive_operator_id(5), OperatorProfile { capacity_bytes: 1 << 38, ..build_profile(5) });
+    let owner_id = get_operator(&chain, operator_id).owner_id;
+    let update = chain.sign_account_action(owner_id, AccountAction::UpdateOperator { operator_id, profile });
+    include_batch(&mut chain, update);
     let answers = chain.perform_duties(derive_operator_id(0), chain.state.tip_hash());
     let outcomes = chain.produce_block(answers).applied.outcomes;
     assert!(outcomes.iter().any(|outcome| matches!(outcome, Outcome::RepairCancelled { .. })));
     let mut replicas = chain.state.list_volumes().flat_map(|volume| &volume.replicas);
     assert!(replicas.all(|replica| replica.status == ReplicaStatus::Active));
-    let list_shares =
-        |state: &State| Vec::from_iter(state.list_operators().map(|it| (it.queue_position, it.usage.sealed_bytes)));
-    assert_eq!(list_shares(&chain.state), list_shares(&earlier_state));
+    for (operator, earlier) in chain.state.list_operators().zip(earlier_state.list_operators()) {
+        // One volume is a distance of 2^22, and each cancellation rounds down.
+        assert_matches!(operator.queue_position.checked_sub(earlier.queue_position), Some(0..100));
+        assert_eq!(operator.usage.sealed_bytes, earlier.usage.sealed_bytes);
+    }
 }
 
 /// Has `silent_count` of 31 founders replaced, and runs until the voter set after that is fixed.
@@ -81,13 +97,18 @@ fn weight_of_silent_founders_lapses_only_as_far_as_the_quorum_needs() {
 }
 
 #[test]
-fn retained_founder_weight_lapses_unless_the_founder_returns() {
-    let mut chain = replace_founders(Parameters { founder_retention_blocks: 32, ..build_parameters() }, 2);
+fn retained_founder_weight_lapses_unless_the_founder_returns_and_seals_a_copy() {
+    let mut chain = replace_founders(Parameters { founder_retention_blocks: 32, ..build_parameters() }, 3);
     assert_eq!(count_founder_weights(&chain), 31);
-    chain.offline_ids.remove(&derive_operator_id(0));
-    run_blocks(&mut chain, 24);
-    assert_eq!(count_founder_weights(&chain), 30);
-    assert_eq!(get_weight(&chain.state, derive_operator_id(3)), 0);
+    let ids @ [working_id, full_id, dead_id] = [0, 3, 6].map(derive_operator_id);
+    chain.run_block(vec![chain.sign_operator_action(full_id, OperatorAction::SetDiskFull(true))]);
+    chain.offline_ids = [dead_id].into();
+    run_blocks(&mut chain, 2);
+    let volume_id = chain.state.list_operator_volumes(&working_id).next().unwrap().id;
+    let upload = chain.build_upload(derive_account_id(0), volume_id, b"file");
+    chain.run_block(vec![upload]);
+    run_blocks(&mut chain, 48);
+    assert_eq!(ids.map(|id| get_operator(&chain, id).has_founder_weight), [true, false, false]);
 }
 
 /// Fills only the ten newest volumes, 30 times, and returns the fewest copies that an operator got. The mean is 30.

@@ -213,6 +213,27 @@ impl Clients {
         Some(())
     }
 
+    /// Gives up on the uploads whose three holders were destroyed after a seal record and before the receipt. The ledger
+    /// keeps such a deal for a holder's return, whereas it voids an unsealed one.
+    fn abandon_stranded_uploads(&mut self, world: &mut World, state: &State) {
+        let are_destroyed =
+            |holders: [NodeIndex; REPLICA_COUNT]| holders.iter().all(|&it| world.nodes[it].is_destroyed);
+        let groups = self.saved_groups.extract_if(.., |group| are_destroyed(group.holders));
+        let mut stranded_count: usize = groups.map(|group| group.uploads.len()).sum();
+        for (&volume_id, uploads) in self.recorded_uploads.iter_mut().filter(|(_, uploads)| !uploads.is_empty()) {
+            if let Some(volume) = state.get_volume(volume_id)
+                && are_destroyed(volume.holder_ids().map(|holder_id| world.get_operator_index(&holder_id)))
+            {
+                let is_sealed = |end: u64| volume.holders().iter().any(|it| it.version.sealed_chunk_count >= end);
+                stranded_count += uploads.extract_if(.., |(end, _)| is_sealed(*end)).count();
+            }
+        }
+        if stranded_count > 0 {
+            world.metrics.pending_upload_count -= stranded_count;
+            *world.metrics.extra_figures.entry("stranded_deals").or_default() += stranded_count as f64;
+        }
+    }
+
     /// Issues the receipts that the first running holder of their volume can prove.
     fn collect_receipts(&mut self, world: &mut World) {
         let depth = world.config.parameters.confirmation_depth;
@@ -320,5 +341,6 @@ impl Actor for Clients {
                 _ => {}
             }
         }
+        self.abandon_stranded_uploads(world, block.state());
     }
 }

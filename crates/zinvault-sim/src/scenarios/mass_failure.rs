@@ -52,6 +52,7 @@ impl Actor for MassFailure {
         let operator_count = world.config.operator_count;
         for index in sample(&mut world.random, operator_count, operator_count.div_ceil(10)) {
             world.stop_node(index);
+            world.nodes[index].is_destroyed = true;
         }
         let (mut repair_bytes, mut lost_volume_count) = (0, 0);
         for volume in world.final_state.list_volumes() {

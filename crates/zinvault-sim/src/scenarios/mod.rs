@@ -2,6 +2,7 @@
 
 mod attacks;
 mod faults;
+mod large_partition;
 mod load_swing;
 mod mass_failure;
 mod old_keys;
@@ -30,6 +31,8 @@ pub enum Scenario {
     ForgedTickets,
     /// 20,000 uploads a minute, then none, and back, on 1,000 nodes
     LoadSwing,
+    /// 1,000 nodes split in half for a minute at peak load
+    LargePartition,
     /// A tenth of the operators vanishes at peak load, on 1,000 nodes with 40,000 volumes
     MassFailure,
     /// The same, and short even partitions force reorgs throughout the repair
@@ -144,6 +147,7 @@ impl Scenario {
             Self::Partition => faults::run_partitions(seed, options),
             Self::RandomFaults => faults::run_random_faults(seed, options),
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
+            Self::LargePartition => large_partition::run_large_partition(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
             Self::MassFailure => mass_failure::run_mass_failure(seed, options, None),
             Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Some(ForcedReorgs::default())),

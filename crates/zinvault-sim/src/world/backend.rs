@@ -12,8 +12,9 @@ use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, Sig
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
+use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::trust_audit_answer;
+use zinvault_ledger::test_utils::{pad_batch, trust_audit_answer};
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
@@ -27,7 +28,13 @@ pub fn make_vote_signature(key: &PublicKey, digest: &SigningDigest) -> Signature
 
 /// Accepts `batch` without its signatures, and an audit answer without its chunk proofs.
 pub fn trust_batch(batch: impl Into<Arc<Batch>>) -> VerifiedBatch {
-    trust_audit_answer(VerifiedBatch::assume_verified(batch))
+    /// The length of the longest real answer, that to a demand on a new seal record.
+    const ANSWER_PROOFS_LENGTH: usize = 95_000;
+
+    let batch = trust_audit_answer(VerifiedBatch::assume_verified(batch));
+    let is_answer =
+        matches!(batch.batch(), Batch::Operator(it) if matches!(it.body.action, OperatorAction::AnswerAudit(_)));
+    if is_answer { pad_batch(batch, ANSWER_PROOFS_LENGTH) } else { batch }
 }
 
 /// The inputs and outputs of one function, for one key.

@@ -35,6 +35,8 @@ pub struct Node {
     pub operator_id: Option<OperatorId>,
     /// The checks hold only honest nodes to the protocol.
     pub is_honest: bool,
+    /// Whether a mass failure has removed the machine for good.
+    pub is_destroyed: bool,
     /// Returns whether a message is passed to the engine. Votes and batches in bulk bypass it.
     pub inbound_filter: fn(&Message) -> bool,
     pub disk: Disk,
@@ -54,6 +56,7 @@ impl Node {
             operator_id: is_operator.then(|| OperatorId::from_first_key(&keyring.public_key())),
             keyring,
             is_honest: true,
+            is_destroyed: false,
             inbound_filter: |_| true,
             disk: Disk::default(),
             mark: Some(SigningMark::default()),

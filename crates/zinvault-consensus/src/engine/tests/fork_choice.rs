@@ -30,19 +30,6 @@ fn high_rank_block_is_held_back_from_its_parents_arrival_and_loses_the_tie() {
 }
 
 #[test]
-fn first_witness_loses_the_tie_with_a_block_that_is_over_a_timeout_later() {
-    for (delay_ms, expected_rank) in [(WITNESS_TIMEOUT_MS, 0), (WITNESS_TIMEOUT_MS + 1, 1)] {
-        let chain = start_chain();
-        let mut probe = Probe::start(&chain, Vec::new());
-        let blocks_by_rank = [delay_ms, 0].map(|delay_ms| build_delayed_block(&chain, delay_ms));
-        probe.advance_to(probe.now_ms + 100_000);
-        probe.deliver_block(&chain, &blocks_by_rank[1], 1);
-        probe.deliver_block(&chain, &blocks_by_rank[0], 0);
-        assert_eq!(probe.get_tip(), get_block_ref(&blocks_by_rank[expected_rank]));
-    }
-}
-
-#[test]
 fn block_from_the_future_is_held_back_unless_it_is_certified() {
     let chain = start_chain();
     let mut probe = Probe::start(&chain, Vec::new());

@@ -1,0 +1,26 @@
+//! A large network splits in half for a minute during the peak.
+
+use super::{ScenarioOptions, build_filing_load, start_under_load};
+use crate::checks::check_recovery;
+use crate::report::Metrics;
+
+const PARTITION_START_MS: u64 = 120_000;
+const PARTITION_DURATION_MS: u64 = 60_000;
+
+pub(super) fn run_large_partition(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let config = options.build_config(seed, 1_000, 600);
+    let remaining_ms = options.compute_duration_ms(&config, 18);
+    let load = build_filing_load(&config, [(PARTITION_START_MS + PARTITION_DURATION_MS + remaining_ms, true)]);
+    let sides = (0..config.node_count).map(|index| (index % 2) as u8).collect();
+    let mut simulation = start_under_load(config, &load);
+    simulation.run_for(PARTITION_START_MS);
+    simulation.world.partition_network(sides, false);
+    simulation.run_for(PARTITION_DURATION_MS);
+    simulation.world.heal_network();
+    let heal_height = simulation.world.final_state.height();
+    simulation.run_for(remaining_ms);
+    let block_count = simulation.world.final_state.height() - heal_height;
+    simulation.world.metrics.extra_figures.insert("mean_final_blocks_after_heal", block_count as f64);
+    check_recovery(&mut simulation);
+    simulation.into_metrics()
+}
