@@ -38,3 +38,28 @@ A holder without the copy must seal the fraction required / expected of the rang
 proof of about 2 KB. The choice is 24 of 64 expected: 37.5%, with a false failure once in 300 million answers
 (calculated). Forcing 56% at similar odds takes 72 of 128, which triples the hits that every node downloads.
 [Audits](../docs/audits.md) shows that this is enough against a CPU, and not against a GPU beside the plaintext.
+
+## Sealing during the deadline
+
+The simulated loss of 60 of 600 operators took 913 s in one seed, against 900 allowed. In later runs,
+the suspensions were final after 263 s, the greatest backlog of 24.8 GB took 580 s to seal, and round trips and burial
+took the remaining 66 s. Assignment was already
+even (the greatest backlog is 5% above the mean), and the grace period overlaps the sealing. The only idle time was
+the first four minutes, in which 540 sealers waited for the deadline.
+
+| Option | Result |
+| --- | --- |
+| A shorter deadline | Rejected: it is what makes a reboot free |
+| Overlap repairs in the model, as a real node does | Would hide about 45 s of round trips (calculated), but changes only the model |
+| Assign replacements for every operator that is silent under a demand | Rejected: every reboot would start 200 repairs |
+| Do so only if the survivors need over 15 intervals to seal the loss | Chosen. At full size that takes about 20 silent operators at once |
+
+Half of the repairs are now assigned after 101 s instead of 256 s, and the last is final after 767 s instead of 909 s
+(simulated, the worst of four and of two seeds). The cost is that a simultaneous reboot of 20 or more operators wastes a minute or two of everybody's sealing.
+
+A cancelled repair used to stay in the replacement's queue position. A coalition could then have moved all others ahead
+by a minute of silence, so a repair that is no longer needed is now taken back.
+
+Review found two holes in the first version. The producers of three consecutive blocks could omit everybody's answers and
+become the only assignable operators, so the rule now applies only up to a fifth of the weight. And a replacement could
+lower its capacity to get back more than it was charged, so the amount now follows its bond.

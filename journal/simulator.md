@@ -43,26 +43,43 @@ their samples are pooled: 1,295 blocks took 10 minutes on a busy 32-core machine
 | finding | evidence | change |
 | --- | --- | --- |
 | Finality's waits assumed that gossip takes one link delay. | Retries in healthy rounds at 1,000 nodes. | See `journal/finality.md`. |
-| Honest replacements missed their deadlines. A deadline allows for the backlog assigned before it, but repairs ran in order of volume id. | `mass-failure` with 60 operators: 21 and 12 late cancellations in two seeds. At full size `repair_s` was 907 and 1,304, above the 900 allowed. | Repairs run in order of deadline. With 60 operators: no late cancellation, and 883 and 886 s became 875 and 876 s. At full size, 1,304 s became 887 s. After later engine changes the same seed took 913 s, and seed 0 passed, so the deadline is still not met reliably. |
-| A partition moves weight. Operators that are cut off for longer than the audit deadline are replaced, and a replaced founder loses its starting weight. | `double-signing --seed 170`: a coalition with 32.3% rose to 33.33337% and certified rival blocks. Every honest node halted, and none disagreed. | None. The bound of a third must hold in every voter set, so a coalition just under it that can also cut links can cross it. The seed still fails. |
+| Honest replacements missed their deadlines. A deadline allows for the backlog assigned before it, but repairs ran in order of volume id. | `mass-failure` with 60 operators: 21 and 12 late cancellations in two seeds. At full size `repair_s` was 907 and 1,304, above the 900 allowed. | Repairs run in order of deadline. With 60 operators: no late cancellation, and 883 and 886 s became 875 and 876 s. At full size, 1,304 s became 887 s. The slack came later; see `journal/repair-deadlines.md`. |
+| A partition moves weight. Operators that are cut off for longer than the audit deadline are replaced, and a replaced founder loses its starting weight. | `double-signing --seed 170`: a coalition with 32.3% rose to 33.33337% and certified rival blocks. Every honest node halted, and none disagreed. | See `journal/founder-weight.md`. |
 | The same in a network of four: three voters are left, and one more failure stops finality. | `random-faults --seed 434` at the time. | The scenario had stopped an operator that was about to hold a third of the weight. Its choice now discounts weight that is about to lapse. |
+| Junk excluded some operators from assignment. | `junk-mining`: 22.2% of the weight. | See `journal/volumes.md`. |
+| A checkpoint protected only snapshots. A node with a checkpoint and an empty disk finalized the blocks of a fork that former founders certified. | `old-keys`: 4 of 4 seeds violated `agreement`. | If a third of the node's voters have left by the checkpoint, it accepts only a snapshot that the checkpoint verifies. |
+| The chain stopped for good when all voters left at once: they had handed over their copies, and the newcomers had no weight yet. | The setup of `old-keys` stopped at height 21. | A leaving operator keeps its last copy. Releasing it as soon as one newcomer had tickets stopped at height 48, because a tiny weight makes a very late ticket; the newcomers now need a third. |
+| A partition caused an audit demand for every copy checked on the other side, and every node pooled them all. | Three seeds of `mass-failure-reorgs` ran out of 30 GB. | Two such demands per operator and tip. With 150 nodes, 1.39 GB and 126 s of CPU became 0.35 GB and 52 s (measured). |
+| Deals whose three holders all vanish after a seal record get no receipt. | One `mass-failure` seed: 6 deals. | None in the system, which keeps them for a holder's return. The check counts them apart. |
 
-No run found a safety bug in the engine or the ledger, which made the mutation runs necessary. Without the cap of k
-blocks, 8 of 12 seeds fail; without the durable write before a signature, 12 of 12; without the check that a ticket is
-sealed, 4 of 4.
+The mutation runs show that the checks can fail. Without the cap of k blocks, 7 of 12 seeds fail; without the durable
+write before a signature, 9 of 12; without the check that a ticket is sealed, 4 of 4. The simulator reads no bytes, so a
+test of the client catches the missing verification of reads.
 
-## Where the time of a mass repair goes
+## Grinding
 
-With 200 operators: 220 to 255 s until the suspensions are final, then about 23 volumes per survivor at 25 s each, plus
-a round trip each. The margin to 15 minutes is a few percent. It was not widened by a shorter audit deadline, which is
-what lets an operator reboot without a penalty. The model is pessimistic in two ways, which were left as they are: a
-real node overlaps four repairs, and gives them the sealing capacity that uploads do not use.
+The grinder wins about 30% of the blocks with 20% of the weight. A model without network delay gives 40%; its attacker
+also hides its witnesses' output on honest blocks, which this one does not. So the figure shows that the attack works,
+not that it can do no better.
 
-## Attacks
+As first witness, the grinder waits for its own ticket. The attempt to lower its share stopped a late block of rank 0 from
+displacing a block of rank 1: a tie went to the lower sum of timestamp and rank × `witness_timeout`.
 
-The grinder wins 31% of the blocks with 20% of the weight. A model without network delay gives 40%; its attacker also
-hides its witnesses' output on honest blocks, which this one does not. So 31% shows that the attack works, not that it
-can do no better. Nothing was tried to lower it. One option is to stop a late block of rank 0 from displacing a block of
-rank 1 that nodes have followed for a while, which causes the reorgs of that scenario (2% of heights).
+| tie-break | highest block share of four seeds | heights reorged |
+| --- | --- | --- |
+| lower rank | 30.5% | 2.5% |
+| lower timestamp plus rank delay | 30.8% | 1.4% |
 
-Not simulated: many small identities, operators that join or leave, and a forced reorg during a mass repair.
+One seed varies by about 1.5 points, so there is no gain. The likely reason is that the finality votes already settle a height a few seconds after its first block. Most of the
+grinder's blocks come within the 4 s for which the second witness must wait anyway. Only a shorter `witness_timeout`
+would take those away, and it cannot go below the round trip. The rule was removed, also because it
+rewards an early timestamp after a stall.
+
+## Backdating
+
+After a ten-minute stall, a private chain of 3 of 10 operators, built at the end of the stall with timestamps from its
+start, became final in 9 of 100 seeds with the tie-break by rank, and in 7 of 100 with that by timestamp. The first 16 seeds had
+suggested a cure (2 against 0). The hold-back delays such a chain by about a minute, but a stalled network leaves it that
+time. To a node, it looks like the chain of the other side of the partition, which also arrives late with old
+timestamps. Preferring the chain that arrived first would keep two sides at the cap apart forever, so this is documented
+as a limit.

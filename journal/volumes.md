@@ -51,6 +51,24 @@ the uploads that are under way to those volumes.
 In a test chain of seven, junk steered to two operators for 70 blocks gave them weights of 79 and 80, against 63 to 79
 for the others: 30.6% in place of 28.6%. With capacities of 1 to 4, each share of 4,000 volumes was within 5% of its target.
 
+## Operators that junk leaves behind
+
+In `junk-mining`, 20% of the weight peaked at 22.2%, and the target is 22%. The first guess was the permitted lead of ten
+volumes. But the lead grew with the run: after 1,249 blocks the attackers and most honest operators had 224 copies each,
+and others as few as 158. Those had all eight slots taken by volumes that the junk avoided, so no draw could reach them,
+while the median moved on. Figures are simulated, and are the highest weight of four or eight seeds.
+
+| Option | Highest weight |
+| --- | --- |
+| No change | 22.2% |
+| An operator without an open volume gets priority only up to the mean position | 22.4%. Removed; it did not help against small identities either (23.3% of the copies against 23.0%) |
+| Further slots for an operator that is behind (chosen) | 21.5% |
+| Both | 21.4% |
+| A band around the mean instead of the median | Not built: one operator that never acknowledges would hold the mean back without limit |
+
+The further volumes do not count toward the number of open volumes, or else an eighth of the operators could block all
+of them. The p99 of receipts under this attack was 135 s with the further slots and 125 s without.
+
 ## Costs
 
 Three failures can lose a whole volume where they would lose scattered files. Finding a file needs an
