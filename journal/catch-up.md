@@ -48,8 +48,8 @@ trusts the clock: a virtual machine restored with its old disk and its old clock
 
 The node now draws 24 voters by weight, dials them, and needs the statuses of 17 draws. A third of the weight reaches
 that with a probability of 0.0002. It succeeds in 99.8% of starts with 10% of the weight offline, where requiring all of
-8 draws would succeed in 43% (all calculated). Otherwise the 20 s wait applies. So it does in the benchmarks, whose node
-can reach only a few of its 600 voters.
+8 draws would succeed in 43% (all calculated). Otherwise the 20 s wait applies. The dials cost time:
+`full_store` now needs 1.4 to 3.2 s (measured with a small store, in an unoptimized build on an overloaded machine).
 
 ## Slow snapshot sources
 

@@ -25,10 +25,18 @@ Measured on one core each of 8 that other builds overloaded, with overflow check
 | `verify` | 180 | 4,780,497 | 7,232 | 0 |
 | `ledger` | 240 | 2,463,973 | 7,733 | 0 |
 | `engine` | 360 | 105,904 | 13,073 | 0 |
-| `store` | 25 | 16,797 | 9,797 | 1 |
+| `store`, after the last fix | 90 | 202,253 | 10,206 | 0 |
 
-An earlier run of `store` found an overflow in `build_history_path` for an absurd anchor height. The node passes only
-its own final height there, so no peer could trigger it. These runs are short, and show little about deep defects.
+About 11 minutes of earlier `store` runs found five defects, which are fixed. No peer could trigger them,
+and the last four need a forged checksum:
+
+- `build_history_path` overflowed for an absurd anchor height. The node passes only its own final height.
+- An inflated file size in a replica log made an outboard read allocate 6 GB.
+- A gap between the deals of a replica log overflowed a subtraction.
+- So did a bucket table in the index's manifest that does not ascend.
+- A huge pack index in a replica log overflowed its byte offset.
+
+Those four appeared one by one in consecutive runs, so longer runs are likely to find more.
 
 To see whether the targets can fail, one check was removed for each. The limit was 70 s from the seeds alone.
 

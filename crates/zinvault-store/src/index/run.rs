@@ -90,6 +90,9 @@ impl Run {
     /// Reads all of a small run, to build its filter, and the last page of a large one.
     pub(super) fn open(directory: &Path, info: RunInfo) -> StoreResult<Self> {
         let path = build_run_path(directory, info.number);
+        if !info.bucket_starts.iter().chain([&info.entry_count]).is_sorted() {
+            return Err(StoreError::corrupt(&path, "the manifest's bucket_starts do not ascend to entry_count"));
+        }
         let mut run = Self { info, file: File::open(&path).with_path("open", &path)?, path, filter: None };
         if run.info.entry_count <= MAX_FILTERED_ENTRY_COUNT {
             run.filter = Some(run.build_filter()?);

@@ -47,8 +47,7 @@ impl VolumeSlot {
         let length = read_frames(&file, |payload| {
             let record = codec::decode(payload, MAX_RECORD_LENGTH);
             let record = record.map_err(|error| StoreError::corrupt(&file.path, error))?;
-            allocator.reserve_record(&record);
-            volume.apply_record(&record)
+            volume.apply_record(&record).map(|()| allocator.reserve_record(&record))
         })?;
         let file_length = file.get_length()?;
         if file_length > length {

@@ -45,6 +45,18 @@ pub(super) struct VersionDelta {
 }
 
 impl VersionDelta {
+    /// Fails if a size or an offset is so large that arithmetic on it could overflow.
+    fn check_ranges(&self) -> StoreResult<()> {
+        const MAX_VALUE: u64 = 1 << 50;
+        let deal_values = self.new_deals.iter().flat_map(|deal| [deal.entry.size, deal.outboard_offset]);
+        let extent_values =
+            self.new_extents.iter().flat_map(|extent| [extent.first_position, extent.chunk_count, extent.pack_index]);
+        let max_value = deal_values.chain(extent_values).max().unwrap_or(0);
+        ensure_argument(max_value <= MAX_VALUE, || {
+            format!("a version has a size or offset of {max_value}, above {MAX_VALUE}")
+        })
+    }
+
     pub fn chunk_count(&self) -> u64 {
         self.new_extents.last().map_or(self.kept_chunk_count, Extent::end_position)
     }
@@ -119,6 +131,7 @@ impl StoredVersion {
     /// Builds version `number` from this one and `delta`.
     pub(super) fn apply_delta(&self, number: VersionNumber, delta: &VersionDelta) -> StoreResult<Self> {
         let VersionDelta { kept_deal_count, kept_chunk_count, .. } = *delta;
+        delta.check_ranges()?;
         self.check_positions(&(0..kept_chunk_count))?;
         ensure_argument(kept_deal_count <= self.deals.deal_count(), || {
             format!("kept_deal_count {kept_deal_count} exceeds deal_count {}", self.deals.deal_count())

@@ -41,8 +41,6 @@ const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
 
 pub struct Generator {
     pub chain: TestChain,
-    /// Stamps new blocks with the clock instead of their due time. The child of such a block is due in the future.
-    pub uses_current_time: bool,
     rng: StdRng,
 }
 
@@ -67,7 +65,7 @@ impl Generator {
         }
         let mut chain = TestChain::from_genesis(genesis);
         chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, volume_count);
-        Self { chain, uses_current_time: false, rng: StdRng::seed_from_u64(1) }
+        Self { chain, rng: StdRng::seed_from_u64(1) }
     }
 
     /// Writes what a pruned node holds of a chain of `block_count` blocks, just before its next snapshot.
@@ -119,9 +117,6 @@ impl Generator {
     /// Does [`Self::produce_block`] with the deals of `deal_batches`.
     pub fn produce_block_with(&mut self, deal_batches: Vec<VerifiedBatch>) -> Arc<ChainBlock> {
         let mut template = self.draw_ticket();
-        if self.uses_current_time {
-            template.timestamp_ms = template.timestamp_ms.max(get_current_time_ms());
-        }
         let mut batches = match self.chain.record_ticket(&mut template) {
             Some(seal_batch) => vec![seal_batch],
             None => self.chain.perform_duties(template.producer_id, template.ticket.proof.chunk.salt),

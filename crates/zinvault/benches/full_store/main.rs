@@ -96,7 +96,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// Writes the genesis file and all nodes' data. The last block is new, as in a running network.
+/// Writes the genesis file and all nodes' data.
 fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpListener]) -> Result<Workload> {
     eprintln!("generating {} deals in {}", arguments.deals, directory.display());
     let volume_bytes = arguments.deals.div_ceil(arguments.volumes) * MEAN_FILE_BYTES;
@@ -112,8 +112,7 @@ fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpLis
 
     let (store, _) = ChainStore::open(&directory.join("measured/chain"), &generator.chain.genesis, None)?;
     generator.write_pruned_blocks(&store, arguments.chain_blocks - BLOCKS_ABOVE_SNAPSHOT)?;
-    for remaining_count in (0..BLOCKS_ABOVE_SNAPSHOT).rev() {
-        generator.uses_current_time = remaining_count == 0;
+    for _ in 0..BLOCKS_ABOVE_SNAPSHOT {
         let block = generator.produce_block(arguments.uploads_per_minute / 6);
         generator.finalize_tip(&store, block)?;
     }
