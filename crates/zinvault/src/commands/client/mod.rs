@@ -17,7 +17,7 @@ use anyhow::{Result, bail};
 use crate::output::Output;
 use crate::process::{build_runtime, listen_for_shutdown};
 
-/// The allocator keeps freed memory for each thread, so thread counts bound a command's memory. See journal/manifests.md.
+/// The allocator keeps freed memory for each thread, so these bound memory too. See journal/client-memory.md.
 const WORKER_THREAD_COUNT: usize = 4;
 /// Covers the concurrent receipt writes and hashes of `put`, and leaves threads for the reads of its uploads.
 const MAX_BLOCKING_THREAD_COUNT: usize = 48;
