@@ -5,7 +5,8 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 
 use crate::lookup::{DealState, FoundDeal};
-use crate::receipt::{Receipt, get_current_time_ms};
+use crate::receipt::Receipt;
+use crate::time::get_current_time_ms;
 use crate::wire::{ErrorCode, WireError};
 use crate::{Client, ClientError, FileDigest, Progress};
 

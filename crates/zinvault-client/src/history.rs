@@ -10,7 +10,7 @@ use zinvault_ledger::light::verify_ancestor;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::saved::RecordedSeal;
 
-use crate::receipt::format_timestamp;
+use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
 use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest, Request};
 use crate::{Client, ClientError};

@@ -29,6 +29,7 @@ mod network;
 mod network_status;
 mod read;
 pub mod receipt;
+pub mod time;
 mod transport;
 mod upload;
 pub mod wire;

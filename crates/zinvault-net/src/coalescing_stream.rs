@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::{AsyncRead, AsyncWrite};
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 
-/// Yamux flushes after every frame, but goes on writing while a flush is pending. So the first flush after a write
+/// Yamux flushes after every frame, but keeps writing while a flush is pending. So the first flush after a write
 /// yields, and only one with no write since then reaches `inner`. No timer is involved.
 pub(crate) struct CoalescingStream<S> {
     inner: S,

@@ -243,7 +243,7 @@ impl Network {
         self.shared.address_book.lock().set_pinned_peers(peers);
     }
 
-    /// Counts an invalid direct message or request against `peer`. Many in a short time get it banned for a while.
+    /// Counts an invalid direct message or request against `peer`. A burst of them causes a temporary ban.
     pub fn report_misbehavior(&self, peer: PublicKey) {
         self.shared.penalize_peer(peer, false);
     }

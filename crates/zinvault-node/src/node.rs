@@ -1,7 +1,6 @@
 //! Starts and stops a node.
 
 use std::fs::File;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +26,6 @@ use crate::{NodeContext, chain, services};
 /// A running node. Dropping it stops its services without waiting for them.
 pub struct Node {
     context: Arc<NodeContext>,
-    http_address: SocketAddr,
     _shutdown_guard: DropGuard,
     _locks: [File; 2],
 }
@@ -77,7 +75,7 @@ impl Node {
             supervisor: Supervisor::new(shutdown.clone()),
         });
         let http_address = listener.local_addr()?;
-        let node = Self { context, http_address, _shutdown_guard: shutdown.clone().drop_guard(), _locks: locks };
+        let node = Self { context, _shutdown_guard: shutdown.clone().drop_guard(), _locks: locks };
 
         let context = &node.context;
         context.spawn_service("network", async {
@@ -95,11 +93,6 @@ impl Node {
     /// Returns what the services share.
     pub fn context(&self) -> &Arc<NodeContext> {
         &self.context
-    }
-
-    /// Returns the address of the HTTP API.
-    pub fn http_address(&self) -> SocketAddr {
-        self.http_address
     }
 
     /// Runs until `stop` completes or a service fails, and then waits for every service to end.

@@ -1,4 +1,4 @@
-//! Writes a growing file to disk while its writer goes on, so that the final sync has little left to do.
+//! Writes a growing file to disk while its writer continues, so that the final sync has little left to do.
 
 use std::fs::File;
 use std::io;

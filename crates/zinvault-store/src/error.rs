@@ -19,9 +19,9 @@ pub enum StoreError {
     /// Part of a volume copy is missing or does not match its hashes. The volume is queued for healing.
     #[error("the copy of volume {volume_id} is damaged: {reason}")]
     Damaged { volume_id: u32, reason: String },
-    /// The embedded database failed.
-    #[error("database {} failed: {reason}", path.display())]
-    Database { path: PathBuf, reason: String },
+    /// A sync of the chain store failed and must not be retried.
+    #[error("cannot sync {}: {source}", path.display())]
+    SyncFailed { path: PathBuf, source: io::Error },
     /// A write would exceed the quota or the free space of the file system.
     #[error("{required_bytes} bytes are required, but only {available_bytes} are available")]
     DiskFull { required_bytes: u64, available_bytes: u64 },
@@ -34,11 +34,6 @@ impl StoreError {
     /// Builds [`StoreError::Corrupt`].
     pub fn corrupt(path: impl Into<PathBuf>, reason: impl Display) -> Self {
         Self::Corrupt { path: path.into(), reason: reason.to_string() }
-    }
-
-    /// Builds [`StoreError::Database`].
-    pub fn database(path: impl Into<PathBuf>, reason: impl Display) -> Self {
-        Self::Database { path: path.into(), reason: reason.to_string() }
     }
 
     /// Returns whether the cause is a lack of disk space or quota.

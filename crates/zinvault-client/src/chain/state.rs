@@ -138,7 +138,7 @@ impl LightClient {
         Ok(())
     }
 
-    /// Tries [`LightClient::refresh_directory`] for a short time, for a caller that can go on without it.
+    /// Tries [`LightClient::refresh_directory`] for a short time, for a caller that can continue without it.
     pub async fn refresh_directory_briefly(&self) {
         let _ = tokio::time::timeout(BRIEF_REFRESH_TIMEOUT, Box::pin(self.refresh_directory())).await;
     }

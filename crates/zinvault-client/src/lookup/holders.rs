@@ -12,7 +12,8 @@ use zinvault_ledger::saved::{SavedError, SavedProof};
 
 use crate::ClientError;
 use crate::chain::{ChainStatus, LightClient, ProofCache};
-use crate::receipt::{Receipt, VolumeProof, get_current_time_ms};
+use crate::receipt::{Receipt, VolumeProof};
+use crate::time::get_current_time_ms;
 use crate::transport::{Batch, CallError, Hedge, Node};
 use crate::wire::{ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
 

@@ -21,7 +21,8 @@ use tracker::Registration;
 pub(crate) use tracker::Tracker;
 
 use crate::lookup::{DealState, FoundDeal, MAX_LAG_BLOCKS, UnverifiedReceipt};
-use crate::receipt::{Receipt, get_current_time_ms};
+use crate::receipt::Receipt;
+use crate::time::get_current_time_ms;
 use crate::wire::VolumeLocation;
 use crate::{AccountKey, Client, ClientError};
 

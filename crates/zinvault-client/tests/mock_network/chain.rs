@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{
     BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StoredDeal,
 };

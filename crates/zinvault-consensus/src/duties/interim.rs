@@ -18,7 +18,7 @@ pub fn get_stall_timeout_ms(parameters: &Parameters) -> u64 {
     parameters.deadline_ms()
 }
 
-/// Lists the operators that may make an interim copy of `volume`, in the order in which they step in.
+/// Lists the operators that may make an interim copy of `volume`, in priority order.
 pub fn list_candidates<'a>(state: &State, volume: &'a Volume) -> impl Iterator<Item = OperatorId> + use<'a> {
     let mut ring = list_assignable_operators(state);
     let start_index = compute_start_index(state, volume, ring.len());

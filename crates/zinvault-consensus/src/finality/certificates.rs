@@ -121,7 +121,7 @@ impl CertificateTracker {
         Verdict::Accept
     }
 
-    /// Returns whether a certificate for `target` is new, or takes the place of a relay that this node still owes.
+    /// Returns whether a certificate for `target` is new, or replaces a relay that this node still owes.
     fn is_useful(&self, target: BlockRef, relay: Relay) -> bool {
         let mut pending = self.waiting.iter().chain(self.unresolved.values());
         match pending.find(|pending| pending.certificate.target == target) {

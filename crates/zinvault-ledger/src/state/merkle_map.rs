@@ -106,15 +106,17 @@ impl<K: MapKey, V: Clone + BorshSerialize> Node<K, V> {
     }
 
     /// Unshares the branches on the path of `key` for which `should_descend` holds, and returns the next node.
-    fn descend(mut node: &mut Arc<Self>, key: K, should_descend: impl Fn(u8) -> bool) -> &mut Arc<Self> {
+    fn unshare_path(mut node: &mut Arc<Self>, key: K, should_descend: impl Fn(u8) -> bool) -> &mut Arc<Self> {
         while matches!(node.content, Content::Branch(bit_index, _) if should_descend(bit_index)) {
-            let Content::Branch(bit_index, children) = Self::unshare(node) else { unreachable!("matched above") };
+            let Content::Branch(bit_index, children) = Self::unshare_content(node) else {
+                unreachable!("matched above")
+            };
             node = &mut children[get_bit(key, *bit_index)];
         }
         node
     }
 
-    fn unshare(node: &mut Arc<Self>) -> &mut Content<K, V> {
+    fn unshare_content(node: &mut Arc<Self>) -> &mut Content<K, V> {
         let node = Arc::make_mut(node);
         node.hash.take();
         &mut node.content
@@ -141,7 +143,7 @@ impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
 
     pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
         self.get(key)?;
-        match Node::unshare(Node::descend(self.root.as_mut()?, key, |_| true)) {
+        match Node::unshare_content(Node::unshare_path(self.root.as_mut()?, key, |_| true)) {
             Content::Entry(_, value) => Some(Arc::make_mut(value)),
             Content::Branch(..) => None,
         }
@@ -157,10 +159,10 @@ impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
         let (closest_key, closest_value) = root.find_closest(key, |_, _| {});
         let Some(new_bit_index) = find_first_different_bit(closest_key, key) else {
             let previous_value = closest_value.clone();
-            *Node::descend(root, key, |_| true) = entry;
+            *Node::unshare_path(root, key, |_| true) = entry;
             return Some(previous_value);
         };
-        let node = Node::descend(root, key, |bit_index| bit_index < new_bit_index);
+        let node = Node::unshare_path(root, key, |bit_index| bit_index < new_bit_index);
         let mut children = [entry, node.clone()];
         children.rotate_left(get_bit(key, new_bit_index));
         *node = Node::new(Content::Branch(new_bit_index, children));
@@ -172,7 +174,7 @@ impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
         let mut parent_bit_index = 0;
         let (closest_key, value) = root.find_closest(key, |bit_index, _| parent_bit_index = bit_index);
         let value = (closest_key == key).then(|| value.clone())?;
-        let parent = Node::descend(root, key, |bit_index| bit_index < parent_bit_index);
+        let parent = Node::unshare_path(root, key, |bit_index| bit_index < parent_bit_index);
         match &parent.content {
             Content::Branch(bit_index, children) => *parent = children[1 - get_bit(key, *bit_index)].clone(),
             Content::Entry(..) => self.root = None,

@@ -52,7 +52,7 @@ pub(crate) struct Globals {
     pub(crate) history: Accumulator,
     pub(crate) voters: Arc<VoterSet>,
     pub(crate) next_voters: Option<Arc<VoterSet>>,
-    /// The last block that somebody waits to see buried.
+    /// The last block that must be buried before the chain can be idle.
     pub(crate) last_work_height: Height,
     pub(crate) volume_count: u32,
     pub(crate) registration_count: u32,

@@ -53,7 +53,7 @@ impl Transition<'_> {
     }
 
     /// Returns whether the others need more than `repair_backlog_intervals` to seal the copies of `silent_ids` and of
-    /// the suspended operators. A smaller loss has time to spare, so a single reboot in a large network moves no data.
+    /// the suspended operators. A smaller loss has enough slack, so a single reboot in a large network moves no data.
     fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
         let set = self.state.voters();
         let silent_weight = sum_weights(set.voters.iter().filter(|voter| silent_ids.contains(&voter.operator_id)));

@@ -16,7 +16,7 @@ use zinvault_ledger::transition::execute_block;
 
 use crate::support::*;
 
-/// Records a file of five chunks and three seal records, of which the first has junk in its last chunk.
+/// Records a file of five chunks and three seal records, of which the first has a corrupt last chunk.
 fn record_faked_seal(chain: &mut TestChain) -> (VolumeId, [OperatorId; 3]) {
     let (volume_id, holder_ids @ [cheater_id, ..]) = record_upload(chain, 5 << 10);
     chain.offline_ids.insert(cheater_id);

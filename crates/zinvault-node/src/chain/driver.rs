@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::{Delivery, Engine, Message, Verdict};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};

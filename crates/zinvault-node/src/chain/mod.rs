@@ -21,7 +21,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::{mpsc, watch};
 use zinvault_client::key_file::read_key_file;
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::{Engine, EngineConfig, RealBackend, SigningMark, StoredChain};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;

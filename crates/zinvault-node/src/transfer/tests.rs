@@ -1,4 +1,4 @@
-//! Fetches a volume over loopback from honest, damaged and lying holders.
+//! Fetches a volume over loopback from honest, damaged and Byzantine holders.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,7 +60,7 @@ impl TestHolder {
 }
 
 /// Starts a peer that relays the responses of `honest` with their last byte altered.
-fn start_lying_peer(honest: &Network) -> Network {
+fn start_byzantine_peer(honest: &Network) -> Network {
     let (network, honest_key) = (start_network(9), honest.local_key());
     introduce_peers(&network, &[honest]);
     let relay = network.clone();
@@ -91,8 +91,8 @@ async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() 
     let files: Vec<_> = tiny_files.chain(seal_files(&BOUNDARY_SIZES, 1)).collect();
     let (honest, damaged) = (TestHolder::start(1, &files), TestHolder::start(2, &files));
     std::fs::remove_dir_all(damaged.directory.path()).unwrap();
-    let (liar, repairer) = (start_lying_peer(&honest.network), TestHolder::start(3, &[]));
-    let source = repairer.create_source(&[&liar, &damaged.network, &honest.network]);
+    let (byzantine_peer, repairer) = (start_byzantine_peer(&honest.network), TestHolder::start(3, &[]));
+    let source = repairer.create_source(&[&byzantine_peer, &damaged.network, &honest.network]);
 
     let deals = honest.version.deals();
     let (known, target) = (deals.get_accumulator(3).unwrap(), deals.get_prefix(deals.deal_count()).unwrap());
@@ -115,8 +115,8 @@ async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn altered_entries_outboards_and_segments_are_rejected() {
     let honest = TestHolder::start(1, &seal_files(&[1_100_000], 1));
-    let (liar, repairer) = (start_lying_peer(&honest.network), TestHolder::start(3, &[]));
-    let (source, deals) = (repairer.create_source(&[&liar]), honest.version.deals());
+    let (byzantine_peer, repairer) = (start_byzantine_peer(&honest.network), TestHolder::start(3, &[]));
+    let (source, deals) = (repairer.create_source(&[&byzantine_peer]), honest.version.deals());
     let ranges = list_ranges(&honest.version).map(|range| SegmentRange { needs_outboard: false, ..range });
     for error in [
         source.fetch_deal_entries(Default::default(), deals.get_prefix(1).unwrap()).await.err(),

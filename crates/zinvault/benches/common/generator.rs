@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::duties::batching::compute_batch_interval_ms;
 use zinvault_consensus::finality::VoteBatch;
 use zinvault_consensus::{ChainBlock, Snapshot, SnapshotAnchor, StoreWrite};

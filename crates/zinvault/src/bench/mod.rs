@@ -26,7 +26,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
-use zinvault_client::receipt::{ReceiptVerifier, get_current_time_ms};
+use zinvault_client::receipt::ReceiptVerifier;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::Hash;
 
 use self::phases::Schedule;
@@ -53,7 +54,7 @@ pub struct Arguments {
     /// Uploads a minute.
     #[arg(long, requires = "duration", required_unless_present_any = ["phases", "check_record"])]
     rate: Option<u32>,
-    /// Seconds of sending. The run goes on until every upload has its receipt.
+    /// Seconds of sending. The run continues until every upload has its receipt.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     duration: Option<u32>,
     /// Consecutive rates instead of --rate and --duration, such as 20000:300,0:120,20000:300.

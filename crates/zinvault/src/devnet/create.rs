@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use zinvault_client::config::{ClientConfig, GatewayAccount, GatewayConfig, write_toml_file};
 use zinvault_client::key_file::{generate_key_file, read_key_file};
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_ledger::Hash;
 use zinvault_ledger::codec::FORMAT_VERSION;

@@ -42,11 +42,11 @@ fn refused_requests_name_their_cause_and_cost_nothing() {
     let message = run_failing_command(&[&"devnet", &"--data-dir", &devnet.get_path("")]);
     assert!(message.contains("another process"), "{message}");
 
-    let _listener = TcpListener::bind(("127.0.0.1", devnet.spare_port)).unwrap();
-    let (directory, base_port) = (devnet.get_path("second"), format!("--base-port={}", devnet.spare_port));
+    let _listener = TcpListener::bind(("127.0.0.1", devnet.unused_port)).unwrap();
+    let (directory, base_port) = (devnet.get_path("second"), format!("--base-port={}", devnet.unused_port));
     let message =
         run_failing_command(&[&"devnet", &"--data-dir", &directory, &base_port, &"--operators=3", &"--gateways=0"]);
-    assert!(message.contains("in use") && message.contains(&devnet.spare_port.to_string()), "{message}");
+    assert!(message.contains("in use") && message.contains(&devnet.unused_port.to_string()), "{message}");
 
     // The same bytes again are free, and a later receipt shows that every earlier charge is final.
     std::fs::write(&path, &content).unwrap();

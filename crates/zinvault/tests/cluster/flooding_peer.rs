@@ -1,4 +1,4 @@
-//! Peers that the test plays flood one node of the test's network, on every topic and protocol, while uploads go on.
+//! Mock peers flood one node of the test's network, on every topic and protocol, while uploads continue.
 
 use std::time::{Duration, Instant};
 
@@ -39,7 +39,7 @@ enum Channel {
 type BodyBuilder = fn(Channel, u64) -> Vec<u8>;
 
 /// Builds up to 512 KiB of random bytes after a valid format version.
-fn build_junk(_: Channel, sequence: u64) -> Vec<u8> {
+fn build_malformed_body(_: Channel, sequence: u64) -> Vec<u8> {
     [encode(&u8::MAX), generate_content(sequence, 16 << (sequence % 16))].concat()
 }
 
@@ -124,12 +124,12 @@ fn list_channels() -> impl Iterator<Item = Channel> {
 }
 
 fn list_floods() -> Vec<(Channel, BodyBuilder)> {
-    // A stranger cannot make valid messages for the other channels.
+    // An unregistered peer cannot make valid messages for the other channels.
     let has_valid_body = |channel: &Channel| {
         !matches!(channel, Channel::Gossip(Topic::Blocks | Topic::Batches) | Channel::Request(Protocol::Ingest))
     };
     let valid_floods = list_channels().filter(has_valid_body).map(|channel| (channel, build_valid_body as BodyBuilder));
-    list_channels().map(|channel| (channel, build_junk as BodyBuilder)).chain(valid_floods).collect()
+    list_channels().map(|channel| (channel, build_malformed_body as BodyBuilder)).chain(valid_floods).collect()
 }
 
 /// Fetches one of the target node's network counters.
@@ -141,7 +141,7 @@ fn get_counter(devnet: &Devnet, name: &str) -> u64 {
 }
 
 #[test]
-fn block_pace_receipts_and_memory_hold_under_floods_and_junk() {
+fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages() {
     let devnet = Devnet::start("--operators 4");
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let node = &devnet.cluster.nodes[TARGET_NODE];

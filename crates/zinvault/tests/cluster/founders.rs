@@ -138,7 +138,7 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     assert_eq!(site.run_line(&format!("withdraw {balance} --reference bank --config 1/client.toml"))["balance"], 0);
     founder_nodes.remove(0);
 
-    // The office goes on under a new key, and the new operator holds audited copies.
+    // The office continues under a new key, and the new operator holds audited copies.
     site.run_line("key generate office/next.key");
     let account_id = site.get_field("key rotate office/next.key --config office/client.toml", "account_id");
     site.write_file(

@@ -78,7 +78,7 @@ fn failure_and_repair_show_in_the_audit_and_stay_in_the_history() {
     assert_eq!(listed, list_block_records(&devnet, survivor, &history["volume_id"], heights));
 }
 
-/// Scheduled audits keep their long default period here, because an open one would take the place of the demand.
+/// Scheduled audits keep their long default period here, because an open one would replace the demand.
 #[test]
 fn demand_after_a_failed_spot_check_shows_in_the_history() {
     let devnet = Devnet::start("--operators 7");

@@ -1,4 +1,4 @@
-//! The documented restart from the last final block, after three of seven operators are lost for good.
+//! The documented restart from the last final block, after three of seven operators are permanently lost.
 
 use serde_json::{Value, from_value};
 use zinvault_ledger::Hash;

@@ -38,7 +38,7 @@ pub(super) enum Stage {
 pub(super) enum Progress {
     Continuing(Stage),
     Finished,
-    /// The peer has nothing useful, and is not asked again for a while.
+    /// The peer has nothing useful, and is asked again only after a backoff.
     Failed,
 }
 

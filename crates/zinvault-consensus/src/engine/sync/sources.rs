@@ -14,9 +14,9 @@ use crate::message::Request;
 
 /// A node that is this many snapshot intervals behind takes a snapshot although peers have the blocks.
 const SNAPSHOT_GAP_INTERVALS: u64 = 16;
-/// The number of peers that must lack the next block before the node gives up on blocks, unless it keeps an archive.
+/// The number of peers that must lack the next block before the node requests a snapshot, unless it keeps an archive.
 const MAX_PRUNED_PEER_COUNT: usize = 4;
-/// An archive node gives up on blocks after this many time slices without progress for each peer that claims them.
+/// An archive node requests a snapshot after this many time slices without progress for each peer that claims them.
 const ARCHIVE_SLICES_PER_PEER: usize = 3;
 
 /// What downloads have shown since the last final block changed.
@@ -34,7 +34,7 @@ impl<B: Backend> Engine<B> {
     pub(super) fn plan_download(&mut self) -> Option<(PeerId, Request)> {
         let (now_ms, timing, is_synced) = (self.now_ms, self.timing, self.chain.is_synced);
         let (height, first_batch_index) = self.find_download_position();
-        // A synced node is often a moment behind a peer, and then gossip closes the gap.
+        // A synced node is often briefly behind a peer, and then gossip closes the gap.
         let is_source = |peer: &Peer| {
             peer.claimed_height() >= height
                 && (!is_synced || now_ms.abs_diff(peer.ahead_since_ms) >= timing.block_interval_ms)
@@ -73,7 +73,7 @@ impl<B: Backend> Engine<B> {
         Some((self.peers.choose_source(has_blocks)?, block_request))
     }
 
-    /// Returns whether an archive node gives up on the block at `height`, which leaves a permanent gap in its archive.
+    /// Returns whether an archive node skips the block at `height`, which leaves a permanent gap in its archive.
     /// Some peer has pruned it, further peers have had time to connect, and all that claim it have failed repeatedly.
     fn poll_blocks_unobtainable(&mut self, height: Height) -> bool {
         let finalized_height = self.finalized_height();

@@ -1,4 +1,4 @@
-//! The restart from the last final block after three of seven operators are lost for good.
+//! The restart from the last final block after three of seven operators are permanently lost.
 
 use zinvault_ledger::test_utils::derive_operator_id;
 

@@ -11,7 +11,7 @@ use super::start_chain;
 use crate::{Message, MessageError, Verdict};
 
 #[test]
-fn junk_records_cannot_fill_the_pool() {
+fn spam_records_cannot_fill_the_pool() {
     let mut chain = start_chain();
     let mut probe = Probe::start(&chain, Vec::new());
     let network_id = *chain.state.network_id();
@@ -40,7 +40,7 @@ fn junk_records_cannot_fill_the_pool() {
 }
 
 #[test]
-fn junk_answers_displace_neither_deals_nor_the_answers_of_others() {
+fn spam_answers_displace_neither_deals_nor_the_answers_of_others() {
     let mut chain = start_chain();
     let mut probe = Probe::start(&chain, Vec::new());
     let upload = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"file");

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_fs::{DEFAULT_MODE, create_new_file};
 use zinvault_ledger::codec::FORMAT_VERSION;
 use zinvault_ledger::crypto::PublicKey;

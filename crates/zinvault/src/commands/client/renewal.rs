@@ -7,7 +7,7 @@ use futures::StreamExt;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use zinvault_client::archive::{Archive, ArchivePath, OwnedFile};
-use zinvault_client::receipt::{format_timestamp, get_current_time_ms};
+use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 

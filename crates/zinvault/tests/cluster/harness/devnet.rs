@@ -20,7 +20,7 @@ pub struct Devnet {
     pub cluster: Cluster,
     pub http: reqwest::blocking::Client,
     /// The first of 100 ports that the test may use for processes of its own.
-    pub spare_port: u16,
+    pub unused_port: u16,
     processes: ProcessSet,
     directory: TempDir,
     _slot_lock: File,
@@ -48,8 +48,8 @@ impl Devnet {
         let mut processes = ProcessSet::default();
         let cluster = start_network(&mut processes, &directory, &format!("--base-port {base_port} {options}"));
         let http = reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(300)).build().unwrap();
-        let spare_port = (base_port + PORTS_PER_SLOT - 100) as u16;
-        Self { cluster, http, spare_port, processes, directory, _slot_lock: slot_lock }
+        let unused_port = (base_port + PORTS_PER_SLOT - 100) as u16;
+        Self { cluster, http, unused_port, processes, directory, _slot_lock: slot_lock }
     }
 
     /// Stops all processes and runs `zinvault devnet` again on the same directory.

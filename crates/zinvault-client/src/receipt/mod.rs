@@ -1,0 +1,150 @@
+//! Receipts, and the verified proofs that they consist of.
+
+mod document;
+mod verifier;
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::deal::{DealEntry, DealProof};
+use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::light::{ChainProof, ChainProofError, TrustedVoters, VerifiedChain};
+use zinvault_ledger::saved::{Saved, SavedError, SavedProof, VerifiedSaved};
+use zinvault_ledger::{Hash, codec};
+
+pub use self::document::{ProofsDocument, ReceiptDocument, ReceiptForm, ReplicaDocument};
+pub use self::verifier::ReceiptVerifier;
+use self::verifier::compare_fields;
+pub use crate::time::{format_timestamp, get_current_time_ms};
+use crate::wire::{ChainProofRequest, Request};
+
+const RECEIPT_VERSION: u32 = 1;
+/// The longest receipt or chain proof file that a verifier needs to read.
+pub const MAX_RECEIPT_LENGTH: usize = 2 * ChainProofRequest::MAX_RESPONSE_LENGTH;
+
+/// Why a receipt is rejected.
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiptError {
+    #[error("the receipt is malformed: {0}")]
+    Json(serde_json::Error),
+    #[error("the receipt has version {found}, expected {RECEIPT_VERSION}")]
+    UnsupportedVersion { found: u32 },
+    #[error("the receipt is for network {found}, but the genesis file is that of network {expected}")]
+    WrongNetwork { found: NetworkId, expected: NetworkId },
+    #[error("field proofs.{field} is invalid: {cause}")]
+    MalformedProof { field: &'static str, cause: String },
+    #[error("cannot read the shared chain proof {chain_hash}: {cause}")]
+    MissingChainProof { chain_hash: Hash, cause: std::io::Error },
+    #[error(transparent)]
+    Chain(#[from] ChainProofError),
+    #[error(transparent)]
+    Saved(#[from] SavedError),
+    #[error("field {field} is {found}, but the proofs give {expected}")]
+    FieldMismatch { field: String, found: String, expected: String },
+}
+
+/// A verified chain proof, which the receipts of one block share.
+#[derive(Debug)]
+pub struct SharedProof {
+    network_id: NetworkId,
+    confirmation_depth: u64,
+    chain: VerifiedChain,
+    seal_time_ms: u64,
+    base64: String,
+    hash: Hash,
+}
+
+impl SharedProof {
+    /// Verifies `proof` against `trusted`.
+    pub fn verify(proof: &ChainProof, trusted: &TrustedVoters, confirmation_depth: u64) -> Result<Self, ReceiptError> {
+        let chain = proof.verify(trusted, confirmation_depth)?;
+        let seal_time_ms = proof.headers.first().map_or(0, |signed| signed.header.timestamp_ms);
+        let base64 = BASE64.encode(codec::encode(proof));
+        let hash = blake3::hash(base64.as_bytes()).into();
+        Ok(Self { network_id: trusted.network_id, confirmation_depth, chain, seal_time_ms, base64, hash })
+    }
+
+    /// Returns the text that a standalone receipt embeds and a chain proof file holds.
+    pub fn as_base64(&self) -> &str {
+        &self.base64
+    }
+
+    /// Returns the BLAKE3 hash of [`SharedProof::as_base64`].
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Returns the block that records the last copy.
+    pub fn seal_block(&self) -> BlockRef {
+        self.chain.seal_block()
+    }
+
+    /// Returns the timestamp of the block that records the last copy.
+    pub fn seal_time_ms(&self) -> u64 {
+        self.seal_time_ms
+    }
+
+    pub(crate) fn matches_request(&self, request: &ChainProofRequest) -> bool {
+        self.chain.seal_block().height == request.seal_height
+            && self.chain.find_final_header(request.outcome_height).is_some()
+    }
+}
+
+/// A verified proof of three copies, which the receipts of one volume and block share.
+#[derive(Debug)]
+pub struct VolumeProof {
+    proof: SavedProof,
+    verified: VerifiedSaved,
+    chain: Arc<SharedProof>,
+}
+
+impl VolumeProof {
+    /// Verifies `proof` against `chain`.
+    pub fn verify(proof: SavedProof, chain: Arc<SharedProof>) -> Result<Arc<Self>, SavedError> {
+        Ok(Arc::new(Self { verified: proof.verify(&chain.chain)?, proof, chain }))
+    }
+}
+
+/// Verified evidence that a file is saved.
+#[derive(Debug, Clone)]
+pub struct Receipt {
+    deal: Arc<DealProof>,
+    volume: Arc<VolumeProof>,
+}
+
+impl Receipt {
+    /// Checks that the three copies of `volume` cover `deal`.
+    pub fn new(deal: DealProof, volume: Arc<VolumeProof>) -> Result<Self, SavedError> {
+        volume.verified.verify_deal(&deal)?;
+        Ok(Self { deal: Arc::new(deal), volume })
+    }
+
+    /// Returns the recorded deal.
+    pub fn entry(&self) -> &DealEntry {
+        &self.deal.entry
+    }
+
+    /// Returns the volume and its three seal records.
+    pub fn saved(&self) -> &Saved {
+        self.volume.verified.saved()
+    }
+
+    /// Returns the chain proof.
+    pub fn shared_proof(&self) -> &Arc<SharedProof> {
+        &self.volume.chain
+    }
+
+    /// Returns the request that a newer chain proof for this receipt answers.
+    pub(crate) fn get_chain_request(&self) -> ChainProofRequest {
+        ChainProofRequest { seal_height: self.saved().seal_height(), outcome_height: self.volume.proof.outcome_height }
+    }
+
+    /// Proves the same deal and copies with `chain`. Fails unless `chain` has the receipt's blocks.
+    pub(crate) fn replace_chain_proof(&self, chain: Arc<SharedProof>) -> Result<Self, ReceiptError> {
+        let [found, expected] = [self.shared_proof(), &chain].map(|proof| proof.seal_block().hash.to_string().into());
+        compare_fields("block_hash", &found, &expected)?;
+        Ok(Self::new(DealProof::clone(&self.deal), VolumeProof::verify(self.volume.proof.clone(), chain)?)?)
+    }
+}

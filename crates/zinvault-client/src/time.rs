@@ -1,0 +1,14 @@
+//! Wall-clock timestamps in milliseconds since the Unix epoch.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+/// Formats milliseconds since the Unix epoch in RFC 3339 form, which ends with the year 9999.
+pub fn format_timestamp(timestamp_ms: u64) -> String {
+    const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms.min(MAX_TIMESTAMP_MS))).to_string()
+}
+
+/// Returns the local clock in milliseconds since the Unix epoch.
+pub fn get_current_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
