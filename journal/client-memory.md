@@ -3,7 +3,7 @@
 ## Problem
 
 `put` of 200,000 files peaked at 291 MiB against a limit of 256 MiB, although it keeps at most 35,000 files pending.
-Figures are measured in single runs on real processes, with three operators on 8 cores that other work also used.
+Figures are measured in single runs on real processes, with three operators on a busy 8-core machine.
 
 ## What grew
 

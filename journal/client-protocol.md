@@ -42,8 +42,8 @@ more than three blocks behind its checkpoint. With 600 operators of which a thir
 
 ## What failed
 
-- The first version believed two holders that reported no deal. While writing the test with two lying holders it became
-  clear that this breaks "readable while any one holder is up". The third is now asked too.
+- The first version believed two holders that reported no deal. The test with two Byzantine holders showed
+  that this breaks "readable while any one holder is up". The third is now asked too.
 - An upload whose local file had been deleted never failed. Each aborted transfer counted as "possibly accepted" and
   moved the expiry forward. The mock-operator test timed out on it. A transfer that did not send all bytes no longer counts.
 

@@ -22,8 +22,8 @@ A tenth of the uploads repeat recent bytes through either gateway, which tests "
 
 ## Results
 
-Measured on real processes: release build of a40869f, dev profile, `--duration 120`, two runs at a time on 8 cores that
-other builds overloaded. The runs say nothing about latency.
+Measured on real processes: release build of a40869f, dev profile, `--duration 120`, two runs at a time on an overloaded
+8-core machine. The runs say nothing about latency.
 
 | `--seed` | `--operators` | `--rate` | saved files | successful reads | buried heights | violations |
 | --- | --- | --- | --- | --- | --- | --- |

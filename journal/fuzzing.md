@@ -17,7 +17,7 @@ Only the chosen options were built.
 
 ## Fuzzing results
 
-Measured on one core each of 8 that other builds overloaded, with overflow checks and no sanitizer.
+Measured on one core each of an overloaded 8-core machine, with overflow checks and no sanitizer.
 
 | target | seconds | inputs | covered edges | failures |
 | --- | --- | --- | --- | --- |

@@ -25,7 +25,7 @@ libp2p listens with `SO_REUSEPORT`, so two nodes would share a port silently. An
 
 ## Gossip
 
-The usual advice is a mesh of 6 without flood publishing. We use a mesh of 4 with it.
+The usual advice is a mesh of 6 without flood publishing. Zinvault uses a mesh of 4 with it.
 
 - With 5 neighbors, a node receives 19.4 Mbit/s at 40,000 uploads a minute (measured, see node-threads.md). That is
   3.9 Mbit/s for each copy, so a mesh of 6 would exceed the budget of 20.

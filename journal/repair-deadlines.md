@@ -60,6 +60,6 @@ Half of the repairs are now assigned after 101 s instead of 256 s, and the last 
 A cancelled repair used to stay in the replacement's queue position. A coalition could then have moved all others ahead
 by a minute of silence, so a repair that is no longer needed is now taken back.
 
-Review found two holes in the first version. The producers of three consecutive blocks could omit everybody's answers and
+The first version had two vulnerabilities. The producers of three consecutive blocks could omit everybody's answers and
 become the only assignable operators, so the rule now applies only up to a fifth of the weight. And a replacement could
 lower its capacity to get back more than it was charged, so the amount now follows its bond.

@@ -4,7 +4,7 @@
 
 If any sealing hash is a ticket, honest work is limited by uploads and a cheater's only by CPU. At the peak, honest
 holders seal 280 MB/s in total (calculated: 20,000 files of 280 KB a minute, three copies). About a dozen cores match
-that at four rounds. What we could read of Kan's "Economic Proof of Work" has no cap on tickets and no link to payment.
+that at four rounds. The accessible part of Kan's "Economic Proof of Work" has no cap on tickets and no link to payment.
 
 ## Options
 

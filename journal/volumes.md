@@ -38,7 +38,7 @@ network, and at most eight for each operator. It changed four times.
 | Problem | How it was found | Change |
 | --- | --- | --- |
 | The volumes of an operator that never acknowledges do not fill, so an eighth of the operators could come to block all | Calculated | Twice as many open volumes, which raises that to a quarter |
-| Many small identities could hold the median position back and get eight volumes each | Review | The median and the limit are weighted by capacity |
+| Many small identities could hold the median position back and get eight volumes each | Code inspection | The median and the limit are weighted by capacity |
 | With one silent operator in a small network, no writable volume was left | Test | No operator holds more than three quarters of the open volumes |
 | A new operator on a quiet network got no volume in 1,000 blocks | Test | A volume opens for any eligible operator that has none |
 
