@@ -9,9 +9,10 @@ use std::time::Duration;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use zinvault_client::config::GatewayConfig;
+use zinvault_client::wire::server::bind_listener;
 use zinvault_client::{Client, Network, SetupError};
 use zinvault_fs::lock_directory;
 
@@ -21,7 +22,6 @@ use crate::uploads::Uploads;
 
 /// Further connections wait in the listen queue.
 const MAX_CONNECTIONS: usize = 200_000;
-const LISTEN_BACKLOG: u32 = 8192;
 /// Closes a connection that sends no complete request head, or accepts no response bytes, for this long.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds the buffers that a connection keeps while it waits for a receipt.
@@ -77,13 +77,6 @@ impl Gateway {
         self.services.uploads.stop_tasks();
         self.services.client.save_checkpoint().await;
     }
-}
-
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 async fn accept_connections(listener: &TcpListener, router: Router) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use zinvault_client::key_file::read_key_file;
+use zinvault_client::wire::server::bind_listener;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::{Network, NetworkConfig, Topic};
@@ -17,7 +18,7 @@ use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreCon
 use zinvault_store::staging::StagingStore;
 
 use crate::config::{NodeConfig, Role};
-use crate::http::server::{bind_listener, serve_http};
+use crate::http::server::serve_http;
 use crate::metrics::Metrics;
 use crate::query::Catalog;
 use crate::tasks::Supervisor;

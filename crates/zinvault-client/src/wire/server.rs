@@ -7,9 +7,20 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use borsh::BorshSerialize;
+use tokio::net::{TcpListener, TcpSocket};
 use zinvault_ledger::codec;
 
 use super::{ErrorBody, ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
+
+const LISTEN_BACKLOG: u32 = 8192;
+
+/// Opens a listening socket whose queue takes a burst of connections.
+pub fn bind_listener(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
 
 /// A response body in the ledger's versioned encoding.
 pub struct Encoded<T>(pub T);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
 use zinvault_client::config::GatewayLimits;
-use zinvault_client::receipt::get_current_time_ms;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, FileDigest, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};

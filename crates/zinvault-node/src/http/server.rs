@@ -7,26 +7,17 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 /// Further clients wait in the listen backlog. A gateway uses one connection for each upload in flight.
 const MAX_CONNECTION_COUNT: usize = 16_384;
-const LISTEN_BACKLOG: u32 = 4096;
 /// Closes a connection that sends no complete request head. It exceeds the usual 90 s of clients' connection pools.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_BUFFER_LENGTH: usize = 256 << 10;
 /// The pause after a failed accept, which usually means that file descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Opens the listening socket.
-pub(crate) fn bind_listener(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 /// Serves `router`. Connections close when `shutdown` is cancelled.
 pub(crate) async fn serve_http(
