@@ -139,6 +139,7 @@ impl<B: Backend> Engine<B> {
         self.apply_reached_restart();
         if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
             self.peers.voter_weights = self.chain.collect_voter_weights();
+            self.discard_sampled_voters();
         }
         self.update_tip();
         let finalized_height = self.finalized_height();

@@ -12,7 +12,7 @@ use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
-/// An operator or the treasury may keep this much waiting in a section that others have filled.
+/// In a section that others have filled, an operator or the treasury may keep an equal share, and at least this much.
 const GUARANTEED_OPERATOR_BYTES: usize = 256 << 10;
 const MAX_RESEND_BACKOFF: u64 = 4;
 const MAX_LOCAL_BYTES: usize = 128 << 20;
@@ -20,7 +20,7 @@ const MAX_OPERATOR_BYTES: usize = 16 << 20;
 const MAX_ACCOUNT_BYTES: usize = 32 << 10;
 
 /// A part of the pool with a limit of its own, so that deals, audit answers and seal records cannot displace each other.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Section {
     /// The node's own batches, and those of blocks.
     Required,
@@ -93,12 +93,8 @@ impl Quota {
         }
     }
 
-    /// Returns the limit on this quota's bytes when its section has `section_bytes`.
-    fn get_max_bytes(self, section_bytes: usize) -> usize {
-        let is_section_full = section_bytes > self.get_section().get_max_bytes();
+    fn get_max_bytes(self) -> usize {
         match self {
-            Self::Answers(_) | Self::Operator(_) | Self::Treasury if is_section_full => GUARANTEED_OPERATOR_BYTES,
-            _ if is_section_full => 0,
             Self::Local | Self::Block => MAX_LOCAL_BYTES,
             Self::Deals(_) | Self::Answers(_) | Self::Operator(_) | Self::Treasury => MAX_OPERATOR_BYTES,
             Self::Account(_) => MAX_ACCOUNT_BYTES,
@@ -156,12 +152,26 @@ impl Pool {
         }
         let quota_bytes = self.bytes_by_quota.get(&quota).copied().unwrap_or(0);
         let length = batch.encoded_length();
-        if quota_bytes + length > quota.get_max_bytes(self.bytes_by_section[quota.get_section() as usize] + length) {
+        if quota_bytes + length > quota.get_max_bytes().min(self.compute_share(quota.get_section(), length)) {
             return false;
         }
         self.create_entry(now_ms, batch, quota);
         self.mark_waiting(tip_height, &batch.hash());
         true
+    }
+
+    /// Computes how many bytes one party may have in `section` once a batch of `length` bytes is added.
+    fn compute_share(&self, section: Section, length: usize) -> usize {
+        if self.bytes_by_section[section as usize] + length <= section.get_max_bytes() {
+            return usize::MAX;
+        }
+        match section {
+            Section::Required | Section::Deals => 0,
+            Section::Answers | Section::Other => {
+                let party_count = self.bytes_by_quota.keys().filter(|quota| quota.get_section() == section).count();
+                (section.get_max_bytes() / (party_count + 1)).max(GUARANTEED_OPERATOR_BYTES)
+            }
+        }
     }
 
     /// Notes that the node sends its own batch now, unless it last did so within `interval_ms`.

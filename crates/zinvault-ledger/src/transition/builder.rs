@@ -6,7 +6,7 @@ use zinvault_seal::Hash;
 
 use super::{AppliedBlock, Transition};
 use crate::batch::{Batch, VerifiedBatch};
-use crate::block::{Block, TicketProof};
+use crate::block::{Block, MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof};
 use crate::crypto::Keyring;
 use crate::error::{BatchError, BlockError, ensure};
 use crate::header::{Header, WitnessProof};
@@ -16,7 +16,11 @@ use crate::state::State;
 
 /// Audit answers precede deals, the earliest deadline first, until they take this much of a block. Further answers get
 /// only the room that is left, so that the demands which follow a partition do not stop uploads.
-pub const ANSWER_RESERVE_BYTES: usize = crate::block::MAX_BODY_LENGTH / 2;
+pub const ANSWER_RESERVE_BYTES: usize = MAX_BODY_LENGTH / 2;
+/// The same for seal batches, which must leave the answers their reserve.
+const SEAL_RESERVE_BYTES: usize = MAX_BODY_LENGTH / 4;
+/// A seal batch counts as at least this, so that the reserve also bounds their number.
+const MIN_SEAL_BATCH_COST: usize = MAX_BODY_LENGTH / MAX_BLOCK_BATCHES;
 
 /// What the producer decides about a block, apart from its batches.
 #[derive(Debug, Clone)]
@@ -39,16 +43,19 @@ pub struct BuiltBlock {
     pub skipped: Vec<(Hash, BatchError)>,
 }
 
-/// Fraud reports precede the seal records that would replace the roots they name. Records with deadlines come next,
-/// so that a block full of deals still has room for them.
+/// Fraud reports precede the seal records that would replace the roots they name. Audit answers come next, because
+/// witnesses refuse a block that omits them. Then follow the other records with deadlines, ahead of the deals.
 fn get_priority(batch: &Batch) -> u8 {
     match batch {
-        Batch::Operator(signed) if matches!(signed.body.action, OperatorAction::ReportBadChunk(_)) => 0,
+        Batch::Operator(signed) => match signed.body.action {
+            OperatorAction::ReportBadChunk(_) => 0,
+            OperatorAction::AnswerAudit(_) => 2,
+            _ => 3,
+        },
         Batch::Seals(_) => 1,
-        Batch::Operator(_) => 2,
-        Batch::Deposit(_) => 3,
-        Batch::Deals(_) => 4,
-        Batch::Account(_) => 5,
+        Batch::Deposit(_) => 4,
+        Batch::Deals(_) => 5,
+        Batch::Account(_) => 6,
     }
 }
 
@@ -82,17 +89,24 @@ pub fn build_block(
         let result = transition.apply_batch(&batch).map_err(|error| skipped.push((batch.hash(), error)));
         result.map(|()| batches.push(batch)).is_ok()
     };
-    let (mut answer_bytes, mut deferred_answers) = (0, Vec::new());
+    let (mut answer_reserve, mut seal_reserve, mut deferred) = (ANSWER_RESERVE_BYTES, SEAL_RESERVE_BYTES, Vec::new());
     for (answer_deadline_ms, batch) in offered {
-        let (is_answer, length) = (answer_deadline_ms.is_some(), batch.encoded_length());
-        if is_answer && answer_bytes >= ANSWER_RESERVE_BYTES {
-            deferred_answers.push(batch);
-        } else if include_batch(batch) && is_answer {
-            answer_bytes += length;
+        let (reserve, cost) = match batch.batch() {
+            Batch::Seals(_) => (&mut seal_reserve, batch.encoded_length().max(MIN_SEAL_BATCH_COST)),
+            _ if answer_deadline_ms.is_some() => (&mut answer_reserve, batch.encoded_length()),
+            _ => {
+                include_batch(batch);
+                continue;
+            }
+        };
+        if *reserve == 0 {
+            deferred.push(batch);
+        } else if include_batch(batch) {
+            *reserve = reserve.saturating_sub(cost);
         }
     }
-    for answer in deferred_answers {
-        include_batch(answer);
+    for batch in deferred {
+        include_batch(batch);
     }
 
     let (header, applied) = transition.finish_block(header, &ticket, &batches);

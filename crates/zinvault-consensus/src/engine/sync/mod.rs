@@ -124,7 +124,7 @@ impl<B: Backend> Engine<B> {
         if !self.chain.is_synced && self.poll_caught_up() {
             tracing::info!(finalized_height = self.finalized_height(), "the node is synced");
             self.chain.is_synced = true;
-            self.sync.sampled_voters.clear();
+            self.discard_sampled_voters();
             self.wake_now();
         }
     }

@@ -13,13 +13,18 @@ use crate::engine::Engine;
 const DRAW_COUNT: usize = 24;
 
 impl<B: Backend> Engine<B> {
-    /// Dials the sampled voters. They are drawn once for each unsynced period, so that an attacker gets one attempt.
+    /// Dials the sampled voters. An attacker gets one draw for each unsynced period and voter set.
     pub(super) fn connect_sampled_voters(&mut self) {
         if self.sync.sampled_voters.is_empty() {
             self.sync.sampled_voters = self.draw_voters();
         }
         let unconnected_peers = self.sync.sampled_voters.iter().filter(|peer| !self.peers.by_id.contains_key(peer));
         self.actions.extend(unconnected_peers.map(|&peer| Action::Connect(peer)));
+    }
+
+    /// Forgets the sample, whose voters may have left since it was drawn.
+    pub(in crate::engine) fn discard_sampled_voters(&mut self) {
+        self.sync.sampled_voters.clear();
     }
 
     /// Draws other voters by weight, with replacement. A node of a small network draws none, since it hears a quorum.

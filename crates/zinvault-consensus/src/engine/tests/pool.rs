@@ -55,6 +55,6 @@ fn spam_answers_displace_neither_deals_nor_the_answers_of_others() {
     assert_eq!((&verdicts[60], &verdicts[69]), (&Verdict::Accept, &Verdict::Ignore));
     let verdicts: Vec<_> = (70..80).map(|obligation_id| deliver_answer(0, obligation_id, 4_000)).collect();
     assert_eq!(verdicts[9], Verdict::Ignore);
-    assert_eq!(deliver_answer(6, 0, 4_000), Verdict::Accept);
+    assert!((0..64).all(|obligation_id| deliver_answer(6, obligation_id, 4_000) == Verdict::Accept));
     assert_eq!(probe.engine.handle_gossiped_batch(probe.now_ms, upload), Verdict::Accept);
 }

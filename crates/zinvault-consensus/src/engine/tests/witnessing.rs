@@ -8,7 +8,7 @@ use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, Operator
 use zinvault_ledger::test_utils::{
     TestChain, derive_account_id, derive_operator_id, derive_operator_keyring, trust_audit_answer,
 };
-use zinvault_ledger::transition::BuiltBlock;
+use zinvault_ledger::transition::{ANSWER_RESERVE_BYTES, BuiltBlock};
 use zinvault_seal::Hash;
 
 use super::probe::{Probe, build_candidate_message, build_delayed_block, witness_block};
@@ -237,9 +237,12 @@ fn urgent_answers_above_the_block_limit_stop_neither_deals_nor_the_witness() {
     let mut template = chain.run_lottery();
     probe.advance_to(template.timestamp_ms);
     template.timestamp_ms += 2_000;
-    let batches: Vec<_> = answers.into_iter().chain(uploads.clone()).collect();
+    let other_record = chain.sign_operator_action(operator_ids[0], OperatorAction::SetDiskFull(true));
+    let batches: Vec<_> = [other_record.clone()].into_iter().chain(answers).chain(uploads.clone()).collect();
     batches.iter().for_each(|batch| drop(probe.engine.handle_gossiped_batch(probe.now_ms, batch.clone())));
     let candidate = chain.build_block(template, batches);
+    let other_index = candidate.batches.iter().position(|batch| *batch == other_record).unwrap();
+    assert!(other_index * answer_length >= ANSWER_RESERVE_BYTES);
     assert!(!candidate.skipped.is_empty() && uploads.iter().all(|upload| candidate.batches.contains(upload)));
     deliver_candidate(&mut probe, &candidate);
     assert_eq!(take_witnessed_hashes(&mut probe), [candidate.block.compute_hash()]);
