@@ -29,3 +29,24 @@ previous manifest. Listing then reads the whole chain, which suits runs that are
 
 Manifests are not encrypted. The files are public anyway, and a key derived from the account's would not survive a key
 rotation. An office whose file names are confidential uses `--no-manifest`.
+
+## Writing many small files
+
+`put` of 200,000 files took 2.9 ms of kernel CPU time per file on 16 cores. Up to 32 threads (80 in `restore`) each
+created, synced and renamed one file. `perf` showed two costs. Normally `fsync` is the largest, with 25% of the samples of
+`put` and 33% of `restore` (release build). After many deletions, ext4 without a journal also searches for a free inode
+(`recently_deleted`) while it holds the directory's lock, and the other threads spin (`rwsem_spin_on_owner`, `osq_lock`).
+
+Now one thread creates a group of up to 256 files, a few threads sync them, the first renames them, and each directory
+is synced once. A group is whatever arrived during the previous one, so a single file does not wait. `restore` does this
+for files of up to 64 KiB. `syncfs` was not tried: it waits for other programs' data, and reports no write errors before
+Linux 5.8.
+
+Kernel CPU time for 30,000 files of 2 KiB (measured; dev build, 5 operators, 8 cores at a load of 30 to 58, which makes
+elapsed times incomparable):
+
+| command | before | after |
+| --- | --- | --- |
+| `put` (three runs before, two after) | 14.6 to 18.3 s | 9.1 to 10.3 s |
+| `restore` (one run) | 23.6 s | 14.4 s |
+| `restore` just after deleting 60,000 files (one run) | 66.2 s | 23.8 s |

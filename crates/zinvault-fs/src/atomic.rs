@@ -23,7 +23,8 @@ pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile
 
 /// Syncs `file`, renames it to `path` and syncs the directory.
 pub fn commit_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    publish_file(file, path)?;
+    file.as_file().sync_all()?;
+    file.into_temp_path().persist(path)?;
     sync_directory(get_parent_directory(path))
 }
 
@@ -53,13 +54,7 @@ pub fn create_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()>
     sync_directory(get_parent_directory(path))
 }
 
-/// Syncs `file` and renames it to `path`. Until the directory is synced, a power loss may undo the rename.
-pub fn publish_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().sync_all()?;
-    Ok(file.into_temp_path().persist(path)?)
-}
-
-/// Like [`publish_file`], but fails if `path` exists.
+/// Syncs `file` and renames it to `path`, which must not exist. The rename is durable once the directory is synced.
 pub fn publish_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
     file.as_file().sync_all()?;
     Ok(file.into_temp_path().persist_noclobber(path)?)

@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use zinvault_ledger::ids::FileId;
 
+use super::download::download_to_temporary_file;
 use super::manifest::{ManifestBuilder, ManifestReader};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, ManifestEntry};
 use crate::{Content, FileDigest, UploadRequest};
@@ -60,7 +61,7 @@ impl Archive {
         let open_manifest = move |manifest_id: Option<FileId>| async move {
             let Some(manifest_id) = manifest_id else { return Ok(None) };
             let path = std::env::temp_dir().join(manifest_id.to_string());
-            let file = self.client.download_to_temporary_file(manifest_id, &path).await?;
+            let file = download_to_temporary_file(self.client.open_file(manifest_id).await?, &path).await?;
             let reader = add_manifest_context(manifest_id, ManifestReader::new(file.into_file()))?;
             let previous_manifest_id = reader.header.previous_manifest_id;
             Ok(Some(((manifest_id, reader), previous_manifest_id)))

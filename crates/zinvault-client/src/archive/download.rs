@@ -9,7 +9,7 @@ use tempfile::NamedTempFile;
 use zinvault_ledger::ids::FileId;
 
 use super::{ArchiveError, IoContext, run_blocking};
-use crate::Client;
+use crate::{Client, FileReader};
 use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file};
 
 impl Client {
@@ -19,25 +19,25 @@ impl Client {
         if output_path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
             return Err(std::io::Error::other("it is not a regular file")).with_path("replace", output_path);
         }
-        let (file, path) = (self.download_to_temporary_file(file_id, output_path).await?, output_path.to_owned());
+        let file = download_to_temporary_file(self.open_file(file_id).await?, output_path).await?;
+        let path = output_path.to_owned();
         let size = file.as_file().metadata().with_path("write", output_path)?.len();
         run_blocking(move || commit_file(file, &path)).await.with_path("write", output_path)?;
         Ok(size)
     }
+}
 
-    /// Writes the file to a temporary file in the directory of `output_path`.
-    pub(super) async fn download_to_temporary_file(
-        self: &Arc<Self>,
-        file_id: FileId,
-        output_path: &Path,
-    ) -> Result<NamedTempFile, ArchiveError> {
-        let mut segments = self.open_file(file_id).await?.read_range(0..u64::MAX);
-        let path = output_path.to_owned();
-        let file = run_blocking(move || create_temporary_file(&path, DEFAULT_MODE)).await;
-        let mut file = file.with_path("create", output_path)?;
-        while let Some(bytes) = segments.try_next().await? {
-            file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await.with_path("write", output_path)?;
-        }
-        Ok(file)
+/// Writes the content of `reader` to a temporary file in the directory of `output_path`.
+pub(super) async fn download_to_temporary_file(
+    reader: FileReader,
+    output_path: &Path,
+) -> Result<NamedTempFile, ArchiveError> {
+    let mut segments = reader.read_range(0..u64::MAX);
+    let path = output_path.to_owned();
+    let file = run_blocking(move || create_temporary_file(&path, DEFAULT_MODE)).await;
+    let mut file = file.with_path("create", output_path)?;
+    while let Some(bytes) = segments.try_next().await? {
+        file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await.with_path("write", output_path)?;
     }
+    Ok(file)
 }

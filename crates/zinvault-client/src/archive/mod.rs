@@ -2,6 +2,7 @@
 
 mod catalog;
 mod download;
+mod group_writer;
 mod manifest;
 mod put;
 mod put_progress;

@@ -1,23 +1,20 @@
 //! Receipts on the local disk. A compact receipt's chain proof lies in the `proofs` directory beside it.
 
 use std::collections::HashSet;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, FileId};
 
+use super::group_writer::{GroupWriter, MAX_GROUP_LENGTH};
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
-use zinvault_fs::{
-    DEFAULT_MODE, create_temporary_file, get_parent_directory, publish_file, replace_file, sync_directory,
-};
+use zinvault_fs::{DEFAULT_MODE, FileWrite, get_parent_directory, replace_file};
 
-/// Enough for the file system to merge their syncs.
-const MAX_CONCURRENT_WRITES: usize = 32;
+/// Bounds the encoded receipts in memory: one group is written while the next fills.
+const MAX_CONCURRENT_WRITES: usize = 2 * MAX_GROUP_LENGTH;
 
 fn get_proof_path(receipt_directory: &Path, chain_hash: &Hash) -> PathBuf {
     receipt_directory.join("proofs").join(format!("{chain_hash}.proof"))
@@ -27,11 +24,8 @@ fn read_bounded_text(path: &Path) -> io::Result<String> {
     zinvault_fs::read_text(std::fs::File::open(path)?, MAX_RECEIPT_LENGTH)
 }
 
-/// The file's directory entry is durable only after [`sync_directory`].
-fn write_document(path: &Path, receipt: &Receipt, form: ReceiptForm) -> Result<(), ArchiveError> {
-    let json = serde_json::to_string_pretty(&receipt.to_document(form)).with_path("write", path)? + "\n";
-    let mut file = create_temporary_file(path, DEFAULT_MODE).with_path("write", path)?;
-    file.write_all(json.as_bytes()).and_then(|()| publish_file(file, path)).with_path("write", path)
+fn encode_document(receipt: &Receipt, form: ReceiptForm) -> serde_json::Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(&receipt.to_document(form))? + "\n").into_bytes())
 }
 
 /// Reads and verifies a receipt of either form.
@@ -43,8 +37,8 @@ pub fn read_receipt_file(path: &Path, verifier: &ReceiptVerifier) -> Result<Rece
 
 /// Writes a receipt that needs no other file.
 pub fn write_standalone_receipt(path: &Path, receipt: &Receipt) -> Result<(), ArchiveError> {
-    write_document(path, receipt, ReceiptForm::Standalone)?;
-    sync_directory(get_parent_directory(path)).with_path("write", path)
+    let content = encode_document(receipt, ReceiptForm::Standalone).with_path("write", path)?;
+    replace_file(path, &content, DEFAULT_MODE).with_path("write", path)
 }
 
 /// One account's receipts in a directory, which other accounts may share.
@@ -54,6 +48,7 @@ pub struct ReceiptStore {
     verifier: ReceiptVerifier,
     written_proofs: Mutex<HashSet<Hash>>,
     write_permits: Semaphore,
+    writer: GroupWriter,
 }
 
 impl ReceiptStore {
@@ -61,7 +56,14 @@ impl ReceiptStore {
     pub fn new(directory: &Path, account_id: AccountId, verifier: ReceiptVerifier) -> Self {
         let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.to_owned());
         let write_permits = Semaphore::new(MAX_CONCURRENT_WRITES);
-        Self { directory, account_id, verifier, written_proofs: Mutex::default(), write_permits }
+        Self {
+            directory,
+            account_id,
+            verifier,
+            written_proofs: Mutex::default(),
+            write_permits,
+            writer: GroupWriter::default(),
+        }
     }
 
     /// Returns the directory.
@@ -102,39 +104,23 @@ impl ReceiptStore {
     }
 
     /// Writes `receipt` durably and returns its path.
-    pub async fn save_receipt(self: &Arc<Self>, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
-        self.write_receipt(receipt, form, sync_directory).await
+    pub async fn save_receipt(&self, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
+        let _permit = self.write_permits.acquire().await;
+        if form == ReceiptForm::Compact {
+            self.save_chain_proof(&receipt).await?;
+        }
+        let path = self.get_receipt_path(&receipt.entry().file_id);
+        let content = encode_document(&receipt, form).with_path("write", &path)?;
+        let write = FileWrite { path: path.clone(), content, may_replace: true };
+        self.writer.write_file(write).await.with_path("write", &path).map(|()| path)
     }
 
-    /// Writes a compact receipt, which is durable once the caller has synced [`ReceiptStore::directory`].
-    pub(super) async fn publish_receipt(self: &Arc<Self>, receipt: Receipt) -> Result<PathBuf, ArchiveError> {
-        self.write_receipt(receipt, ReceiptForm::Compact, |_| Ok(())).await
-    }
-
-    async fn write_receipt(
-        self: &Arc<Self>,
-        receipt: Receipt,
-        form: ReceiptForm,
-        sync_entry: fn(&Path) -> io::Result<()>,
-    ) -> Result<PathBuf, ArchiveError> {
-        let (_permit, store) = (self.write_permits.acquire().await, self.clone());
-        run_blocking(move || {
-            if form == ReceiptForm::Compact {
-                store.save_chain_proof(&receipt)?;
-            }
-            let path = store.get_receipt_path(&receipt.entry().file_id);
-            write_document(&path, &receipt, form)?;
-            sync_entry(&store.directory).with_path("write", &path).map(|()| path)
-        })
-        .await
-    }
-
-    fn save_chain_proof(&self, receipt: &Receipt) -> Result<(), ArchiveError> {
+    async fn save_chain_proof(&self, receipt: &Receipt) -> Result<(), ArchiveError> {
         // The lock is held during the write, so that no receipt reaches the disk before its proof.
-        let (proof, mut written_proofs) = (receipt.shared_proof(), self.written_proofs.lock());
+        let (proof, mut written_proofs) = (receipt.shared_proof(), self.written_proofs.lock().await);
         if !written_proofs.contains(&proof.hash()) {
-            let path = get_proof_path(&self.directory, &proof.hash());
-            replace_file(&path, proof.as_base64().as_bytes(), DEFAULT_MODE).with_path("write", &path)?;
+            let (path, text) = (get_proof_path(&self.directory, &proof.hash()), proof.as_base64().to_owned());
+            run_blocking(move || replace_file(&path, text.as_bytes(), DEFAULT_MODE).with_path("write", &path)).await?;
             written_proofs.insert(proof.hash());
         }
         Ok(())

@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
+use super::download::download_to_temporary_file;
 use super::put::{apply_timeout, scale_timeout};
 use super::{Archive, ArchiveError, ArchivePath, StoredFile};
 use crate::receipt::ReceiptForm;
@@ -52,7 +53,8 @@ impl Archive {
     pub async fn renew_deal(&self, deal: &DealEntry, timeout: Duration) -> Result<StoredFile, ArchiveError> {
         let permit = self.reserve_download(deal.size).await;
         let path = std::env::temp_dir().join(deal.file_id.to_string());
-        let path = self.client.download_to_temporary_file(deal.file_id, &path).await?.into_temp_path();
+        let path =
+            download_to_temporary_file(self.client.open_file(deal.file_id).await?, &path).await?.into_temp_path();
         drop(permit);
         let content = Content::File { path: (*path).into(), offset: 0 };
         let mut request = UploadRequest::new(self.account.clone(), deal.into(), content);

@@ -7,12 +7,17 @@ use std::path::{Path, PathBuf};
 use futures::TryStreamExt;
 use zinvault_ledger::ids::FileId;
 
+use super::download::download_to_temporary_file;
+use super::group_writer::GroupWriter;
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, ManifestEntry, StoredFile, run_blocking};
 use crate::FileDigest;
-use zinvault_fs::publish_new_file;
+use crate::receipt::ReceiptForm;
+use zinvault_fs::{FileWrite, publish_new_file};
 
 /// High enough to fill look-up batches. [`Archive::reserve_download`] bounds the memory.
 const MAX_CONCURRENT_FILES: usize = 1024;
+/// A file of up to this size waits in memory for its group commit, which takes at most 64 MiB for all files.
+const MAX_GROUPED_FILE_SIZE: u64 = 64 << 10;
 
 impl Archive {
     /// Restores [`Archive::list_entries`] under `output_directory`, and passes each result to `report_file`.
@@ -26,13 +31,13 @@ impl Archive {
         report_file: impl Fn(FileReport),
     ) -> Result<(), ArchiveError> {
         zinvault_fs::create_directory(output_directory).with_path("create", output_directory)?;
-        let report_file = &report_file;
+        let (report_file, writer) = (&report_file, &GroupWriter::default());
         let restore_entry = |entry: ManifestEntry| async move {
-            let result = self.restore_file(&entry, output_directory).await;
+            let result = self.restore_file(&entry, output_directory, writer).await;
             report_file(FileReport { path: output_directory.join(entry.path.as_path()), result });
             Ok(())
         };
-        let mut directories = BTreeSet::from([self.receipts.directory().to_owned()]);
+        let mut directories = BTreeSet::new();
         let entries = self.list_entries(Some(manifest_id)).inspect_ok(|entry| {
             directories.extend(entry.path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
         });
@@ -40,24 +45,39 @@ impl Archive {
         result.and(run_blocking(move || sync_directories(&directories)).await)
     }
 
-    async fn restore_file(&self, entry: &ManifestEntry, output_directory: &Path) -> Result<StoredFile, ArchiveError> {
-        self.restore_content(entry, output_directory).await?;
+    async fn restore_file(
+        &self,
+        entry: &ManifestEntry,
+        output_directory: &Path,
+        writer: &GroupWriter,
+    ) -> Result<StoredFile, ArchiveError> {
+        self.restore_content(entry, output_directory, writer).await?;
         let receipt = self.client.get_receipt(entry.digest.file_id, Some(self.account.id)).await?;
-        Ok(StoredFile { receipt_path: self.receipts.publish_receipt(receipt.clone()).await?, receipt })
+        self.keep_receipt(receipt, ReceiptForm::Compact).await
     }
 
-    async fn restore_content(&self, entry: &ManifestEntry, output_directory: &Path) -> Result<(), ArchiveError> {
-        let _permit = self.reserve_download(entry.digest.size).await;
+    async fn restore_content(
+        &self,
+        entry: &ManifestEntry,
+        output_directory: &Path,
+        writer: &GroupWriter,
+    ) -> Result<(), ArchiveError> {
+        let permit = self.reserve_download(entry.digest.size).await;
         let path = output_directory.join(entry.path.as_path());
         let (owned_entry, owned_directory) = (entry.clone(), output_directory.to_owned());
-        if run_blocking(move || prepare_destination(&owned_directory, &owned_entry))
-            .await
-            .with_path("restore", &path)?
-        {
-            let file = self.client.download_to_temporary_file(entry.digest.file_id, &path).await?;
-            run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await?;
+        let is_missing = run_blocking(move || prepare_destination(&owned_directory, &owned_entry)).await;
+        if !is_missing.with_path("restore", &path)? {
+            return Ok(());
         }
-        Ok(())
+        let reader = self.client.open_file(entry.digest.file_id).await?;
+        if reader.size() > MAX_GROUPED_FILE_SIZE {
+            let file = download_to_temporary_file(reader, &path).await?;
+            return run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await;
+        }
+        let content = reader.read_range(0..u64::MAX).try_collect::<Vec<_>>().await?.concat();
+        drop(permit);
+        let write = FileWrite { path: path.clone(), content, may_replace: false };
+        writer.write_file(write).await.with_path("restore", &path)
     }
 }
 
@@ -86,6 +106,10 @@ fn create_parent_directories(output_directory: &Path, path: &ArchivePath) -> io:
     let mut directory = output_directory.to_owned();
     for name in path.as_path().parent().into_iter().flatten() {
         directory.push(name);
+        // `create_dir` locks the parent exclusively even if `directory` exists.
+        if directory.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
+            continue;
+        }
         match std::fs::create_dir(&directory) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ if directory.symlink_metadata()?.is_dir() => {}
