@@ -17,6 +17,7 @@
 mod account;
 pub mod archive;
 mod audit;
+mod blocking;
 mod chain;
 mod client;
 pub mod config;
@@ -36,6 +37,7 @@ pub mod wire;
 
 pub use account::{AccountKey, AccountStatus};
 pub use audit::{AuditVerdict, CopyAudit, FileAudit};
+pub use blocking::run_blocking;
 pub use chain::{read_checkpoint, write_checkpoint};
 pub use client::Client;
 pub use error::{ClientError, SetupError};

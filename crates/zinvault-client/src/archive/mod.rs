@@ -24,6 +24,7 @@ pub use receipt_store::{ReceiptStore, read_receipt_file, write_standalone_receip
 pub use renew::OwnedFile;
 
 use crate::receipt::ReceiptError;
+use crate::run_blocking;
 use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// Bounds the segments that concurrent downloads hold in memory.
@@ -50,16 +51,6 @@ trait IoContext<T> {
 impl<T, E: Into<std::io::Error>> IoContext<T> for Result<T, E> {
     fn with_path(self, action: &'static str, path: &Path) -> Result<T, ArchiveError> {
         self.map_err(|cause| ArchiveError::Io { action, path: path.to_owned(), cause: cause.into() })
-    }
-}
-
-/// Runs disk I/O or hashing off the async threads.
-async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(operation).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
     }
 }
 

@@ -78,10 +78,11 @@ fn failure_and_repair_show_in_the_audit_and_stay_in_the_history() {
     assert_eq!(listed, list_block_records(&devnet, survivor, &history["volume_id"], heights));
 }
 
-/// Scheduled audits keep their long default period here, because an open one would replace the demand.
+/// Scheduled audits keep their long default period here, because an open one would replace the demand. A demand on
+/// another of the holder's volumes excuses four failed checks of this one, so the deadline must outlast five.
 #[test]
 fn demand_after_a_failed_spot_check_shows_in_the_history() {
-    let devnet = Devnet::start("--operators 7");
+    let devnet = Devnet::start("--operators 7 --set deadline_intervals=60");
     let receipt = devnet.save_file(&generate_content(2, 10_000));
     let (file_id, failed_id) = (receipt["file_id"].as_str().unwrap(), &receipt["replicas"][0]["operator_id"]);
     devnet.kill_nodes(&devnet.list_holders(&receipt)[..1]);
