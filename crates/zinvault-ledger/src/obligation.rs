@@ -13,7 +13,7 @@ use crate::ids::{AccountId, Credits, Height, OperatorId};
 pub type ObligationId = u64;
 
 /// Who made a demand.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Demander {
     Operator(OperatorId),

@@ -209,6 +209,8 @@ define_parameters! {
     catch_up_volumes: 8, 8, [0, 64];
     /// 1 if leaving operators keep their refresh volumes until the others can produce blocks; 0 if not
     retain_last_tickets: 1, 1, [0, 1];
+    /// Most open demands of one demander that protect no receipt; 0 also disables longer deadlines under a backlog
+    demander_limit: 16, 16, [0, 10_000];
 }
 
 impl Parameters {

@@ -3,6 +3,7 @@
 use imbl::OrdSet;
 
 use crate::ids::{OperatorId, VolumeId};
+use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
@@ -14,6 +15,8 @@ pub(crate) struct VolumeIndex {
     pub(crate) assigned: ReplicaSet,
     pub(crate) unsealed: ReplicaSet,
     pub(crate) obligated: ReplicaSet,
+    /// The demands that are not overdue.
+    pub(crate) demands: OrdSet<(Demander, ObligationId)>,
     pub(crate) open: OrdSet<VolumeId>,
     /// The volumes with something to seal, repair or answer.
     pub(crate) busy: OrdSet<VolumeId>,
@@ -33,6 +36,10 @@ impl VolumeIndex {
         });
         update_set(&mut self.obligated, change, |volume| {
             list_replica_keys(volume, |replica| !replica.obligations.is_empty())
+        });
+        update_set(&mut self.demands, change, |volume| {
+            let pending = volume.replicas.iter().flat_map(|replica| &replica.obligations).filter(|it| !it.is_overdue);
+            Vec::from_iter(pending.filter_map(|obligation| Some((obligation.demander?, obligation.id))))
         });
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));

@@ -27,7 +27,7 @@ use crate::deal::Deal;
 use crate::error::{DealError, ensure};
 use crate::genesis::Treasury;
 use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, VolumeId};
-use crate::obligation::Obligation;
+use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::volume::Volume;
@@ -253,6 +253,16 @@ impl State {
     ) -> impl Iterator<Item = &'a Volume> {
         let keys = set.range((operator_id, 0)..=(operator_id, VolumeId::MAX));
         keys.filter_map(|&(_, volume_id)| self.get_volume(volume_id))
+    }
+
+    /// Counts the demands that are neither answered nor overdue.
+    pub(crate) fn count_pending_demands(&self) -> u64 {
+        self.index.demands.len() as u64
+    }
+
+    /// Counts those of `demander`.
+    pub(crate) fn count_pending_demands_by(&self, demander: Demander) -> u64 {
+        self.index.demands.range((demander, 0)..=(demander, ObligationId::MAX)).count() as u64
     }
 
     pub(crate) fn count_open_volumes(&self) -> usize {

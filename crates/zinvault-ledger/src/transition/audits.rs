@@ -4,6 +4,7 @@ use zinvault_seal::content::Subtree;
 
 use super::Transition;
 use super::saving::pin_demanded_seals;
+use crate::block::MAX_BODY_LENGTH;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Credits, Height, OperatorId, VolumeId};
 use crate::obligation::{Demander, Obligation, Scan};
@@ -19,6 +20,8 @@ const MAX_DEMANDS_PER_DEMANDER: u64 = 4;
 const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
 /// The most copies that one scheduled audit covers.
 const MAX_COPIES_PER_AUDIT: usize = 256;
+/// The longest answers that fit in the half of a block in which they precede deals.
+const ANSWERS_PER_BLOCK: u64 = MAX_BODY_LENGTH as u64 / 2 / 100_000;
 
 impl Transition<'_> {
     pub(super) fn apply_demand(
@@ -69,7 +72,21 @@ impl Transition<'_> {
         for (count, max_open_demands) in [(total_count, total_limit), (own_count, MAX_DEMANDS_PER_DEMANDER)] {
             ensure!(count < max_open_demands, BatchError::TooManyDemands { max_open_demands });
         }
+        let max_open_demands = self.parameters.demander_limit;
+        let is_allowed = max_open_demands == 0
+            || protects_receipts
+            || self.state.count_pending_demands_by(demander) < max_open_demands;
+        ensure!(is_allowed, BatchError::TooManyDemands { max_open_demands });
         Ok(())
+    }
+
+    /// Computes the time that the answers to all pending demands take beyond half a deadline. A new obligation gets that
+    /// much longer, so that a flood of demands suspends nobody.
+    fn compute_answer_backlog_ms(&self) -> u64 {
+        let demand_count = if self.parameters.demander_limit > 0 { self.state.count_pending_demands() } else { 0 };
+        self.parameters
+            .intervals_to_ms(demand_count / ANSWERS_PER_BLOCK)
+            .saturating_sub(self.parameters.deadline_ms() / 2)
     }
 
     /// The seed has nothing that the block's producer chooses.
@@ -135,7 +152,9 @@ impl Transition<'_> {
             scan,
             demander,
             deposit: deposit.unwrap_or(0),
-            deadline_ms: self.now_ms() + deadline_factor * self.parameters.deadline_ms(),
+            deadline_ms: self.now_ms()
+                + deadline_factor * self.parameters.deadline_ms()
+                + self.compute_answer_backlog_ms(),
             is_overdue: false,
         });
         self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });

@@ -14,6 +14,8 @@ use crate::voters::sum_weights;
 /// At most this fraction of the weight becomes unresponsive. Witnesses do not yet protect answers this early, so the
 /// producers of a few consecutive blocks could otherwise exclude all other operators from assignment.
 const MAX_SILENT_WEIGHT_DIVISOR: u64 = 5;
+/// Bounds the work of one block. At full size, these volumes occupy all sealers for over 15 block intervals.
+const MAX_CHANGED_VOLUMES_PER_BLOCK: usize = 4_096;
 
 impl Transition<'_> {
     /// Returns whether the operator has recorded nothing in the `early_repair_intervals` since a demand on it.
@@ -40,8 +42,16 @@ impl Transition<'_> {
         };
         let state = self.state.clone();
         let failed_volumes = silent_ids.iter().flat_map(|operator_id| state.list_operator_volumes(operator_id));
-        for volume in state.list_busy_volumes().chain(failed_volumes) {
-            if volume.holders().iter().any(|holder| compute_status(holder) != holder.status) {
+        let mut changed_ids = BTreeSet::new();
+        for volume in state
+            .list_busy_volumes()
+            .chain(state.list_open_volumes().take_while(|_| is_mass_failure))
+            .chain(failed_volumes)
+        {
+            if changed_ids.len() < MAX_CHANGED_VOLUMES_PER_BLOCK
+                && volume.holders().iter().any(|holder| compute_status(holder) != holder.status)
+                && changed_ids.insert(volume.id)
+            {
                 let mut volume = volume.clone();
                 volume.replicas[..REPLICA_COUNT].iter_mut().for_each(|holder| holder.status = compute_status(holder));
                 self.store_volume(volume);

@@ -15,7 +15,23 @@ const RESERVE_VOTER_COUNT: usize = 3;
 /// It must also survive the further loss of this fraction of the weight that is not failing.
 const RESERVE_WEIGHT_DIVISOR: u64 = 10;
 
+fn is_unproven(operator: &Operator) -> bool {
+    operator.is_suspended || operator.usage.sealed_bytes == 0
+}
+
 impl Transition<'_> {
+    /// Ends a retention after a report on the disk, which resets the `status_height` from which the retention counts. The
+    /// weight then falls within the step bound.
+    pub(super) fn end_weight_retention(&mut self, operator_id: &OperatorId) {
+        let operator = self.get_operator(operator_id);
+        if self.parameters.founder_retention_blocks > 0
+            && operator.usage.founding_copy_count == 0
+            && is_unproven(operator)
+        {
+            self.get_operator_mut(operator_id).has_founder_weight = false;
+        }
+    }
+
     /// Selects the founders whose starting weight a voter set that is fixed in this block takes away.
     pub(super) fn select_lapsing_founders(&self) -> Vec<OperatorId> {
         let replaced = (self.state.list_operators())
@@ -35,14 +51,13 @@ impl Transition<'_> {
     /// A partition causes a probation too, if it lets some of an operator's records through and not others. An operator
     /// without a sealed copy cannot be audited, so its death would go unnoticed.
     fn is_failing(&self, operator: &Operator) -> bool {
-        operator.is_suspended || operator.usage.sealed_bytes == 0 || self.now_ms() < operator.probation_end_ms
+        is_unproven(operator) || self.now_ms() < operator.probation_end_ms
     }
 
     /// Returns whether a founder lost its founding copies only by missed deadlines, and has not been suspended
     /// or without a copy for long.
     fn may_retain_weight(&self, founder: &Operator) -> bool {
-        let is_unproven = founder.is_suspended || founder.usage.sealed_bytes == 0;
-        let silent_block_count = if is_unproven { self.height() - founder.status_height } else { 0 };
+        let silent_block_count = if is_unproven(founder) { self.height() - founder.status_height } else { 0 };
         let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
         silent_block_count < self.parameters.founder_retention_blocks
             && is_founding_file_paid

@@ -42,6 +42,7 @@ impl Transition<'_> {
                 let is_current = (operator.status_height..self.height()).contains(&signing_height);
                 ensure!(operator.is_disk_full != is_full && is_current, BatchError::Stale);
                 self.change_status(&operator_id).is_disk_full = is_full;
+                self.end_weight_retention(&operator_id);
             }
         }
         self.record_activity(&operator_id);

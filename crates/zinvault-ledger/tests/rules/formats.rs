@@ -94,7 +94,7 @@ fn state_proofs_show_presence_and_absence_under_the_header() {
 fn block_hash_matches_the_committed_vector() {
     assert_eq!(
         SAMPLE.1.block.compute_hash().to_string(),
-        "385e970a9c4be7e627c00327730580a08691bd552506f63fb36080b602fd6881"
+        "7f3dbccd0a8fd44de3c7682afeabaadaf8e262d5500fb5f4e11d1fec13128d36"
     );
 }
 

@@ -8,7 +8,7 @@ use super::{ScenarioOptions, start_under_load};
 use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, has_spare_weight};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
-use crate::checks::{check_exits, check_recovery};
+use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_recovery};
 use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
@@ -130,6 +130,9 @@ pub(super) fn run_membership(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.add_actor(RandomFaults::new(FAULTS, mean_gap_ms, duration_ms));
     simulation.run_for(duration_ms);
     check_recovery(&mut simulation);
+    simulation.run_until(REPAIR_DEADLINE_MS.saturating_sub(simulation.world.now_ms() - duration_ms), |world| {
+        world.final_state.list_operators().count() == world.config.list_joiners().end
+    });
     check_exits(&mut simulation, &leavers);
     simulation.into_metrics()
 }
