@@ -40,3 +40,4 @@ On a test chain of 31 founders, cutting off 7 left 24 starting weights and now l
 That version let the weight of a founder on probation lapse at once, and partitions cause probations too. It also let a
 returned founder without copies keep its weight for good, although no audit could ever notice its death. Both now count
 as failing, like a suspended founder.
+The same sweep then had no halt, but the coalition still reached 37.0% in its worst seed.
