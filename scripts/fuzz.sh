@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 duration_s=${1:?usage: $0 SECONDS [TARGET...]}
 shift
-(($# > 0)) || set -- decode verify ledger engine store
+(($# > 0)) || set -- decode peer verify ledger engine store
 # The product's dependencies keep their pinned versions.
 cp Cargo.lock fuzz/Cargo.lock
 for target in "$@"; do

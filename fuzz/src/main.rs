@@ -54,7 +54,7 @@ fn run_case(input: &[u8]) {
     let start_bytes = ALLOCATOR.current_usage();
     (case.check_input)(input);
     let allocated_bytes = ALLOCATOR.peak_usage().saturating_sub(start_bytes);
-    let max_bytes = BASE_ALLOCATION_BYTES + ALLOCATION_BYTES_PER_INPUT_BYTE * input.len();
+    let max_bytes = BASE_ALLOCATION_BYTES + case.extra_allocation_bytes + ALLOCATION_BYTES_PER_INPUT_BYTE * input.len();
     assert!(allocated_bytes <= max_bytes, "case {case_index} allocated {allocated_bytes} bytes, above {max_bytes}");
 }
 

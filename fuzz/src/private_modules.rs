@@ -6,13 +6,10 @@ use std::io::Write;
 use std::path::Component;
 
 use zinvault_client::FileDigest;
-use zinvault_ledger::batch::Batch;
 
-use crate::fixture::{CONTENT, FIXTURE};
-use crate::targets::{Case, build_borsh_case};
+use crate::fixture::CONTENT;
+use crate::targets::Case;
 
-#[path = "../../crates/zinvault-node/src/ingest/messages.rs"]
-mod ingest;
 #[path = "../../crates/zinvault-client/src/archive/manifest.rs"]
 mod manifest;
 #[path = "../../crates/zinvault-gateway/src/http/range.rs"]
@@ -21,21 +18,9 @@ mod range;
 mod spool;
 
 pub fn list_cases() -> Vec<Case> {
-    let Some(Batch::Deals(batch)) = FIXTURE.list_batches().find(|batch| matches!(batch, Batch::Deals(_))) else {
-        panic!("the fixture has no deal batch");
-    };
-    let request = ingest::AcknowledgeRequest {
-        volume_id: 0,
-        tip_height: 1,
-        deals: batch.deals.clone(),
-        contents: vec![CONTENT.into()],
-    };
     let digest = FileDigest::from_bytes(CONTENT);
     let spool_header = spool::RecordHeader { account_id: Default::default(), digest, synced_length: 0 };
     vec![
-        build_borsh_case([request]),
-        build_borsh_case([ingest::AcknowledgeResponse::Acknowledged(batch.acknowledgements[0].clone())]),
-        build_borsh_case::<ingest::RangeRequest>([]),
         Case::new([build_manifest(digest)], check_manifest),
         Case::new([[&spool_header.encode(), CONTENT].concat().repeat(2)], check_spool_file),
         Case::new(["dbytes=0-9", "dbytes=-5", "dbytes=7-"].map(Vec::from), check_range_header),

@@ -4,10 +4,8 @@ use bytes::Bytes;
 use zinvault_ledger::crypto::PublicKey;
 
 use crate::GossipValidation;
-pub use crate::link::Responder;
+pub use crate::link::{MAX_BODY_LENGTH, Responder};
 
-/// The longest direct message, request or response.
-pub const MAX_BODY_LENGTH: usize = 8 << 20;
 /// The longest gossip message: a batch of the greatest length in its envelope.
 pub const MAX_GOSSIP_LENGTH: usize = zinvault_ledger::batch::MAX_BATCH_LENGTH + 256;
 

@@ -3,6 +3,7 @@
 mod decode;
 mod engine;
 mod ledger;
+mod peer;
 mod store;
 mod verify;
 
@@ -12,8 +13,9 @@ use zinvault_ledger::codec::{decode, encode};
 type ListCases = fn() -> Vec<Case>;
 type CheckInput = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
-pub const TARGETS: [(&str, ListCases); 5] = [
+pub const TARGETS: [(&str, ListCases); 6] = [
     ("decode", decode::list_cases),
+    ("peer", peer::list_cases),
     ("verify", verify::list_cases),
     ("ledger", ledger::list_cases),
     ("engine", engine::list_cases),
@@ -26,6 +28,8 @@ pub struct Case {
     pub seeds: Vec<Vec<u8>>,
     /// Returns whether the product accepts the input, and panics if an invariant is violated.
     pub check_input: CheckInput,
+    /// The bytes that `check_input` may allocate above the limit for all cases.
+    pub extra_allocation_bytes: usize,
 }
 
 impl Case {
@@ -33,7 +37,7 @@ impl Case {
         seeds: impl IntoIterator<Item = Vec<u8>>,
         check_input: impl Fn(&[u8]) -> bool + Send + Sync + 'static,
     ) -> Self {
-        Self { seeds: seeds.into_iter().collect(), check_input: Box::new(check_input) }
+        Self { seeds: seeds.into_iter().collect(), check_input: Box::new(check_input), extra_allocation_bytes: 0 }
     }
 
     /// Decodes a `T`, asserts that it has no other encoding, and passes it to `check_value`.

@@ -51,7 +51,8 @@ pub fn prove_outcomes() -> impl DoubleEndedIterator<Item = HistoryProof> {
     })
 }
 
-fn build_receipt_proofs() -> ReceiptProofs {
+/// Proves the last saved deal.
+pub fn build_receipt_proofs() -> ReceiptProofs {
     let saved_proof = prove_outcomes().rev().find_map(|HistoryProof { position, outcome, path }| match outcome {
         Outcome::Saved(saved) => {
             Some(SavedProof { saved, outcome_height: position.height, outcome_index: position.index, path })

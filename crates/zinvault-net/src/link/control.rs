@@ -3,12 +3,11 @@
 use std::io;
 use std::time::Instant;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use libp2p::Stream;
 use zinvault_ledger::codec;
-use zinvault_ledger::crypto::PublicKey;
 
 use super::Link;
+use super::control_message::ControlMessage;
 use super::frame::read_frame;
 use crate::InboundMessage;
 use crate::rate_limit::TokenBucket;
@@ -18,26 +17,6 @@ pub(super) const MESSAGE_TAG: u64 = 0;
 /// The tag of a frame whose body is a [`ControlMessage`].
 pub(super) const CONTROL_TAG: u64 = 1;
 const MAX_CONTROL_LENGTH: usize = 8 << 10;
-
-/// What the network layers of two nodes tell each other.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum ControlMessage {
-    /// The first message: the sender's own address, and some of its responsive peers.
-    Hello {
-        advertise_address: Option<String>,
-        peers: Vec<(PublicKey, String)>,
-    },
-    Heartbeat(Heartbeat),
-}
-
-/// The sender's view of the connection.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Heartbeat {
-    /// False when the receiver's bytes do not arrive, as in a one-way partition.
-    pub is_receiving: bool,
-    /// Asks the receiver to keep the connection although it is unused.
-    pub is_needed: bool,
-}
 
 /// Reads the peer's control stream. A peer above its rate limit is slowed down by not being read.
 pub(super) async fn serve_control(link: &Link, mut stream: Stream) -> io::Result<()> {

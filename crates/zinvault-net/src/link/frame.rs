@@ -7,8 +7,8 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::MAX_BODY_LENGTH;
-
+/// The longest direct message, request or response.
+pub const MAX_BODY_LENGTH: usize = 8 << 20;
 const HEADER_LENGTH: usize = 12;
 /// Shorter frames are joined into one write. It is Yamux's frame size.
 const COALESCE_LENGTH: usize = 16 << 10;

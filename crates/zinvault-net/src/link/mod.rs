@@ -5,6 +5,7 @@
 //! Yamux's window stays open. The failure of any stream closes the link.
 
 mod control;
+mod control_message;
 mod frame;
 mod handler;
 mod requests;
@@ -24,13 +25,15 @@ use tokio_util::sync::CancellationToken;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 
-pub(crate) use control::ControlMessage;
+pub(crate) use control_message::ControlMessage;
+pub use frame::MAX_BODY_LENGTH;
 pub(crate) use handler::LinkBehaviour;
 pub use requests::Responder;
 
 use crate::network::Shared;
 use crate::{Protocol, RequestError};
-use control::{CONTROL_TAG, Heartbeat, MESSAGE_TAG};
+use control::{CONTROL_TAG, MESSAGE_TAG};
+use control_message::Heartbeat;
 use frame::Outbox;
 use handler::StreamRequest;
 use requests::Requester;

@@ -18,6 +18,7 @@ use zinvault_net::{MAX_BODY_LENGTH, Protocol};
 use zinvault_store::StoreResult;
 use zinvault_store::chain::{ChainReader, ChainStore, ValueFile};
 
+use super::messages::BackfillRequest;
 use crate::{NodeContext, run_blocking};
 
 const MAX_REQUEST_LENGTH: usize = 64;
@@ -30,13 +31,6 @@ const MAX_BACKOFF_STEPS: u32 = 32;
 const SCAN_LENGTH: usize = 4096;
 /// Final blocks between two updates of the progress file, which bounds the scan after a restart.
 const PASS_INTERVAL_BLOCKS: u64 = 1024;
-
-/// Asks for the items from `last` down to `first`. The response may end early.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum BackfillRequest {
-    Headers { first: Height, last: Height },
-    Proofs { first: u64, last: u64 },
-}
 
 /// The part of the history that is durable and has no gap.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

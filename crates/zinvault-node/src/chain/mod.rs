@@ -11,6 +11,7 @@ mod driver;
 mod executor;
 mod gossip_groups;
 mod handle;
+mod messages;
 mod monitor;
 mod peers;
 mod serve;

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use zinvault_client::wire::HISTORY_PAGE_LENGTH;
 use zinvault_ledger::codec::hash_value;
@@ -19,18 +18,11 @@ use zinvault_store::StoreResult;
 use zinvault_store::history::{HistoryStore, VolumeHistory};
 
 use super::indexer::KeptVolumes;
-use super::peer_protocol::{PeerRequest, send_request};
+use super::messages::{HistorySyncRequest, PeerRequest};
+use super::peer_protocol::send_request;
 use crate::{NodeContext, run_blocking};
 
 const MAX_CONCURRENT_VOLUMES: usize = 4;
-
-/// Asks for a page of events, unless the peer's whole history has `known_digest`.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct HistorySyncRequest {
-    volume_id: VolumeId,
-    known_digest: Hash,
-    after: OutcomePosition,
-}
 
 pub(super) fn answer_sync_request(store: &HistoryStore, request: HistorySyncRequest) -> Option<Vec<HistoryProof>> {
     let history = store.read_history(request.volume_id).ok()?;

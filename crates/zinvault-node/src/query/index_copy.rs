@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 
-use super::peer_protocol::{self, PeerRequest};
+use super::messages::{PeerRequest, ShardRequest};
+use super::peer_protocol;
 use crate::NodeContext;
 
 /// The number of entries, of all volumes, that one request is meant to make a peer scan.
@@ -23,14 +23,6 @@ const MAX_PASS_DEAL_COUNT: u64 = 1 << 20;
 
 /// The keys of each volume's deals, in order of deal index.
 pub(super) type VolumeKeys = BTreeMap<VolumeId, Vec<FileKey>>;
-
-/// Asks for the entries of some volumes in one of `shard_count` equal parts of the key space.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct ShardRequest {
-    volume_ids: BTreeSet<VolumeId>,
-    shard_index: u32,
-    shard_count: u32,
-}
 
 /// Returns the requested entries, or `None` to refuse the request.
 pub(super) fn scan_shard(index: &FileIndex, request: ShardRequest) -> Option<Vec<IndexEntry>> {

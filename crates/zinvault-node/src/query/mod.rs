@@ -10,6 +10,7 @@ mod events;
 mod history_sync;
 mod index_copy;
 mod indexer;
+mod messages;
 mod peer_protocol;
 mod proof_recovery;
 mod proofs;

@@ -3,32 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use rand::seq::SliceRandom;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_net::{MAX_BODY_LENGTH, Protocol};
 
-use super::history_sync::{HistorySyncRequest, answer_sync_request};
-use super::index_copy::{ShardRequest, scan_shard};
+use super::history_sync::answer_sync_request;
+use super::index_copy::scan_shard;
+use super::messages::PeerRequest;
 use super::proof_recovery::scan_blocks;
 use crate::{NodeContext, run_blocking};
 
 const MAX_REQUEST_LENGTH: usize = 64 << 10;
 const MAX_PEER_COUNT: usize = 8;
 const TIMEOUT_INTERVALS: u32 = 3;
-
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum PeerRequest {
-    /// The response is a list of index entries.
-    IndexShard(ShardRequest),
-    /// The response is a list of the volume's `SavedProof`s in one page of retained blocks.
-    SavedProofs { volume_id: VolumeId, first_height: Height },
-    /// The response is a list of `HistoryProof`s.
-    History(HistorySyncRequest),
-}
 
 /// Answers one request at a time, which bounds what peers can make the disk do.
 pub(super) async fn serve_requests(context: Arc<NodeContext>) -> anyhow::Result<()> {

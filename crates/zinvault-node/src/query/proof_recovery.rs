@@ -13,7 +13,8 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::transition::build_saved_proofs;
 use zinvault_store::chain::ChainStore;
 
-use super::peer_protocol::{PeerRequest, draw_peers, send_request};
+use super::messages::PeerRequest;
+use super::peer_protocol::{draw_peers, send_request};
 use crate::transfer::verify_saved_proofs;
 use crate::{NodeContext, run_blocking};
 

@@ -1,13 +1,8 @@
 //! The messages of the replica protocol. Every response is a `Result` whose error is a [`Refusal`].
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use zinvault_ledger::codec;
-use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{FileId, VolumeId};
-use zinvault_net::{MAX_BODY_LENGTH, Network, Protocol, RequestError};
 use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::StoreError;
 
@@ -58,33 +53,4 @@ impl From<StoreError> for Refusal {
         tracing::debug!(%error, "refusing a peer's request");
         if matches!(error, StoreError::InvalidArgument(_)) { Self::NotStored } else { Self::Unreadable }
     }
-}
-
-/// Why one peer gave no usable response.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum PeerError {
-    #[error(transparent)]
-    NoResponse(#[from] RequestError),
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error("invalid response: {0}")]
-    Invalid(String),
-}
-
-impl PeerError {
-    pub(crate) fn invalid(cause: impl std::fmt::Display) -> Self {
-        Self::Invalid(cause.to_string())
-    }
-}
-
-/// Sends one request and decodes its response, without verifying it.
-pub(crate) async fn send_request<T: BorshDeserialize>(
-    network: &Network,
-    peer: PublicKey,
-    protocol: Protocol,
-    request: &impl BorshSerialize,
-    timeout: Duration,
-) -> Result<T, PeerError> {
-    let body = network.request(peer, protocol, codec::encode(request), timeout).await?;
-    Ok(codec::decode::<Result<T, Refusal>>(&body, MAX_BODY_LENGTH).map_err(PeerError::invalid)??)
 }

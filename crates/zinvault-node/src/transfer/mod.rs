@@ -4,14 +4,16 @@
 //! against the file id, and receipt proofs against final headers, and it asks another holder after any failure.
 
 mod messages;
+mod request;
 mod segments;
 mod server;
 mod source;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub(crate) use messages::send_request;
-pub use messages::{PeerError, Refusal};
+pub use messages::Refusal;
+pub use request::PeerError;
+pub(crate) use request::send_request;
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};
 pub(crate) use server::serve_protocol;
 pub use server::serve_volumes;

@@ -9,7 +9,8 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_seal::Hash;
 use zinvault_seal::content::{OutboardHasher, Subtree, count_segments};
 
-use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, PeerError, Query};
+use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query};
+use super::request::PeerError;
 use super::source::{TransferError, VolumeSource};
 use crate::run_blocking;
 

@@ -17,7 +17,8 @@ use zinvault_net::{Network, Protocol};
 use zinvault_seal::content::{get_outboard_length, verify_outboard};
 use zinvault_seal::merkle::{self, Accumulator};
 
-use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, PeerError, Query, Refusal, Request, send_request};
+use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query, Refusal, Request};
+use super::request::{PeerError, send_request};
 use crate::run_blocking;
 
 /// The time that a request may take beyond the link delays of the dial and of its own round trip.
