@@ -10,7 +10,7 @@ Only the chosen options were built.
 
 | question | choice | rejected option, and why |
 | --- | --- | --- |
-| Executables | One, with five tables of cases | One for each type: over fifty links and corpora, although most types share their decoders. |
+| Executables | One, with six tables of cases | One for each type: over fifty links and corpora, although most types share their decoders. |
 | Signatures | `ledger` takes them as valid, and `engine` accepts any vote of one voter. | Real checks: every mutation would end there, but an attacker has keys. Accepting all votes: a forged quorum may finalize anything, so there would be no invariant. |
 | Checksums of stored frames | A flag in the input repairs them. | `cfg(fuzzing)` in the store: the test that damage is detected would be lost. |
 | Private decoders | Their source files are compiled into the fuzzer. | Exporting them: a wider API, and libp2p in the build. |
@@ -22,21 +22,23 @@ Measured on one core each of an overloaded 8-core machine, with overflow checks 
 | target | seconds | inputs | covered edges | failures |
 | --- | --- | --- | --- | --- |
 | `decode` | 180 | 3,552,067 | 11,583 | 0 |
+| `peer` | 120 | 5,268,229 | 2,805 | 0 |
 | `verify` | 180 | 4,780,497 | 7,232 | 0 |
 | `ledger` | 240 | 2,463,973 | 7,733 | 0 |
 | `engine` | 360 | 105,904 | 13,073 | 0 |
 | `store`, after the last fix | 90 | 202,253 | 10,206 | 0 |
 
-About 11 minutes of earlier `store` runs found five defects, which are fixed. No peer could trigger them,
-and the last four need a forged checksum:
+Earlier `store` runs found six defects, which are fixed. No peer could trigger them,
+and the last five need a forged checksum:
 
 - `build_history_path` overflowed for an absurd anchor height. The node passes only its own final height.
 - An inflated file size in a replica log made an outboard read allocate 6 GB.
 - A gap between the deals of a replica log overflowed a subtraction.
 - So did a bucket table in the index's manifest that does not ascend.
 - A huge pack index in a replica log overflowed its byte offset.
+- So did a huge entry count in the index's manifest. It is now compared with the run's file length.
 
-Those four appeared one by one in consecutive runs, so longer runs are likely to find more.
+Those five appeared one by one in consecutive runs, so longer runs are likely to find more.
 
 To see whether the targets can fail, one check was removed for each. The limit was 70 s from the seeds alone.
 
@@ -44,6 +46,7 @@ To see whether the targets can fail, one check was removed for each. The limit w
 | --- | --- | --- |
 | The deal proof of a receipt | `verify` | 1 s |
 | The balance of a withdrawal | `ledger` | a seed |
+| The length limit of a network frame | `peer` | 300 inputs, as an allocation of 235 MB |
 | A stored frame's checksum | `store` | 1 s |
 | `..` in a manifest path | `decode` | missed; 1 s with a seed whose names contain dots |
 | The range of a vote's voter index | `engine` | missed; 15 s with the second case |

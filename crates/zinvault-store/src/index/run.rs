@@ -94,6 +94,12 @@ impl Run {
             return Err(StoreError::corrupt(&path, "the manifest's bucket_starts do not ascend to entry_count"));
         }
         let mut run = Self { info, file: File::open(&path).with_path("open", &path)?, path, filter: None };
+        let file_length = run.file.metadata().with_path("read", &run.path)?.len();
+        if run.count_pages() > file_length / PAGE_LENGTH as u64 {
+            let message =
+                format!("the manifest's entry_count {} does not fit in {file_length} bytes", run.info.entry_count);
+            return Err(StoreError::corrupt(&run.path, message));
+        }
         if run.info.entry_count <= MAX_FILTERED_ENTRY_COUNT {
             run.filter = Some(run.build_filter()?);
         } else {
@@ -232,4 +238,17 @@ pub(super) fn pop_smallest_entry(cursors: &mut [RunCursor<'_>]) -> StoreResult<O
         cursor.entries.next();
     }
     Ok(smallest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn open_rejects_an_entry_count_that_exceeds_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let info = Run::create(directory.path(), 0, std::iter::empty()).unwrap().info;
+        let error = Run::open(directory.path(), RunInfo { entry_count: u64::MAX, ..info }).unwrap_err();
+        assert!(matches!(error, StoreError::Corrupt { .. }), "{error}");
+    }
 }
