@@ -69,8 +69,15 @@ async fn main() -> Result<()> {
     let peers =
         (2..).zip(PEER_NAMES).map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, None));
     let peers = peers.collect::<Result<Vec<_>>>()?;
+    let mut voter_tasks = tokio::task::JoinSet::new();
     for (key_index, listener) in (FIRST_STAND_IN_INDEX..).zip(listeners) {
-        stand_in_voters::start_voter(key_index, listener, &workload.final_state, peers[0].config.devnet.clone())?;
+        stand_in_voters::start_voter(
+            key_index,
+            listener,
+            &workload.final_state,
+            peers[0].config.devnet.clone(),
+            &mut voter_tasks,
+        )?;
     }
     let mut node =
         NodeProcess::start(directory.path(), "measured", 0, peers.iter().map(|peer| peer.config.p2p.listen))?;
@@ -82,6 +89,8 @@ async fn main() -> Result<()> {
         "uncached_restart": measure_restart(&mut node, &workload, false).await?,
         "cached_restart": measure_restart(&mut node, &workload, true).await?,
     });
+    // Their 600 threads would compete with the node and with the timing of its look-ups.
+    voter_tasks.shutdown().await;
     for (name, is_cached) in [("cached_lookup", true), ("uncached_lookup", false)] {
         report[name] = json!({
             "hit": measure_lookups(&node, &workload, true, is_cached).await?,

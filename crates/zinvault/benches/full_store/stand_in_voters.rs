@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::task::JoinSet;
 use zinvault_consensus::{Message, Status};
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::state::State;
@@ -11,8 +12,14 @@ use zinvault_ledger::test_utils::derive_operator_keyring;
 use zinvault_net::faults::FaultConfig;
 use zinvault_net::{Network, NetworkConfig};
 
-/// Replaces `listener` by test operator `key_index`, whose last final block has `state`.
-pub fn start_voter(key_index: usize, listener: TcpListener, state: &State, faults: Option<FaultConfig>) -> Result<()> {
+/// Replaces `listener` by test operator `key_index`, whose last final block has `state`. It runs in `tasks`.
+pub fn start_voter(
+    key_index: usize,
+    listener: TcpListener,
+    state: &State,
+    faults: Option<FaultConfig>,
+    tasks: &mut JoinSet<()>,
+) -> Result<()> {
     let config = NetworkConfig {
         network_id: *state.network_id(),
         listen_address: listener.local_addr()?,
@@ -27,8 +34,8 @@ pub fn start_voter(key_index: usize, listener: TcpListener, state: &State, fault
     let (network, service) = Network::start(config, &derive_operator_keyring(key_index))?;
     let tip = BlockRef { height: state.height(), hash: state.tip_hash() };
     let reply = Message::Status { status: Status { finalized: tip, tip, tip_witness_rank: 0 }, expects_reply: false };
-    tokio::spawn(service);
-    tokio::spawn(async move {
+    tasks.spawn(service);
+    tasks.spawn(async move {
         loop {
             let message = network.next_direct_message().await;
             if let Ok(Message::Status { expects_reply: true, .. }) = Message::decode(&message.body) {

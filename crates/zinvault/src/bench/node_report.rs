@@ -74,7 +74,10 @@ impl Reorgs {
         let find_max_height = |select: fn(&[Sample]) -> Option<&Sample>| {
             list_series(nodes, period).filter_map(select).map(|sample| sample.tip_height).max().unwrap_or(0)
         };
-        let height_count = find_max_height(<[_]>::last).saturating_sub(find_max_height(<[_]>::first)).max(1) as f64;
+        // A reorg may replace a block from before the period.
+        let base_height =
+            heights.first().map_or(u64::MAX, |height| height.saturating_sub(1)).min(find_max_height(<[_]>::first));
+        let height_count = find_max_height(<[_]>::last).saturating_sub(base_height).max(1) as f64;
         let compute_fraction = |samples| sum_increases(samples, |sample| sample.reorged_block_count) / height_count;
         Self {
             reorged_height_fraction: round_figure(heights.len() as f64 / height_count),
