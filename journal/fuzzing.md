@@ -26,7 +26,7 @@ Measured on one core each of an overloaded 8-core machine, with overflow checks 
 | `verify` | 180 | 4,780,497 | 7,232 | 0 |
 | `ledger` | 240 | 2,463,973 | 7,733 | 0 |
 | `engine` | 360 | 105,904 | 13,073 | 0 |
-| `store`, after the last fix | 90 | 202,253 | 10,206 | 0 |
+| `store`, after the last fix | 300, on two cores | 773,559 | 10,798 | 0 |
 
 Earlier `store` runs found six defects, which are fixed. No peer could trigger them,
 and the last five need a forged checksum:
