@@ -2,27 +2,46 @@
 
 ## Problem
 
-One node, fed the traffic of 600 operators at 40,000 uploads a minute, may use half a core, 1 GiB and 20 Mbit/s.
+One node, fed the traffic of 600 operators at 40,000 uploads a minute, may use half a core, 1 GiB and 20 Mbit/s. The
+first release used 0.69 cores and 19.4 Mbit/s in `cargo bench -p zinvault --bench scale`, without audit answers.
 
-`cargo bench -p zinvault --bench scale` feeds a real, voting node from 5 neighbors that all send every message. The node
-holds no replicas, scheduled audits and candidates are left out, and byte counts exclude TCP/IP headers. All runs below
-were on 8 cores at a load average of 15 to 160, so the CPU figures are rough.
+## What the profiles said
 
-| build | blocks | cores | memory | Mbit/s in, out |
-| --- | --- | --- | --- | --- |
-| dev, each batch handed over on arrival | 44 | 0.82 | 459 MiB | 19.4, 14.5 |
-| the same, two more runs | 6 | 0.82, 0.90 | 270 MiB | 19.2, 14.7 |
-| release, each batch handed over on arrival | 6 | 0.64 | 279 MiB | 19.2, 14.6 |
-| dev, batches grouped for 25 ms | 6 | 0.56 | 281 MiB | 19.2, 13.7 |
+The guess was that signatures dominate, and the plan was to verify many batches in one multiscalar multiplication.
+Curve arithmetic took 12 to 16%, and the kernel a third, mostly in task switches. On a virtual machine each wake-up of
+an idle core is expensive, and the woken thread finds cold caches. So every change below removes wake-ups.
 
-The last two builds also have other changes to the ledger, so the gain of grouping is not isolated.
+## Changes
 
-## What we learned
+Measured on two 8-core machines, one run of six blocks on each, with 5,750 batches a block. Each row adds to the last.
 
-The guess was that signatures dominate, and the plan was to verify many batches in one multiscalar multiplication. A
-profile gave the curve arithmetic 12% and the kernel 34%, mostly task switches: each of 640 batches a second woke a
-verifier thread, the engine thread and the network task in turn. Grouping arrivals removes most of those wake-ups, for at
-most 25 ms on each gossip hop.
+| change | cores | Mbit/s out |
+| --- | --- | --- |
+| first release: batches are verified in groups 25 ms apart, but relayed one by one | 0.635, 0.618 | 14.7 |
+| votes are grouped too, groups are 50 ms apart, and a group's verdicts are reported together | 0.530, 0.545 | 14.7 |
+| the frames of one poll share a Noise message and a system call (Yamux flushes after each frame) | 0.526, 0.528 | 14.3 |
+| all connections run on one thread of their own | 0.393, 0.403 | 14.3 |
+| link-time optimization with one code generation unit (not kept) | 0.383, 0.375 | 14.3 |
 
-The engine and the disk have separate threads. With one, each sync before a vote would have stopped the relaying of all
-gossip; the mean was 14 ms on a small cluster (measured).
+The last two binaries also have unrelated changes to storage and sealing, which this benchmark hardly uses.
+
+The single thread was the surprise. On a runtime with several workers, a task that wakes another also wakes a second
+worker, which finds nothing to steal. Futex calls were 17% of the profile. The price is that one core does all of a
+node's transport encryption, which limits a repair to about 850 MB/s (calculated), twenty times what the deadline needs.
+
+Joining frames was expected to gain the most, and gained 2%: the benchmark's neighbors send each message on its own,
+so only the node's output is joined. Real neighbors relay in groups.
+
+Link-time optimization gains 5%, but its build took 9 minutes on a busy machine, against about 2.
+
+mimalloc was tried because the allocator led the profile. The benchmark used 0.480 cores with it and 0.472 without,
+and 349 MiB instead of 268. A gateway's memory rose from 197 to 463 MiB. It was removed.
+
+The engine and the disk have separate threads. With one, each sync before a vote would stop the relaying of all gossip.
+
+## The benchmark was out of date
+
+It gave each operator 40 batches a block, although the node had since been limited to 3. It now calls the node's own
+function, which gives 2,300 batches a block. It also lacked audit answers (1.25 MB a block) and candidates, and has
+them now. On that workload the first release uses 0.59 cores and 16.8 Mbit/s, so the bandwidth was not lowered by any
+change to the node.
