@@ -59,3 +59,13 @@ one. Seed 1 recorded its `setup` line too late, and was checked after moving tha
 - Every 410 comes from an overspent balance, and every 429 from the limit on pending uploads.
 - Unit tests show that each check fails on a bad history. The runner has not been tried on a deliberately broken binary.
 - Seed 3 drew both partitions in one pair, so its two-way partition lasted only until the next command.
+
+## A failure that came too late
+
+Seed 9437, with 14 operators at 1,200 uploads a minute, restarted all processes while an unfunded upload was pending. The
+gateway could not know whether it had sent the deal, so it withheld the 410 until any such deal had expired: 43 blocks,
+or 130 block intervals on an idle chain, against the runner's limit of 90. The limit stayed. The client now signs small
+deals for 20 blocks, although the ledger allows 40.
+
+A check with corrupted histories also showed that the runner accepted two receipts of one upload that name different
+blocks. It no longer does.

@@ -12,6 +12,7 @@ mod tracker;
 use std::sync::Arc;
 
 use zinvault_ledger::ids::{DealId, Height};
+use zinvault_ledger::parameters::Parameters;
 
 pub use content::{Content, FileDigest, FileHasher};
 pub use progress::{Progress, ProgressObserver};
@@ -35,6 +36,16 @@ const UNREACHABLE_HOLDERS_TIMEOUT_BLOCKS: u64 = 90;
 /// Returns how many blocks a recorded deal may wait for its final outcome before its holders are asked about it.
 fn get_save_deadline_blocks(confirmation_depth: u64) -> u64 {
     confirmation_depth + 1
+}
+
+/// Computes the lifetime of a deal that this client signs, in blocks.
+///
+/// A failure after an unanswered send is certain only once the deal has expired, and idle blocks are slow. So a file
+/// that needs no extra blocks for its transfer gets less than the ledger allows.
+fn compute_deal_lifetime(parameters: &Parameters, size: u64) -> u64 {
+    let max_lifetime = parameters.compute_deal_lifetime(size);
+    let short_lifetime = 2 * (parameters.confirmation_depth + 2 * RECORD_DEADLINE_BLOCKS);
+    if max_lifetime > parameters.deal_lifetime_blocks { max_lifetime } else { max_lifetime.min(short_lifetime) }
 }
 
 /// A file to store, and the account that pays.
@@ -127,7 +138,7 @@ impl Upload<'_> {
         let (client, request) = (self.client, self.request);
         let finalized_height = client.light_client.wait_for_status(|_| true).await.finalized_height;
         if request.is_resumed && self.live_expiry_height.is_none() {
-            let lifetime = client.network().parameters().compute_deal_lifetime(request.digest.size);
+            let lifetime = compute_deal_lifetime(client.network().parameters(), request.digest.size);
             self.live_expiry_height = Some(finalized_height + lifetime);
         }
         let search = client.lookup.find_deals(request.digest.file_id, Some(request.account.id)).await;

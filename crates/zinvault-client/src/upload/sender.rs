@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::ids::Height;
 
-use super::{Content, UploadRequest};
+use super::{Content, UploadRequest, compute_deal_lifetime};
 use crate::ClientError;
 use crate::chain::LightClient;
 use crate::lookup::MAX_LAG_BLOCKS;
@@ -74,7 +74,7 @@ impl Sender {
         };
         let network = &self.light_client.network;
         // The deal expires before the ledger can forget the id of a duplicate that the look-up did not cover.
-        let lifetime = network.parameters().compute_deal_lifetime(size);
+        let lifetime = compute_deal_lifetime(network.parameters(), size);
         let expiry_height = lookup_height.saturating_sub(MAX_LAG_BLOCKS) + lifetime;
         if self.light_client.get_finalized_height() + lifetime / 2 > expiry_height {
             let message = format!("the upload has been queued since height {lookup_height}");

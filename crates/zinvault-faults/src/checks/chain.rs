@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::History;
-use crate::history::Event;
+use crate::history::{Event, Receipt};
 
-/// All final or buried blocks, their parents and all receipts name one hash for each height.
+/// All final or buried blocks, their parents and all receipts name one hash for each height, and the receipts of one
+/// upload name one block.
 pub fn check_agreement(history: &History) -> Vec<String> {
     let (mut hashes, mut violations) = (BTreeMap::new(), Vec::new());
     let mut compare_hash = |height: u64, hash: &String, source: String| {
@@ -26,6 +27,13 @@ pub fn check_agreement(history: &History) -> Vec<String> {
                 compare_hash(receipt.block_height, &receipt.block_hash, format!("receipt {}", receipt.file_id))
             }
             _ => {}
+        }
+    }
+    let mut receipt_heights = BTreeMap::new();
+    for (_, Receipt { file_id, account_id, block_height, .. }) in history.receipts.values().flatten() {
+        let first_height = *receipt_heights.entry((file_id, account_id)).or_insert(block_height);
+        if first_height != block_height {
+            violations.push(format!("receipts of file {file_id} name heights {first_height} and {block_height}"));
         }
     }
     violations

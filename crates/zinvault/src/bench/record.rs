@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 use zinvault_ledger::Hash;
 
 use super::read::try_read_file;
@@ -86,9 +85,6 @@ async fn check_entry(run: &Arc<Run>, entry: Entry) -> Result<()> {
     ensure!(found == expected, "the receipt of file {file_id} names block {found}, but named {expected} before");
     run.statistics.lock().record_receipt(&receipt)?;
     drop(receipt);
-    while !try_read_file(run, file_id).await? {
-        ensure!(Instant::now() < deadline, "saved file {file_id} is not readable before the timeout");
-        sleep(run.cluster.block_interval()).await;
-    }
+    ensure!(try_read_file(run, file_id).await?, "saved file {file_id} is not readable");
     Ok(())
 }
