@@ -35,8 +35,32 @@ used 2% of the nodes' CPU time, the engine threads 11% and the async runtime 84%
 The first run with 20 operators killed kept its data in memory, and the kernel ended the gateway and the generator for
 lack of it, at 80,292 of 80,558 receipts. The run was repeated on disk.
 
-## Open question
+Those 200 nodes used 23 cores, so [1,000 nodes](thousand-nodes.md) needed several machines.
 
-Do 1,000 real nodes with 600 voters behave as the simulator says? It gives a receipt p50 of 87 s and a p99 of 104 s;
-200 real nodes over the same delays gave 82 s and 94 s in a much shorter run. Those 200 used 23 cores, so the answer
-needs several machines, and a tool that places one network on them. That tool does not exist yet.
+## Against the baseline at 200,000 a minute
+
+Three alternating runs of 120 s for each side, on 32 cores without AVX-512, with refused uploads not sent again
+(measured). The later commit is 6043de5, which has all changes of [the node's threads](node-threads.md).
+
+| | baseline | later |
+| --- | --- | --- |
+| receipts, of 400,000 offered | 257,600; 234,200; 237,400 | 255,400; 248,500; 223,000 |
+| receipt p50 | 100; 102; 98 s | 89; 92; 95 s |
+| receipt p99 | 154; 158; 170 s | 190; 176; 177 s |
+| read p99 | 3.3; 3.7; 1.1 s | 0.4; 0.2; 1.0 s |
+| mean block interval | 11.1; 10.7; 10.7 s | 10.2; 10.4; 10.4 s |
+| CPU time of the machine | 3,888; 4,147; 3,607 s | 3,779; 3,673; 3,483 s |
+
+Each side ran its own load generator, and the later one times reads on separate threads.
+
+Throughput did not change: at high rates batches are full, so the cost of a message hardly matters. This processor seals
+about 19 MB/s a core, so the offered rate needs 17 cores for sealing alone. The tail of the accepted uploads got worse.
+A likely cause is that an upload which operators refuse backs off for up to a block, while newer ones try at once.
+Holding a send permit during the back-off would keep the order, but would let one throttled account occupy all permits,
+so it was not built.
+
+## Overload
+
+The first overload run showed no refusals and 420,000 timeouts. On a saturated machine the gateway took about a second to
+accept an upload, so the generator's 1,024 connections offered only a third of the planned rate, and the rest expired
+unsent. With 12,000 connections the generator ran out of file descriptors. 4,000 work.

@@ -35,7 +35,7 @@ The usual advice is a mesh of 6 without flood publishing. Zinvault uses a mesh o
 - The cost is a burst at the author: a peak block of 200 KB to 300 peers is 60 MB (calculated).
 
 Bandwidth is dominated by batches of a single deal, whose three acknowledgements outweigh the deal: 6,667 deals came in
-about 5,750 batches. Fewer batches a block in large networks would be the largest saving. It was not tried.
+about 5,750 batches. Operators of a large network now send three batches a block; see node-threads.md.
 
 ## Link faults
 

@@ -42,3 +42,5 @@ at one round. A node's one connection thread limits it to about 850 MB/s (calcul
 Four requests in flight also limit a repair to about 400 MB/s if a response takes 10 ms (calculated). The window is now 16
 while responses take under 100 ms, which cannot cause timeouts on a slow link. The benchmark now also caches the holders'
 pack. The table above precedes both changes.
+
+With them, and with spare cores for the holders, a repair reaches 628 MB/s and 6.6x (measured).
