@@ -129,7 +129,7 @@ impl Client {
         node: &Node,
         request: &R,
     ) -> Result<R::Response, CallError> {
-        let response = tokio::time::timeout(3 * self.network().block_interval(), node.send_request(request));
+        let response = tokio::time::timeout(3 * self.network().time_unit(), node.send_request(request));
         response.await.map_err(|_| CallError::Timeout)?
     }
 }

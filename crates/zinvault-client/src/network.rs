@@ -67,8 +67,8 @@ impl Network {
     }
 
     /// Returns the mean time between blocks while there is work.
-    pub fn block_interval(&self) -> Duration {
-        Duration::from_millis(self.parameters.block_interval_ms())
+    pub fn time_unit(&self) -> Duration {
+        Duration::from_millis(self.parameters.time_unit_ms())
     }
 
     /// Computes the price of a deal for a file of `size` bytes. It is never zero.

@@ -245,6 +245,11 @@ impl Parameters {
         self.min_delay_ms + self.lottery_mean_ms
     }
 
+    /// Returns the unit of local timers and timeouts: 10 s in production.
+    pub fn time_unit_ms(&self) -> u64 {
+        self.block_interval_ms()
+    }
+
     /// Converts a number of block intervals to milliseconds.
     pub fn intervals_to_ms(&self, interval_count: u64) -> u64 {
         interval_count * self.block_interval_ms()

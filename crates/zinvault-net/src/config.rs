@@ -1,4 +1,4 @@
-//! Settings of the network layer, and the timeouts that follow from the block interval.
+//! Settings of the network layer, and the timeouts that follow from the time unit.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub struct NetworkConfig {
     /// The gossip that this node receives and relays.
     pub topics: Vec<Topic>,
     /// The unit of every timeout.
-    pub block_interval: Duration,
+    pub time_unit: Duration,
     pub faults: Option<FaultConfig>,
 }
 
@@ -46,8 +46,8 @@ pub(crate) struct Timing {
 }
 
 impl Timing {
-    pub fn new(block_interval: Duration) -> Self {
-        let heartbeat_interval = (block_interval / 4).max(Duration::from_millis(500));
+    pub fn new(time_unit: Duration) -> Self {
+        let heartbeat_interval = (time_unit / 4).max(Duration::from_millis(500));
         Self {
             heartbeat_interval,
             unresponsive_timeout: heartbeat_interval * 3,

@@ -102,8 +102,8 @@ fn compute_message_id(message: &gossipsub::Message) -> MessageId {
 }
 
 /// Builds gossipsub, subscribed to `topics`. journal/network.md explains the values.
-pub(crate) fn build_gossip(topics: &[Topic], block_interval: Duration) -> gossipsub::Behaviour {
-    let heartbeat_interval = (block_interval / 10).max(Duration::from_millis(250));
+pub(crate) fn build_gossip(topics: &[Topic], time_unit: Duration) -> gossipsub::Behaviour {
+    let heartbeat_interval = (time_unit / 10).max(Duration::from_millis(250));
     let config = gossipsub::ConfigBuilder::default()
         // Payloads carry their own signatures.
         .validation_mode(gossipsub::ValidationMode::Anonymous)

@@ -123,7 +123,7 @@ impl Network {
         let listen_address =
             std::net::TcpListener::bind(address).and_then(|listener| listener.local_addr()).map_err(to_error)?;
         config.listen_address = listen_address;
-        let (local_key, timing) = (keyring.transport_public_key(), Timing::new(config.block_interval));
+        let (local_key, timing) = (keyring.transport_public_key(), Timing::new(config.time_unit));
         let shared = Arc::new(Shared {
             timing,
             links: RwLock::default(),

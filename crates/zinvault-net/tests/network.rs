@@ -29,7 +29,7 @@ fn make_config() -> NetworkConfig {
         bootstrap_addresses: Vec::new(),
         max_connection_count: 64,
         topics: Topic::ALL.into(),
-        block_interval: Duration::from_secs(1),
+        time_unit: Duration::from_secs(1),
         faults: None,
     }
 }

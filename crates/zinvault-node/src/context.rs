@@ -52,8 +52,8 @@ impl NodeContext {
     }
 
     /// Returns the mean time between blocks, which is the unit of the services' timeouts.
-    pub fn block_interval(&self) -> Duration {
-        Duration::from_millis(self.parameters().block_interval_ms())
+    pub fn time_unit(&self) -> Duration {
+        Duration::from_millis(self.parameters().time_unit_ms())
     }
 
     /// Returns the current view, or the 503 error of a node that is catching up.

@@ -122,7 +122,7 @@ pub(crate) fn build_network_config(config: &NodeConfig, genesis: &Genesis, netwo
             .into_iter()
             .filter(|&topic| topic != Topic::Votes || config.role == Role::Operator)
             .collect(),
-        block_interval: Duration::from_millis(genesis.parameters.block_interval_ms()),
+        time_unit: Duration::from_millis(genesis.parameters.time_unit_ms()),
         faults: config.devnet.clone(),
     }
 }

@@ -104,7 +104,7 @@ impl LightClient {
     /// Advances the checkpoint to at least `finalized_height`, which `node` claims to have.
     pub(super) async fn fetch_finality(&self, node: &Node, finalized_height: Height) -> Result<(), CallError> {
         // The timeout keeps a frozen node, which holds the lock, from delaying the others.
-        let _guard = tokio::time::timeout(self.network.block_interval() / 10, self.finality_fetch_lock.lock()).await;
+        let _guard = tokio::time::timeout(self.network.time_unit() / 10, self.finality_fetch_lock.lock()).await;
         if self.get_finalized_height() < finalized_height {
             self.verify_anchor(node, &node.send_request(&FinalityRequest { set_id: None }).await?).await?;
         }

@@ -55,7 +55,7 @@ impl Poller {
                 node.record_error(&error);
             }
             self.reports.lock()[self.index] = None;
-            tokio::time::sleep(self.light_client.network.block_interval() / 20).await;
+            tokio::time::sleep(self.light_client.network.time_unit() / 20).await;
         }
     }
 
@@ -70,7 +70,7 @@ impl Poller {
 
     /// Returns when `node` fails, falls behind, reports nothing new or has been followed for long enough.
     async fn follow_node(&self, node: &Arc<Node>) -> Result<(), CallError> {
-        let wait = POLL_WAIT_BLOCK_COUNT * self.light_client.network.block_interval();
+        let wait = POLL_WAIT_BLOCK_COUNT * self.light_client.network.time_unit();
         let wait_ms = wait.as_millis().min(MAX_TIP_WAIT_MS.into()) as u32;
         let mut response = node.send_request(&TipRequest::default()).await?;
         for _ in 0..POLLS_PER_NODE {

@@ -78,7 +78,7 @@ impl LightClient {
                     light_client.save_data_directory().await;
                 }
                 let block_count = if is_refreshed { REFRESH_BLOCK_COUNT } else { 2 };
-                tokio::time::sleep(block_count * light_client.network.block_interval()).await;
+                tokio::time::sleep(block_count * light_client.network.time_unit()).await;
             }
         });
     }

@@ -113,10 +113,10 @@ impl LightClient {
         self.fetch_state(request, verify_proof).await
     }
 
-    /// Updates the directory, at most once per block interval. An operator is changed or removed only by a proof.
+    /// Updates the directory, at most once per time unit. An operator is changed or removed only by a proof.
     pub async fn refresh_directory(&self) -> Result<(), ClientError> {
         let mut fetch_time = self.directory_fetch_time.lock().await;
-        if fetch_time.is_some_and(|time| time.elapsed() < self.network.block_interval()) {
+        if fetch_time.is_some_and(|time| time.elapsed() < self.network.time_unit()) {
             return Ok(());
         }
         let known_urls = self.directory.get_operator_urls();

@@ -115,7 +115,7 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
         queries: batch.iter().map(|(item, _)| item.query).collect(),
     };
     let call_node = |node: Arc<Node>| async move {
-        let response = node.send_long_poll(request, light_client.network.block_interval()).await?;
+        let response = node.send_long_poll(request, light_client.network.time_unit()).await?;
         parse_response(&node, &request.queries, response)
     };
     let holders = light_client.resolve_operators(&operator_ids).await;

@@ -218,7 +218,7 @@ impl Upload<'_> {
         let confirmation_depth = network.confirmation_depth();
         let burial = self.client.light_client.wait_for_status(|status| receipt.is_buried(status, confirmation_depth));
         // The heights are one holder's claim, so the wait for them is bounded.
-        if tokio::time::timeout(2 * confirmation_depth as u32 * network.block_interval(), burial).await.is_err() {
+        if tokio::time::timeout(2 * confirmation_depth as u32 * network.time_unit(), burial).await.is_err() {
             return Err(ClientError::Unavailable(format!("block {} is not buried yet", receipt.seal_height())));
         }
         receipt.verify(&self.client.proofs).await
@@ -229,7 +229,7 @@ impl Upload<'_> {
         if self.retry_count == MAX_DOUBLINGS {
             self.client.report_delay(&error);
         }
-        let max_delay = self.client.network().block_interval() / (1 << (MAX_DOUBLINGS - self.retry_count));
+        let max_delay = self.client.network().time_unit() / (1 << (MAX_DOUBLINGS - self.retry_count));
         self.retry_count = (self.retry_count + 1).min(MAX_DOUBLINGS);
         tokio::time::sleep(max_delay.mul_f64(rand::random_range(0.5..1.0))).await;
         Step::LookUp

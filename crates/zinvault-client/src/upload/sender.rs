@@ -49,14 +49,14 @@ pub(crate) struct Sender {
 impl Sender {
     /// Creates a sender with no running transfers.
     pub fn new(light_client: Arc<LightClient>) -> Self {
-        let block_interval = light_client.network.block_interval();
+        let time_unit = light_client.network.time_unit();
         Self {
             light_client,
             small_file_permits: Semaphore::new(3072),
             medium_file_permits: Semaphore::new(32),
             large_file_permits: Semaphore::new(4),
-            small_file_delay: HedgeDelay::new(block_interval / 2, 8 * block_interval),
-            streamed_file_delay: HedgeDelay::new(block_interval, block_interval),
+            small_file_delay: HedgeDelay::new(time_unit / 2, 8 * time_unit),
+            streamed_file_delay: HedgeDelay::new(time_unit, time_unit),
         }
     }
 
@@ -85,7 +85,7 @@ impl Sender {
         let transfer = Transfer {
             deal: deal.sign(&network.id(), &request.account.keyring),
             content: &request.content,
-            stall_timeout: (3 * network.block_interval()).max(Duration::from_secs(8)),
+            stall_timeout: (3 * network.time_unit()).max(Duration::from_secs(8)),
             unrefused_count: AtomicUsize::new(0),
             content_error: Arc::default(),
         };

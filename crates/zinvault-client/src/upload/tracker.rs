@@ -42,7 +42,7 @@ impl Tracker {
         Registration { tracker: self, number }
     }
 
-    /// Updates the table after each change of the tip or the finalized height, and at least once per block interval.
+    /// Updates the table after each change of the tip or the finalized height, and at least once per time unit.
     pub async fn follow_events(self: Arc<Self>) {
         let first_status = self.light_client.wait_for_status(|_| true).await;
         let mut cursor = Cursor { height: first_status.finalized_height.max(1), parent_hash: None };
@@ -59,7 +59,7 @@ impl Tracker {
                 }
                 self.table.lock().update_deals(status.tip_height, status.finalized_height);
             }
-            let _ = tokio::time::timeout(self.light_client.network.block_interval(), receiver.changed()).await;
+            let _ = tokio::time::timeout(self.light_client.network.time_unit(), receiver.changed()).await;
         }
     }
 

@@ -59,9 +59,9 @@ impl MockNetwork {
     }
 
     async fn produce_blocks(self: Arc<Self>) {
-        let block_interval = Network::from(&self.genesis).block_interval();
+        let time_unit = Network::from(&self.genesis).time_unit();
         loop {
-            tokio::time::sleep(block_interval).await;
+            tokio::time::sleep(time_unit).await;
             self.chain.lock().add_block();
             self.block_signal.notify_waiters();
         }

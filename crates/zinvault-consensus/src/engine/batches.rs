@@ -124,7 +124,7 @@ impl<B: Backend> Engine<B> {
     }
 
     fn resend_local_batches(&mut self, batches: Vec<VerifiedBatch>) {
-        let interval_ms = self.timing.block_interval_ms + self.timing.round_trip_ms;
+        let interval_ms = self.timing.time_unit_ms + self.timing.round_trip_ms;
         let mut sent_bytes = 0;
         for batch in batches {
             if sent_bytes < MAX_RESEND_BYTES && self.pool.try_mark_sent(self.now_ms, &batch.hash(), interval_ms) {

@@ -268,7 +268,7 @@ impl<B: Backend> Engine<B> {
         let finalized_height = self.finalized_height();
         let tip_age_ms = self.now_ms.saturating_sub(self.tip_since_ms);
         let pause_reason = if self.tip.height == self.chain.tree.cap_height() {
-            (tip_age_ms >= self.timing.block_interval_ms).then_some(PauseReason::NoQuorum { finalized_height })
+            (tip_age_ms >= self.timing.time_unit_ms).then_some(PauseReason::NoQuorum { finalized_height })
         } else {
             (tip_age_ms >= 2 * self.timing.idle_interval_ms)
                 .then_some(PauseReason::NoBlocks { tip_height: self.tip.height })

@@ -4,7 +4,7 @@ use zinvault_ledger::parameters::Parameters;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Timing {
-    pub block_interval_ms: u64,
+    pub time_unit_ms: u64,
     pub idle_interval_ms: u64,
     pub witness_timeout_ms: u64,
     /// The time after which a small request counts as lost.
@@ -20,17 +20,17 @@ pub(super) struct Timing {
 
 impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
-        let (block_interval_ms, witness_timeout_ms) = (parameters.block_interval_ms(), parameters.witness_timeout_ms);
-        let round_trip_ms = (2 * parameters.delay_bound_ms).max(block_interval_ms.div_ceil(10));
+        let (time_unit_ms, witness_timeout_ms) = (parameters.time_unit_ms(), parameters.witness_timeout_ms);
+        let round_trip_ms = (2 * parameters.delay_bound_ms).max(time_unit_ms.div_ceil(10));
         Self {
-            block_interval_ms,
+            time_unit_ms,
             idle_interval_ms: parameters.idle_interval_ms(),
             witness_timeout_ms,
             round_trip_ms,
-            clock_tolerance_ms: block_interval_ms + round_trip_ms,
+            clock_tolerance_ms: time_unit_ms + round_trip_ms,
             reissue_interval_ms: 2 * witness_timeout_ms + round_trip_ms,
-            status_interval_ms: block_interval_ms.div_ceil(2),
-            download_timeout_ms: 2 * block_interval_ms.max(round_trip_ms),
+            status_interval_ms: time_unit_ms.div_ceil(2),
+            download_timeout_ms: 2 * time_unit_ms.max(round_trip_ms),
         }
     }
 }

@@ -84,7 +84,7 @@ impl Service {
         let behaviour = Behaviour {
             limits: connection_limits::Behaviour::new(limits),
             links: LinkBehaviour::new(shared.clone()),
-            gossip: build_gossip(&config.topics, config.block_interval),
+            gossip: build_gossip(&config.topics, config.time_unit),
         };
         let swarm_config =
             swarm::Config::with_tokio_executor().with_substream_upgrade_protocol_override(Version::V1Lazy);

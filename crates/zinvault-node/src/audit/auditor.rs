@@ -25,7 +25,7 @@ use crate::{NodeContext, run_blocking};
 const MAX_TASK_COUNT: usize = 1_024;
 /// The scans that read the disk at a time, and separately the answers to demands, which never wait behind a scan.
 const ANSWER_CONCURRENCY: usize = 2;
-/// Routine checks are spread over this many planning steps in each block interval.
+/// Routine checks are spread over this many planning steps in each time unit.
 const STEPS_PER_INTERVAL: u32 = 4;
 
 enum TaskResult {
@@ -74,7 +74,7 @@ impl Auditor {
     pub async fn run(mut self) -> anyhow::Result<()> {
         let start = tokio::time::Instant::now();
         let mut views = self.context.chain.subscribe();
-        let mut steps = tokio::time::interval(self.context.block_interval() / STEPS_PER_INTERVAL);
+        let mut steps = tokio::time::interval(self.context.time_unit() / STEPS_PER_INTERVAL);
         steps.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let needs_planning = tokio::select! {
@@ -117,7 +117,7 @@ impl Auditor {
             }
             let permits = if obligation.scan.is_some() { &self.scan_permits } else { &self.demand_permits }.clone();
             let (replicas, obligation) = (self.context.replicas.clone(), obligation.clone());
-            let retry_delay = self.context.block_interval();
+            let retry_delay = self.context.time_unit();
             self.tasks.push(Box::pin(async move {
                 let permit = permits.acquire().await;
                 let result = run_blocking(move || build_answer(&replicas, volume_id, &obligation)).await;

@@ -16,11 +16,11 @@ use crate::transfer::VolumeSource;
 
 /// The pace of routine scans. It covers 600 GB in 20 hours.
 const SCAN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
-/// The least number of block intervals that one pass over all volumes takes.
+/// The least number of time units that one pass over all volumes takes.
 const MIN_PASS_INTERVALS: u32 = 15;
 /// The volumes that are scanned or healed at a time.
 const MAX_ACTIVE_COUNT: usize = 4;
-/// The cap of the back-off after failed healing, in block intervals.
+/// The cap of the back-off after failed healing, in time units.
 const MAX_RETRY_INTERVALS: u32 = 8;
 /// The operators that are asked for an interim copy, besides the holders.
 const INTERIM_SOURCE_COUNT: usize = 4;
@@ -33,7 +33,7 @@ struct DamagedVolume {
 pub(super) async fn run_scrubber(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let damaged_gauge = context.metrics.register_gauge("damaged_volumes", "Own copies with damage that is not healed");
     let healed_counter = context.metrics.register_counter("healed_chunks", "Damaged chunks that were rewritten");
-    let interval = context.block_interval();
+    let interval = context.time_unit();
     let mut damaged = BTreeMap::<VolumeId, DamagedVolume>::new();
     let (mut active_ids, mut tasks) = (BTreeSet::new(), FuturesUnordered::new());
     let mut pass = ScanPass { remaining_ids: Vec::new(), spacing: interval, next_start: Instant::now() + interval };
@@ -103,7 +103,7 @@ impl ScanPass {
         if self.remaining_ids.is_empty() {
             self.remaining_ids = context.replicas.list_volumes();
             self.remaining_ids.shuffle(&mut rand::rng());
-            self.spacing = context.block_interval() * MIN_PASS_INTERVALS / (self.remaining_ids.len() as u32).max(1);
+            self.spacing = context.time_unit() * MIN_PASS_INTERVALS / (self.remaining_ids.len() as u32).max(1);
         }
         self.next_start = now + self.spacing;
         self.remaining_ids.pop()

@@ -25,7 +25,7 @@ const MAX_REQUEST_LENGTH: usize = 64;
 /// A response ends with the item that takes it past this length.
 const TARGET_RESPONSE_LENGTH: usize = 2 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// The failures after which the wait between requests reaches its cap of one block interval.
+/// The failures after which the wait between requests reaches its cap of one time unit.
 const MAX_BACKOFF_STEPS: u32 = 32;
 /// The stored headers that one blocking call checks.
 const SCAN_LENGTH: usize = 4096;
@@ -84,7 +84,7 @@ async fn fill_gaps(context: Arc<NodeContext>) -> Result<()> {
         let height = views.wait_for(|view| view.is_synced()).await?.finalized.block.height;
         if let Err(error) = fill_gaps_below(&context, height).await {
             tracing::warn!("cannot backfill the history below height {height}: {error:#}");
-            tokio::time::sleep(context.block_interval() * 6).await;
+            tokio::time::sleep(context.time_unit() * 6).await;
             continue;
         }
         let store = &context.chain_store;
@@ -160,7 +160,7 @@ async fn fetch_items<T: BorshDeserialize, R: Send + 'static>(
             Err(error) => tracing::debug!(?request, "cannot fetch the history: {error:#}"),
         }
         failure_count = failure_count.saturating_add(1);
-        tokio::time::sleep(context.block_interval() * failure_count.min(MAX_BACKOFF_STEPS) / MAX_BACKOFF_STEPS).await;
+        tokio::time::sleep(context.time_unit() * failure_count.min(MAX_BACKOFF_STEPS) / MAX_BACKOFF_STEPS).await;
     }
 }
 

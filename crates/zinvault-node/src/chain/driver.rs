@@ -19,7 +19,7 @@ use super::verifier::GossipedBatch;
 use crate::NodeContext;
 use crate::metrics::Histogram;
 
-/// How often in a block interval the engine learns of changes among the responsive peers.
+/// How often in a time unit the engine learns of changes among the responsive peers.
 const PEER_POLLS_PER_INTERVAL: u32 = 20;
 
 enum Input {
@@ -69,7 +69,7 @@ impl Driver {
     pub async fn run(mut self) -> anyhow::Result<()> {
         let context = self.context.clone();
         let network = &context.network;
-        let mut peer_timer = tokio::time::interval(context.block_interval() / PEER_POLLS_PER_INTERVAL);
+        let mut peer_timer = tokio::time::interval(context.time_unit() / PEER_POLLS_PER_INTERVAL);
         peer_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut vote_groups = std::pin::pin!(stream_groups(&context, Topic::Votes));
         loop {

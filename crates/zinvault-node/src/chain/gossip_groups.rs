@@ -17,7 +17,7 @@ const GROUPS_PER_BLOCK: u32 = 200;
 
 /// Streams the messages of `topic`. One that arrives after a pause, or behind a full group, does not wait.
 pub(super) fn stream_groups(context: &NodeContext, topic: Topic) -> impl Stream<Item = Vec<InboundMessage>> {
-    let (network, group_interval) = (&context.network, context.block_interval() / GROUPS_PER_BLOCK);
+    let (network, group_interval) = (&context.network, context.time_unit() / GROUPS_PER_BLOCK);
     stream::unfold(Instant::now(), move |start_time| async move {
         if start_time > Instant::now() {
             sleep_until(start_time).await;

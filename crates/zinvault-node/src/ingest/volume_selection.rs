@@ -64,7 +64,7 @@ struct Candidate {
 
 pub(super) struct VolumeSelector {
     operator_id: OperatorId,
-    block_interval: Duration,
+    time_unit: Duration,
     bulk_threshold: u64,
     tip_height: Height,
     /// The time until which a co-holder is not asked to acknowledge bulk (`true`) or other files.
@@ -77,7 +77,7 @@ impl VolumeSelector {
     pub fn new(operator_id: OperatorId, parameters: &Parameters) -> Self {
         Self {
             operator_id,
-            block_interval: Duration::from_millis(parameters.block_interval_ms()),
+            time_unit: Duration::from_millis(parameters.time_unit_ms()),
             bulk_threshold: get_bulk_threshold(parameters),
             tip_height: 0,
             backoff_deadlines: HashMap::new(),
@@ -96,7 +96,7 @@ impl VolumeSelector {
         if candidates.iter().all(|candidate| candidate.is_wrong_class)
             && self.redirect_times.len() < MAX_REDIRECTED_DEALS
         {
-            let redirect_duration = if is_bulk { 3 * self.block_interval } else { self.block_interval / 8 };
+            let redirect_duration = if is_bulk { 3 * self.time_unit } else { self.time_unit / 8 };
             if self.redirect_times.entry(deal.compute_id()).or_insert_with(Instant::now).elapsed() < redirect_duration {
                 let message = format!("other operators have the volumes for files of {} bytes", deal.size);
                 return Err(WireError::new(ErrorCode::NoWritableVolume, message));
@@ -139,7 +139,7 @@ impl VolumeSelector {
     pub fn record_failure(&mut self, co_holder_id: OperatorId, size: u64, is_busy: bool) {
         // A busy co-holder may have refused only one account, whose uploads must not exclude those of the others.
         if !is_busy {
-            let deadline = Instant::now() + self.block_interval;
+            let deadline = Instant::now() + self.time_unit;
             self.backoff_deadlines.insert((co_holder_id, size > self.bulk_threshold), deadline);
         }
     }
@@ -190,7 +190,7 @@ impl VolumeSelector {
             return;
         }
         self.backoff_deadlines.retain(|_, deadline| *deadline > Instant::now());
-        self.redirect_times.retain(|_, time| time.elapsed() < REDIRECT_MEMORY_INTERVALS * self.block_interval);
+        self.redirect_times.retain(|_, time| time.elapsed() < REDIRECT_MEMORY_INTERVALS * self.time_unit);
         self.bulk_loads.retain(|volume_id, load| {
             let Some(volume) = state.get_volume(*volume_id).filter(|volume| volume.is_open()) else { return false };
             if Arc::strong_count(&load.transfers) > 1 {

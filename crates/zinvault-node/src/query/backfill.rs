@@ -31,7 +31,7 @@ pub(super) async fn fill_gaps(context: Arc<NodeContext>) -> anyhow::Result<()> {
         if context.chain.get_view().is_synced() {
             fill_from_peers(&context, &indexed).await;
         }
-        tokio::time::sleep(context.block_interval()).await;
+        tokio::time::sleep(context.time_unit()).await;
     }
 }
 

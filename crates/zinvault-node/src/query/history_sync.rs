@@ -1,7 +1,7 @@
 //! Keeps each volume's history on all of its holders, so that it outlives pruning, outages and repairs.
 //!
 //! A holder merges the others' events into its own log at once when it starts or the holders change, and otherwise for
-//! one volume in each block interval. Every event is verified against the node's own headers.
+//! one volume in each time unit. Every event is verified against the node's own headers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ pub(super) async fn sync_histories(context: Arc<NodeContext>) -> anyhow::Result<
     let Some(operator_id) = context.operator_id else { return std::future::pending().await };
     let (mut synced_holders, mut last_volume_id) = (BTreeMap::new(), 0);
     loop {
-        tokio::time::sleep(context.block_interval()).await;
+        tokio::time::sleep(context.time_unit()).await;
         let Ok(view) = context.require_synced() else { continue };
         let state = &view.finalized.state;
         let holders: BTreeMap<VolumeId, Vec<OperatorId>> = (state.list_operator_volumes(&operator_id))

@@ -37,7 +37,7 @@ pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Re
             entry_count.set(context.catalog.index.count_entries() as i64);
         }
         // The timeout notices backfills and resets while the chain is stalled.
-        if let Ok(Err(_)) = tokio::time::timeout(context.block_interval() / 2, views.changed()).await {
+        if let Ok(Err(_)) = tokio::time::timeout(context.time_unit() / 2, views.changed()).await {
             return Ok(());
         }
     }
@@ -122,18 +122,18 @@ pub(super) async fn compact_periodically(context: Arc<NodeContext>) -> anyhow::R
     run_periodically(context, 1, |context| context.catalog.index.compact(|| context.shutdown.is_cancelled())).await
 }
 
-/// Runs `work` every `block_count` block intervals. After a failure, such as a full disk, it waits longer.
+/// Runs `work` every `block_count` time units. After a failure, such as a full disk, it waits longer.
 async fn run_periodically(
     context: Arc<NodeContext>,
     block_count: u32,
     work: fn(&NodeContext) -> StoreResult<()>,
 ) -> anyhow::Result<()> {
     loop {
-        tokio::time::sleep(context.block_interval() * block_count).await;
+        tokio::time::sleep(context.time_unit() * block_count).await;
         let shared = context.clone();
         if let Err(error) = run_blocking(move || work(&shared)).await {
             tracing::warn!(%error, "cannot write the file index");
-            tokio::time::sleep(context.block_interval() * FLUSH_INTERVAL_BLOCKS).await;
+            tokio::time::sleep(context.time_unit() * FLUSH_INTERVAL_BLOCKS).await;
         }
     }
 }

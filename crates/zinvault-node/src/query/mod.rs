@@ -74,11 +74,11 @@ impl QueryService {
         .await
     }
 
-    /// Waits up to one block interval for the indexer to reach `min_height` and the node's last final block.
+    /// Waits up to one time unit for the indexer to reach `min_height` and the node's last final block.
     async fn wait_for_index(&self, min_height: Height) -> Result<Arc<IndexedState>, WireError> {
         let height = min_height.max(self.context.require_synced()?.finalized.block.height);
         let indexed = wait_for_state(self.context.catalog.subscribe(), |indexed| indexed.state.height() >= height);
-        let indexed = tokio::time::timeout(self.context.block_interval(), indexed).await;
+        let indexed = tokio::time::timeout(self.context.time_unit(), indexed).await;
         indexed.map_err(|_| WireError::new(ErrorCode::Syncing, format!("final height {height} is not indexed yet")))
     }
 }

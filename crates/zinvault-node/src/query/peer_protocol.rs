@@ -52,7 +52,7 @@ pub(super) async fn send_request<T: BorshDeserialize>(
     peer: PublicKey,
     request: PeerRequest,
 ) -> Option<T> {
-    let timeout = TIMEOUT_INTERVALS * context.block_interval();
+    let timeout = TIMEOUT_INTERVALS * context.time_unit();
     let response = context.network.request(peer, Protocol::Index, codec::encode(&request), timeout).await;
     codec::decode(&response.ok()?, MAX_BODY_LENGTH).ok()
 }

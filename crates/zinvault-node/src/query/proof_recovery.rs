@@ -40,7 +40,7 @@ pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &Stat
             }
         }
     };
-    let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.block_interval(), try_peers).await;
+    let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.time_unit(), try_peers).await;
 }
 
 async fn copy_proofs(

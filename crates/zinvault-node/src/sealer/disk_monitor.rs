@@ -28,7 +28,7 @@ pub(super) async fn monitor_disk(sealer: Arc<Sealer>) -> anyhow::Result<()> {
             }
             Err(error) => tracing::warn!(%error, "cannot measure the free disk space"),
         }
-        tokio::time::sleep(sealer.context.block_interval() / 2).await;
+        tokio::time::sleep(sealer.context.time_unit() / 2).await;
     }
 }
 

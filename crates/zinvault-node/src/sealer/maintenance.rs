@@ -42,7 +42,7 @@ pub(super) async fn run_maintenance(sealer: Arc<Sealer>) -> anyhow::Result<()> {
     let staged_gauge = context.metrics.register_gauge("staged_bytes", "Plaintext that waits for its final seal");
     let mut maintenance = Maintenance::default();
     loop {
-        tokio::time::sleep(sealer.context.block_interval()).await;
+        tokio::time::sleep(sealer.context.time_unit()).await;
         let Ok(view) = context.require_synced() else { continue };
         let proof_gaps;
         (maintenance, proof_gaps) = {

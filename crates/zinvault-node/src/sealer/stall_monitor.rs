@@ -53,9 +53,9 @@ impl StallMonitor {
         self.finished_prefixes.insert(task.volume_id, task.target);
     }
 
-    /// Returns the unfinished interim tasks once per block interval. The first call of a stall only dials operators.
+    /// Returns the unfinished interim tasks once per time unit. The first call of a stall only dials operators.
     pub fn poll_interim_tasks(&mut self, state: &State) -> Option<Vec<CopyTask>> {
-        if self.probe_time.is_some_and(|time| time.elapsed() < self.sealer.context.block_interval()) {
+        if self.probe_time.is_some_and(|time| time.elapsed() < self.sealer.context.time_unit()) {
             return None;
         }
         let own_id = &self.sealer.operator_id;

@@ -23,7 +23,7 @@ fn start_network(seed_byte: u8) -> Network {
         advertise_address: None,
         bootstrap_addresses: Vec::new(),
         max_connection_count: 8,
-        block_interval: Duration::from_secs(10),
+        time_unit: Duration::from_secs(10),
         faults: None,
     };
     let (network, service) = Network::start(config, &Keyring::from_seed(&[seed_byte; 32])).unwrap();

@@ -166,7 +166,7 @@ impl Generator {
     /// Spreads uploads evenly over operators and time, which gives the most batches.
     pub fn sign_deals(&mut self, deal_count: usize) -> Vec<VerifiedBatch> {
         let batch_slot_count =
-            self.chain.genesis.parameters.block_interval_ms() / compute_batch_interval_ms(&self.chain.state);
+            self.chain.genesis.parameters.time_unit_ms() / compute_batch_interval_ms(&self.chain.state);
         let mut deals_by_batch = BTreeMap::<_, Vec<_>>::new();
         for _ in 0..deal_count {
             let batch_key = (self.rng.random_range(0..batch_slot_count), self.rng.random_range(0..OPERATOR_COUNT));

@@ -27,7 +27,7 @@ pub fn start_voter(
         bootstrap_addresses: Vec::new(),
         max_connection_count: 16,
         topics: Vec::new(),
-        block_interval: Duration::from_millis(state.parameters().block_interval_ms()),
+        time_unit: Duration::from_millis(state.parameters().time_unit_ms()),
         faults,
     };
     drop(listener);

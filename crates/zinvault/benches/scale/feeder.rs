@@ -23,7 +23,7 @@ pub const NEIGHBOR_COUNT: usize = 5;
 /// link carries every message in both directions, which is the worst case.
 const DUPLICATE_DELAY: Duration = Duration::from_millis(LINK_DELAY_MS / 2);
 
-/// A message and its offset in the block interval.
+/// A message and its offset in the time unit.
 pub type ScheduledMessage = (Duration, Topic, Vec<u8>);
 
 /// Schedules one interval: the votes for the tip, audit answers, the batches of its child, and that child.
@@ -79,7 +79,7 @@ pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Net
         bootstrap_addresses: vec![config.p2p.listen.to_string()],
         max_connection_count: 8,
         topics: Topic::ALL.into(),
-        block_interval: BLOCK_INTERVAL,
+        time_unit: BLOCK_INTERVAL,
         faults: config.devnet.clone(),
     };
     let start_neighbor = |index| {

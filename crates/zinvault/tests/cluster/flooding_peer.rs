@@ -156,7 +156,7 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
             bootstrap_addresses: vec![format!("127.0.0.1:{}", node.p2p_port)],
             max_connection_count: 8,
             topics: Vec::new(),
-            block_interval: devnet.get_intervals(1),
+            time_unit: devnet.get_intervals(1),
             // A devnet's connections start with the header of its fault injection.
             faults: NodeConfig::read_file(&node.config).unwrap().devnet,
         };

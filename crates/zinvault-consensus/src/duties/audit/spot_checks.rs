@@ -18,11 +18,11 @@ use zinvault_ledger::volume::{Replica, ReplicaStatus, Volume};
 const ROUTINE_SAMPLE_COUNT: u64 = 2;
 /// The samples among the chunks that a new record adds. A demand can name all samples of the check.
 const NEW_CHUNK_SAMPLE_COUNT: u64 = MAX_DEMAND_POSITIONS as u64 - ROUTINE_SAMPLE_COUNT;
-/// The block intervals between the routine checks of one co-holder's copy.
+/// The time units between the routine checks of one co-holder's copy.
 const ROUTINE_PERIOD_INTERVALS: u64 = 6;
 /// The period grows so that routine checks are at least this far apart on average.
 const MIN_ROUTINE_SPACING_MS: u64 = 50;
-/// The block intervals between checks of a random operator. They find a volume whose holders have all died.
+/// The time units between checks of a random operator. They find a volume whose holders have all died.
 const OUTSIDE_PERIOD_INTERVALS: u64 = 3;
 /// The consecutive failures of one copy that other operators' demands may excuse. An accomplice could otherwise keep
 /// a demand open to shield the holder.
@@ -57,7 +57,7 @@ impl SpotCheck {
             // The second block after the record is at least two minimum delays away. The demand needs the other one.
             SpotCheckKind::NewRecord => parameters.min_delay_ms,
             // This leaves time for a dial, which takes three round trips.
-            SpotCheckKind::Routine => parameters.block_interval_ms() + 8 * parameters.delay_bound_ms,
+            SpotCheckKind::Routine => parameters.time_unit_ms() + 8 * parameters.delay_bound_ms,
         }
     }
 
@@ -97,7 +97,7 @@ impl SpotCheckPlanner {
         }
     }
 
-    /// Returns the checks that are due. Call it with the tip's state at every new tip, and once a block interval.
+    /// Returns the checks that are due. Call it with the tip's state at every new tip, and once a time unit.
     pub fn plan_checks(&mut self, now_ms: u64, state: &State) -> Vec<SpotCheck> {
         let (own_id, parameters) = (self.operator_id, state.parameters());
         let period_ms =

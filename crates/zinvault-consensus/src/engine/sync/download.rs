@@ -63,10 +63,7 @@ impl<B: Backend> Engine<B> {
             }
             self.sync.download = None;
         }
-        if self
-            .sync
-            .last_idle_download_ms
-            .is_none_or(|idle_ms| self.poll_elapsed(idle_ms, self.timing.block_interval_ms))
+        if self.sync.last_idle_download_ms.is_none_or(|idle_ms| self.poll_elapsed(idle_ms, self.timing.time_unit_ms))
             && let Some((peer, request)) = self.plan_download()
         {
             let (claimed_height, stage) = (self.peers.by_id[&peer].claimed_height(), Stage::Requested(request));

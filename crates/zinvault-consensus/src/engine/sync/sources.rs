@@ -37,7 +37,7 @@ impl<B: Backend> Engine<B> {
         // A synced node is often briefly behind a peer, and then gossip closes the gap.
         let is_source = |peer: &Peer| {
             peer.claimed_height() >= height
-                && (!is_synced || now_ms.abs_diff(peer.ahead_since_ms) >= timing.block_interval_ms)
+                && (!is_synced || now_ms.abs_diff(peer.ahead_since_ms) >= timing.time_unit_ms)
                 && peer.failure_ms.is_none_or(|failure_ms| now_ms.abs_diff(failure_ms) >= timing.download_timeout_ms)
         };
         let has_blocks = |peer: &Peer| is_source(peer) && peer.pruned_height != Some(height);

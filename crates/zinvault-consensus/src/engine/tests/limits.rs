@@ -85,7 +85,7 @@ fn equivocating_witness_does_not_block_the_download_of_a_final_block() {
     let built = build_delayed_block(&chain, 4);
     let (finalized, witness) = (get_block_ref(&built), witness_block(&chain, &built, 0));
     probe.deliver_message(&Message::Status { status: Status { finalized, ..Status::default() }, expects_reply: false });
-    probe.advance_to(probe.now_ms + 2 * chain.genesis.parameters.block_interval_ms());
+    probe.advance_to(probe.now_ms + 2 * chain.genesis.parameters.time_unit_ms());
     let stored = StoredBlock { block: Arc::new(built.block), witness, batches: Vec::new() };
     probe.deliver_message(&Message::Response {
         request: Request::FinalBlocks { height: 1, first_batch_index: 0 },

@@ -109,7 +109,7 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
     let batch = Batch::Deposit(signed);
     client.submit_batch(batch.clone()).await.with_context(|| format!("cannot submit deposit {sequence}"))?;
     for _ in 0..TIMEOUT_INTERVALS {
-        tokio::time::sleep(client.network().block_interval()).await;
+        tokio::time::sleep(client.network().time_unit()).await;
         if let Ok(Some(account)) = client.get_account_entry(account_id).await
             && account.last_deposit_sequence >= Some(sequence)
         {
@@ -119,5 +119,5 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
         // This is refused while a block that is not final yet holds the deposit.
         let _ = client.submit_batch(batch.clone()).await;
     }
-    bail!("deposit {sequence} is not final after {TIMEOUT_INTERVALS} block intervals; check that all earlier ones are")
+    bail!("deposit {sequence} is not final after {TIMEOUT_INTERVALS} time units; check that all earlier ones are")
 }

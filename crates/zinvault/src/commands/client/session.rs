@@ -68,7 +68,7 @@ pub struct PaymentArguments {
     /// Quote the exact price, and send and pay nothing.
     #[arg(long)]
     pub dry_run: bool,
-    /// How long a file may wait for its receipt, such as `30m`, plus 2 s per MB [default: 360 block intervals].
+    /// How long a file may wait for its receipt, such as `30m`, plus 2 s per MB [default: 360 time units].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
 }
@@ -76,6 +76,6 @@ pub struct PaymentArguments {
 impl PaymentArguments {
     /// Returns the timeout of a small file.
     pub fn get_timeout(&self, client: &Client) -> Duration {
-        self.timeout.unwrap_or(DEFAULT_TIMEOUT_BLOCK_COUNT * client.network().block_interval())
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT_BLOCK_COUNT * client.network().time_unit())
     }
 }
