@@ -4,7 +4,6 @@ mod action;
 mod backend;
 mod chain_block;
 mod config;
-pub mod duties;
 mod engine;
 pub mod finality;
 mod message;

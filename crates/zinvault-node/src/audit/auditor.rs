@@ -8,7 +8,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use zinvault_consensus::ChainView;
-use zinvault_consensus::duties::audit::{AuditOutbox, SpotCheck, SpotCheckKind, SpotCheckPlanner};
+use zinvault_holder::audit::{AuditOutbox, SpotCheck, SpotCheckKind, SpotCheckPlanner};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::obligation::ObligationId;

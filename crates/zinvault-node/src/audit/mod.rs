@@ -1,6 +1,6 @@
 //! Checks other operators' copies, answers for this operator's own, and keeps those intact.
 //!
-//! The decisions are in [`zinvault_consensus::duties::audit`]. This module supplies the network and the disk.
+//! The decisions are in [`zinvault_holder::audit`]. This module supplies the network and the disk.
 
 mod answers;
 mod auditor;

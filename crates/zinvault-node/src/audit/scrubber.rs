@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
-use zinvault_consensus::duties::interim;
+use zinvault_holder::interim;
 use zinvault_ledger::ids::VolumeId;
 
 use super::healing::{HealingSummary, heal_volume};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinvault_client::wire::ChunkProofRequest;
-use zinvault_consensus::duties::audit::SpotCheck;
+use zinvault_holder::audit::SpotCheck;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::crypto::PublicKey;

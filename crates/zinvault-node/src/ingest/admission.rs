@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zinvault_client::wire::WireError;
-use zinvault_consensus::duties::admission::{Capacity, ReservationTable};
+use zinvault_holder::admission::{Capacity, ReservationTable};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, OperatorId};
 use zinvault_seal::Hash;

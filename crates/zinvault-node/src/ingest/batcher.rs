@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout_at};
-use zinvault_consensus::duties::batching::compute_batch_interval_ms;
+use zinvault_holder::batching::compute_batch_interval_ms;
 
 use super::Ingest;
 use super::messages::MAX_REQUEST_DEALS;

@@ -1,7 +1,7 @@
 //! Maps local failures to the errors that an uploading client receives.
 
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_consensus::duties::admission::AdmissionError;
+use zinvault_holder::admission::AdmissionError;
 use zinvault_ledger::error::DealError;
 use zinvault_store::StoreError;
 use zinvault_store::staging::ContentMismatch;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_consensus::duties::admission::get_bulk_threshold;
+use zinvault_holder::admission::get_bulk_threshold;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, Height, OperatorId, VolumeId};
 use zinvault_ledger::operator::OperatorKeys;

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 use zinvault_consensus::ChainView;
-use zinvault_consensus::duties::sealing::{CopyKind, CopyTask, MAX_CONCURRENT_REPAIRS, RateEstimator, plan_copy_tasks};
+use zinvault_holder::sealing::{CopyKind, CopyTask, MAX_CONCURRENT_REPAIRS, RateEstimator, plan_copy_tasks};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinvault_consensus::duties::sealing::CopyTask;
+use zinvault_holder::sealing::CopyTask;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::DealId;
 use zinvault_seal::Hash;

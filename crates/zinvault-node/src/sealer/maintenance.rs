@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use zinvault_consensus::ChainView;
-use zinvault_consensus::duties::retention::{CopyRetention, compute_min_staged_expiry};
+use zinvault_holder::retention::{CopyRetention, compute_min_staged_expiry};
 use zinvault_ledger::ids::{DealId, Height, VolumeId};
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};

@@ -27,8 +27,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use zinvault_consensus::duties::interim;
-use zinvault_consensus::duties::sealing::get_sealing_window_ms;
+use zinvault_holder::interim;
+use zinvault_holder::sealing::get_sealing_window_ms;
 use zinvault_ledger::chunk_proof::derive_seal_key;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};

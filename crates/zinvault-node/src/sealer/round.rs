@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use zinvault_client::time::get_current_time_ms;
-use zinvault_consensus::duties::sealing::build_seal_record;
 use zinvault_consensus::{ChainView, LocalTicket};
+use zinvault_holder::sealing::build_seal_record;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::ids::VolumeId;

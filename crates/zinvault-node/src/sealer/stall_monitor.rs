@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zinvault_consensus::ChainView;
-use zinvault_consensus::duties::interim::{get_stall_timeout_ms, plan_interim_tasks};
-use zinvault_consensus::duties::sealing::CopyTask;
+use zinvault_holder::interim::{get_stall_timeout_ms, plan_interim_tasks};
+use zinvault_holder::sealing::CopyTask;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::state::State;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use tokio::sync::mpsc;
-use zinvault_consensus::duties::sealing::plan_copy_tasks;
 use zinvault_consensus::{ChainBlock, ChainPoint, ChainView};
+use zinvault_holder::sealing::plan_copy_tasks;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;

@@ -1,7 +1,7 @@
 //! An operator's answers to the ledger, and its spot checks of other holders.
 
 use rand::Rng;
-use zinvault_consensus::duties::audit::{SpotCheck, SpotCheckPlanner};
+use zinvault_holder::audit::{SpotCheck, SpotCheckPlanner};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::records::{AuditAnswer, OperatorAction, OperatorRecord};

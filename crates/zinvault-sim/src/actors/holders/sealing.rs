@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use zinvault_consensus::LocalTicket;
-use zinvault_consensus::duties::sealing::{build_seal_record, plan_copy_tasks};
+use zinvault_holder::sealing::{build_seal_record, plan_copy_tasks};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::codec::hash_value;

@@ -1,8 +1,8 @@
 //! Checks the sealing, interim and retention plans against a real ledger.
 
-use zinvault_consensus::duties::interim::{list_candidates, plan_interim_tasks};
-use zinvault_consensus::duties::retention::{CopyRetention, compute_min_staged_expiry};
-use zinvault_consensus::duties::sealing::{CopyKind, RateEstimator, build_seal_record, plan_copy_tasks};
+use zinvault_holder::interim::{list_candidates, plan_interim_tasks};
+use zinvault_holder::retention::{CopyRetention, compute_min_staged_expiry};
+use zinvault_holder::sealing::{CopyKind, RateEstimator, build_seal_record, plan_copy_tasks};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;

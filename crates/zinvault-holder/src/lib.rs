@@ -1,4 +1,4 @@
-//! What the ledger's state asks of one operator, as functions of that state.
+//! The decisions of a Zinvault holder, without I/O.
 
 pub mod admission;
 pub mod audit;
