@@ -10,6 +10,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::voters::{VoterSet, get_set_id};
 use zinvault_seal::Hash;
 
+use super::clock::Clock;
 use super::peers::VoterWeights;
 use super::tree::BlockTree;
 use crate::backend::Backend;
@@ -21,7 +22,7 @@ pub(super) struct Chain<B> {
     pub backend: B,
     pub tree: BlockTree,
     pub is_synced: bool,
-    pub now_ms: u64,
+    pub clock: Clock,
 }
 
 impl<B: Backend> Chain<B> {
@@ -81,7 +82,7 @@ impl<B: Backend> Chain<B> {
         let voters = root.state().child_voters().clone();
         Finality::new(
             config,
-            self.now_ms,
+            self.clock.now_ms,
             self,
             FinalityStart { finalized: root.block(), certificate, voters, mark, snapshot },
         )
@@ -94,7 +95,7 @@ impl<B: Backend> FinalityHost for Chain<B> {
     }
 
     fn find_best_descendant(&self, base: &BlockRef) -> BlockRef {
-        self.tree.choose_tip(self.now_ms, base).tip
+        self.tree.choose_tip(self.clock, base).tip
     }
 
     fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>> {
@@ -103,6 +104,10 @@ impl<B: Backend> FinalityHost for Chain<B> {
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
         self.find_voter_set(set_id).cloned()
+    }
+
+    fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {
+        self.clock.to_monotonic_ms(unix_ms)
     }
 
     fn is_synced(&self) -> bool {

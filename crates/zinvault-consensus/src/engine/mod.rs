@@ -2,6 +2,7 @@
 
 mod batches;
 mod chain;
+mod clock;
 mod finalize;
 mod import;
 mod peers;
@@ -58,8 +59,9 @@ struct ViewKey {
 
 /// One node's lottery, witnessing, fork choice, finality and sync.
 ///
-/// Every input takes `now_ms`, the node's clock in milliseconds since the Unix epoch. After an input, the host drains
-/// [`Engine::poll_action`], and then reads [`Engine::poll_view`] and [`Engine::poll_timeout`].
+/// Every input takes `now_ms`, a monotonic clock in milliseconds. The Unix time is that clock plus the offset of
+/// [`Engine::set_unix_offset`]. After an input, the host drains [`Engine::poll_action`], and then reads
+/// [`Engine::poll_view`] and [`Engine::poll_timeout`].
 pub struct Engine<B: Backend = RealBackend> {
     chain: Chain<B>,
     timing: Timing,
@@ -125,6 +127,12 @@ impl<B: Backend> Engine<B> {
             engine.remove_peer(peer);
             engine.wake_now();
         });
+    }
+
+    /// Sets the Unix time less the monotonic time, which is zero at the start. Call this when the Unix clock is stepped.
+    pub fn set_unix_offset(&mut self, offset_ms: i64) {
+        self.chain.clock.unix_offset_ms = offset_ms;
+        self.wake_now();
     }
 
     /// Call this at [`Engine::poll_timeout`]. An early call is harmless.
@@ -193,15 +201,11 @@ impl<B: Backend> Engine<B> {
     }
 
     fn handle_input<T>(&mut self, now_ms: u64, handle: impl FnOnce(&mut Self) -> T) -> T {
-        if now_ms < self.now_ms {
-            self.chain.tree.rewind_clock(now_ms);
-            self.wake_now();
-        }
-        self.now_ms = now_ms;
-        self.chain.now_ms = now_ms;
+        self.now_ms = now_ms.max(self.now_ms);
+        self.chain.clock.now_ms = self.now_ms;
         let result = handle(self);
         self.drain_finality_actions();
-        while self.wake_ms <= now_ms {
+        while self.wake_ms <= self.now_ms {
             self.advance();
         }
         result
@@ -235,9 +239,9 @@ impl<B: Backend> Engine<B> {
         time_ms <= self.now_ms
     }
 
-    /// Does [`Engine::poll_deadline`] for `duration_ms` after `start_ms`. A clock that was set back ends the wait.
+    /// Does [`Engine::poll_deadline`] for `duration_ms` after `start_ms`.
     fn poll_elapsed(&mut self, start_ms: u64, duration_ms: u64) -> bool {
-        self.now_ms < start_ms || self.poll_deadline(start_ms + duration_ms)
+        self.poll_deadline(start_ms + duration_ms)
     }
 
     fn send_message(&mut self, peer: PeerId, message: Message) {
@@ -255,7 +259,7 @@ impl<B: Backend> Engine<B> {
     fn update_tip(&mut self) {
         self.fork_choice_base = self.finality.get_fork_choice_base();
         let base = self.chain.tree.get(&self.fork_choice_base).map_or(self.finalized.block, TreeNode::block);
-        let choice = self.chain.tree.choose_tip(self.now_ms, &base);
+        let choice = self.chain.tree.choose_tip(self.chain.clock, &base);
         self.poll_deadline(choice.next_release_ms.unwrap_or(u64::MAX));
         if choice.tip != self.tip {
             self.tip = choice.tip;

@@ -30,6 +30,7 @@ pub(super) struct Production {
     parent: BlockRef,
     parent_witness: Option<WitnessProof>,
     producer: Voter,
+    /// A Unix time.
     due_ms: u64,
     last_issue_ms: Option<u64>,
 }
@@ -97,7 +98,8 @@ impl<B: Backend> Engine<B> {
 
     pub(super) fn produce_candidate(&mut self) {
         let Some(&Production { parent, due_ms, last_issue_ms, .. }) = self.production.as_ref() else { return };
-        if parent != self.tip || !self.can_extend_tip() || !self.poll_deadline(due_ms) {
+        if parent != self.tip || !self.can_extend_tip() || !self.poll_deadline(self.chain.clock.to_monotonic_ms(due_ms))
+        {
             return;
         }
         if last_issue_ms.is_some_and(|issue_ms| !self.poll_elapsed(issue_ms, self.timing.reissue_interval_ms)) {
@@ -128,7 +130,7 @@ impl<B: Backend> Engine<B> {
     fn find_deferral_end_ms(&self) -> Option<u64> {
         let rivals = self
             .list_candidates(self.tip)
-            .filter(|(_, pending)| pending.is_complete() && pending.timestamp_ms() <= self.now_ms);
+            .filter(|(_, pending)| pending.is_complete() && pending.timestamp_ms() <= self.chain.clock.get_unix_ms());
         let rival_count = rivals.count() as u64;
         (rival_count > 0).then_some(self.tip_node().first_candidate_ms? + rival_count * self.timing.witness_timeout_ms)
     }
@@ -137,7 +139,7 @@ impl<B: Backend> Engine<B> {
         let Production { ticket, parent_witness, producer, .. } = production;
         let template = BlockTemplate {
             parent_witness: *parent_witness,
-            timestamp_ms: self.now_ms,
+            timestamp_ms: self.chain.clock.get_unix_ms(),
             producer_id: producer.operator_id,
             ticket: ticket.proof.clone(),
         };

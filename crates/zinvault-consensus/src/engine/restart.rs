@@ -48,7 +48,7 @@ impl<B: Backend> Chain<B> {
         let witness: Option<WitnessProof> =
             own_rank.map(|(rank, keyring)| self.prove_witness(keyring, rank, &base.hash));
         let root = TreeNode::new(ChainPoint { state, ..root.point.clone() }, witness);
-        self.tree = BlockTree::new(self.now_ms, root, self.parameters());
+        self.tree = BlockTree::new(self.clock.now_ms, root, self.parameters());
         Ok(true)
     }
 }

@@ -15,6 +15,7 @@ use zinvault_seal::Hash;
 
 use super::Engine;
 use super::chain::Chain;
+use super::clock::Clock;
 use super::finalize::{build_finality_proof, push_recent_block};
 use super::peers::Peers;
 use super::pool::Pool;
@@ -96,7 +97,7 @@ impl<B: Backend> Engine<B> {
 
         let finalized = root.point.clone();
         let tree = BlockTree::new(now_ms, root, &config.genesis.parameters);
-        let mut chain = Chain { config, backend, tree, is_synced: false, now_ms };
+        let mut chain = Chain { config, backend, tree, is_synced: false, clock: Clock { now_ms, unix_offset_ms: 0 } };
         let is_restarted = chain.apply_restart()?;
         let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
@@ -166,7 +167,7 @@ impl<B: Backend> Chain<B> {
                     parent.has_signed_child |= header.height <= mark.witness_height;
                     parent.extendable_since_ms = Some(0);
                 }
-                self.tree.insert_node(self.now_ms, TreeNode::from_block(body, stored.witness));
+                self.tree.insert_node(self.clock.now_ms, TreeNode::from_block(body, stored.witness));
             }
         }
     }

@@ -10,6 +10,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
+use super::clock::Clock;
 use crate::chain_block::ChainBlock;
 use crate::storage::Snapshot;
 use crate::view::ChainPoint;
@@ -172,18 +173,10 @@ impl BlockTree {
         }
     }
 
-    /// Moves arrival times that lie ahead of `now_ms` back to it.
-    pub fn rewind_clock(&mut self, now_ms: u64) {
-        for node in self.nodes.values_mut() {
-            for time_ms in [&mut node.extendable_since_ms, &mut node.first_candidate_ms].into_iter().flatten() {
-                *time_ms = now_ms.min(*time_ms);
-            }
-        }
-    }
-
     /// Chooses the highest descendant of `base` that is not held back. The lower witness rank breaks a tie, then the
     /// lower challenge.
-    pub fn choose_tip(&self, now_ms: u64, base: &BlockRef) -> ForkChoice {
+    pub fn choose_tip(&self, clock: Clock, base: &BlockRef) -> ForkChoice {
+        let now_ms = clock.now_ms;
         let mut choice = ForkChoice { tip: *base, next_release_ms: None };
         let Some(mut best) = self.get(base) else { return choice };
         let get_priority =
@@ -194,7 +187,8 @@ impl BlockTree {
             let Some(header) = node.header() else { continue };
             let parent = get_parent_ref(header);
             let Some(&start_ms) = start_times_ms.get(&parent) else { continue };
-            let release_ms = self.compute_release_ms(start_ms, &self.nodes[&parent], header, node.witness_rank());
+            let release_ms =
+                self.compute_release_ms(clock, start_ms, &self.nodes[&parent], header, node.witness_rank());
             if release_ms > now_ms {
                 choice.next_release_ms = Some(release_ms.min(choice.next_release_ms.unwrap_or(u64::MAX)));
                 continue;
@@ -209,10 +203,10 @@ impl BlockTree {
 
     /// A block is held back for as long as honest witnesses of its rank would have waited here, and while its
     /// timestamp is ahead of the local clock. Skipping the parent's best witness counts as further ranks.
-    fn compute_release_ms(&self, start_ms: u64, parent: &TreeNode, header: &Header, rank: u16) -> u64 {
+    fn compute_release_ms(&self, clock: Clock, start_ms: u64, parent: &TreeNode, header: &Header, rank: u16) -> u64 {
         let skipped_rank_count =
             header.parent_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
         let wait_ms = (u64::from(rank) + u64::from(skipped_rank_count)) * self.witness_timeout_ms;
-        (start_ms + wait_ms).max(header.timestamp_ms.saturating_sub(self.witness_timeout_ms))
+        (start_ms + wait_ms).max(clock.to_monotonic_ms(header.timestamp_ms).saturating_sub(self.witness_timeout_ms))
     }
 }

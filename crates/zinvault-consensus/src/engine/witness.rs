@@ -74,7 +74,7 @@ impl<B: Backend> Engine<B> {
             });
             if is_reissued_early
                 || key.height <= self.tip.height
-                || self.now_ms.abs_diff(header.timestamp_ms) > self.timing.clock_tolerance_ms
+                || self.chain.clock.get_unix_ms().abs_diff(header.timestamp_ms) > self.timing.clock_tolerance_ms
                 || self.chain.tree.get(&key).is_some()
                 || self.invalid_hashes.contains(&key.hash)
             {
@@ -102,7 +102,7 @@ impl<B: Backend> Engine<B> {
             self.pending_blocks.remove(&displaced);
         }
         // A candidate counts only from its timestamp on, or sending it early would win the lottery.
-        let start_ms = self.now_ms.max(candidate.timestamp_ms());
+        let start_ms = self.now_ms.max(self.chain.clock.to_monotonic_ms(candidate.timestamp_ms()));
         if let Some(parent) = self.chain.tree.get_mut(&candidate.parent()) {
             parent.first_candidate_ms = Some(start_ms.min(parent.first_candidate_ms.unwrap_or(u64::MAX)));
         }
@@ -113,15 +113,18 @@ impl<B: Backend> Engine<B> {
     pub(super) fn witness_candidate(&mut self) {
         let Some((rank, keyring, sign_ms)) = self.poll_own_rank() else { return };
         let max_age_ms = self.timing.clock_tolerance_ms + self.timing.reissue_interval_ms;
+        let clock = self.chain.clock;
         let mut candidates: Vec<_> = (self.list_candidates(self.tip))
-            .filter(|(_, candidate)| !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= self.now_ms)
-            .map(|(key, candidate)| (candidate.timestamp_ms(), *key, candidate.is_complete()))
+            .filter(|(_, candidate)| {
+                !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= clock.get_unix_ms()
+            })
+            .map(|(key, candidate)| (clock.to_monotonic_ms(candidate.timestamp_ms()), *key, candidate.is_complete()))
             .collect();
         candidates.sort_unstable();
-        for (timestamp_ms, key, is_complete) in candidates {
+        for (due_ms, key, is_complete) in candidates {
             if !is_complete {
                 self.pull_block(&key);
-            } else if self.poll_deadline(sign_ms.max(timestamp_ms))
+            } else if self.poll_deadline(sign_ms.max(due_ms))
                 && let Some(body) = self.apply_pending_block(&key)
                 && !self.refuse_if_censoring(&body)
             {

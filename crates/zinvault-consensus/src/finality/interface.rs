@@ -22,6 +22,8 @@ pub trait FinalityHost {
     fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>>;
     /// Returns the voter set `set_id` if the last final block determines it.
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>>;
+    /// Converts the timestamp of a block to the clock of `now_ms`.
+    fn to_monotonic_ms(&self, unix_ms: u64) -> u64;
     /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
     fn is_synced(&self) -> bool;
     /// Signs with `key`, one of [`FinalityConfig::signing_keys`].

@@ -250,7 +250,8 @@ impl Protocol {
     fn resolve_certificates(&mut self, context: &mut Context) {
         while let Some(certification) = self.certificates.resolve_next(context, &mut self.ancestry) {
             self.timers.reset_retries();
-            self.guard.resume_after(&certification.certificate, certification.timestamp_ms);
+            self.guard
+                .resume_after(&certification.certificate, context.host.to_monotonic_ms(certification.timestamp_ms));
             if certification.certificate.set_id != self.certificates.voters().set_id {
                 self.start_session(context);
             } else if let Some(session) = &mut self.session {

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
-use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::{Delivery, Engine, Message, Verdict};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 
+use super::clock::EngineClock;
 use super::executor::{EngineOutput, get_topic};
 use super::gossip_groups::stream_groups;
 use super::handle::LocalInput;
@@ -35,6 +35,7 @@ enum Input {
 pub(super) struct Driver {
     context: Arc<NodeContext>,
     engine: Engine,
+    clock: EngineClock,
     local_inputs: mpsc::Receiver<LocalInput>,
     gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
     outputs: mpsc::Sender<EngineOutput>,
@@ -49,6 +50,7 @@ impl Driver {
     pub fn new(
         context: &Arc<NodeContext>,
         engine: Engine,
+        clock: EngineClock,
         local_inputs: mpsc::Receiver<LocalInput>,
         gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
         outputs: mpsc::Sender<EngineOutput>,
@@ -57,6 +59,7 @@ impl Driver {
         Self {
             context: context.clone(),
             engine,
+            clock,
             local_inputs,
             gossiped_batches,
             outputs,
@@ -81,8 +84,7 @@ impl Driver {
                 // The executor has stopped, and reports its own error.
                 return Ok(());
             }
-            // The peer timer ends each wait early, so a step of the wall clock costs no more than its period.
-            let timeout = Duration::from_millis(self.engine.poll_timeout().saturating_sub(get_current_time_ms()));
+            let timeout = Duration::from_millis(self.engine.poll_timeout().saturating_sub(self.clock.read_ms()));
             // Ready sources are chosen at random, so a flood on one of them cannot starve another.
             let input = tokio::select! {
                 () = context.shutdown.cancelled() => return Ok(()),
@@ -95,12 +97,15 @@ impl Driver {
                 () = tokio::time::sleep(timeout) => Input::Timeout,
             };
             let started_at = Instant::now();
-            self.handle_input(get_current_time_ms(), input);
+            self.handle_input(self.clock.read_ms(), input);
             self.input_seconds.observe(started_at.elapsed().as_secs_f64());
         }
     }
 
     fn handle_input(&mut self, now_ms: u64, input: Input) {
+        if let Some(offset_ms) = self.clock.poll_unix_offset() {
+            self.engine.set_unix_offset(offset_ms);
+        }
         match input {
             Input::Message(topic, message) => self.handle_message(now_ms, topic, message),
             Input::Votes(messages) => {

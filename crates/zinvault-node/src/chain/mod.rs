@@ -7,6 +7,7 @@
 //! The driver and the executor each have a thread, so that a slow disk does not delay the relaying of gossip.
 
 mod backfill;
+mod clock;
 mod driver;
 mod executor;
 mod gossip_groups;
@@ -22,7 +23,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::{mpsc, watch};
 use zinvault_client::key_file::read_key_file;
-use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::{Engine, EngineConfig, RealBackend, SigningMark, StoredChain};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
@@ -35,6 +35,7 @@ pub use zinvault_consensus::ChainView;
 use crate::NodeContext;
 use crate::config::{NodeConfig, Role};
 use crate::keys::open_signing_mark;
+use clock::EngineClock;
 use driver::Driver;
 use executor::Executor;
 use handle::LocalInput;
@@ -47,6 +48,7 @@ const CONFLICT_FILE_NAME: &str = "conflict-evidence";
 /// An engine that has its stored chain and does not run yet.
 pub(crate) struct RestoredChain {
     engine: Engine,
+    clock: EngineClock,
     mark_file: ValueFile<SigningMark>,
     local_inputs: mpsc::Receiver<LocalInput>,
 }
@@ -78,11 +80,12 @@ pub(crate) fn restore_chain(
     }
     engine_config.restarts.clone_from(&config.chain.restarts);
     engine_config.is_archive = config.storage.archive;
-    let engine = Engine::new(get_current_time_ms(), engine_config, RealBackend, stored_chain, mark)
+    let clock = EngineClock::start();
+    let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark)
         .with_context(|| format!("cannot restore the chain in {}", config.chain_directory().display()))?;
     let (inputs, local_inputs) = mpsc::channel(LOCAL_INPUT_QUEUE_LENGTH);
     let handle = ChainHandle { views: watch::Sender::new(engine.build_view()), inputs };
-    Ok((handle, RestoredChain { engine, mark_file, local_inputs }))
+    Ok((handle, RestoredChain { engine, clock, mark_file, local_inputs }))
 }
 
 impl RestoredChain {
@@ -92,7 +95,8 @@ impl RestoredChain {
             context.chain_store.set_latest_proof(proof);
         }
         let outputs = Executor::spawn(context, self.mark_file)?;
-        let driver = Driver::new(context, self.engine, self.local_inputs, verifier::spawn(context), outputs);
+        let driver =
+            Driver::new(context, self.engine, self.clock, self.local_inputs, verifier::spawn(context), outputs);
         let runtime = tokio::runtime::Handle::current();
         context.spawn_thread("chain-driver", move || runtime.block_on(driver.run()))?;
         context.spawn_service("peer-selection", peers::follow_ledger(context.clone()));

@@ -66,9 +66,9 @@ impl Node {
         }
     }
 
-    /// Returns the node's Unix time at the virtual time `now_ms`.
+    /// Returns the node's monotonic clock at the virtual time `now_ms`.
     pub fn read_clock_ms(&self, now_ms: u64) -> u64 {
-        (GENESIS_TIMESTAMP_MS + now_ms).saturating_add_signed(self.clock_offset_ms)
+        GENESIS_TIMESTAMP_MS + now_ms
     }
 
     /// Returns whether the process exists and is not paused.
@@ -117,11 +117,12 @@ impl World {
         };
         let stored_chain = self.shared_disk.as_ref().unwrap_or(&node.disk).chain_store().load_chain();
         let clock_ms = node.read_clock_ms(self.now_ms());
-        let engine = Engine::new(clock_ms, config, self.backend.clone(), stored_chain, node.mark.clone())
+        let mut engine = Engine::new(clock_ms, config, self.backend.clone(), stored_chain, node.mark.clone())
             .inspect_err(|error| {
                 self.report_violation(Property::Validity, format!("node {index} cannot start: {error}"))
             })
             .ok()?;
+        engine.set_unix_offset(self.nodes[index].clock_offset_ms);
         Some(Process {
             engine,
             view: None,
@@ -157,10 +158,13 @@ impl World {
         }
     }
 
-    /// Steps the clock of node `index` to `offset_ms` from the true time.
+    /// Steps the Unix clock of node `index` to `offset_ms` from the true time.
     pub fn set_clock_offset(&mut self, index: NodeIndex, offset_ms: i64) {
         if std::mem::replace(&mut self.nodes[index].clock_offset_ms, offset_ms) != offset_ms {
             tracing::info!("{} node {index} has a clock offset of {offset_ms} ms", self.format_time());
+            if let Some(process) = &mut self.nodes[index].process {
+                process.engine.set_unix_offset(offset_ms);
+            }
             self.mark_active(index);
         }
     }

@@ -112,3 +112,23 @@ fn all_operators_rotate_their_keys_and_a_new_node_follows_from_genesis() {
     network.start_nodes([OBSERVER]);
     network.wait_until_final(ALL_NODES, 52);
 }
+
+#[test]
+fn correcting_three_of_seven_clocks_just_after_the_sync_does_not_pause_finality() {
+    for offset_ms in [60_000, -60_000] {
+        let mut network = Network::start();
+        network.wait_until_final(ALL_NODES, 2);
+        let set_offsets = |network: &mut Network, offset_ms| {
+            for index in 0..3 {
+                network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms));
+            }
+        };
+        network.start_nodes(0..3);
+        set_offsets(&mut network, offset_ms);
+        network.wait_for_views(0..3, ChainView::is_synced);
+        set_offsets(&mut network, 0);
+        let (start_ms, tip_height) = (network.now_ms, network.get_view(3).tip.block.height);
+        network.wait_until_final(ALL_NODES, tip_height + 2);
+        assert!(network.now_ms - start_ms < 15_000, "two blocks took {} ms", network.now_ms - start_ms);
+    }
+}

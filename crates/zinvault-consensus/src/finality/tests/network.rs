@@ -71,6 +71,10 @@ impl FinalityHost for TestHost {
         self.get_voter_set_after(&handover).filter(|_| handover.height <= self.finalized.height + CONFIRMATION_DEPTH)
     }
 
+    fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {
+        unix_ms
+    }
+
     fn is_synced(&self) -> bool {
         true
     }
