@@ -1,5 +1,6 @@
 //! The errors of client operations.
 
+use zinvault_config::TrustFileError;
 use zinvault_ledger::ids::FileId;
 
 use crate::config::ConfigError;
@@ -48,4 +49,13 @@ pub enum SetupError {
     Checkpoint { path: std::path::PathBuf, cause: String },
     #[error("cannot create the HTTP client: {0}")]
     Http(reqwest::Error),
+}
+
+impl From<TrustFileError> for SetupError {
+    fn from(error: TrustFileError) -> Self {
+        match error {
+            TrustFileError::Genesis { path, cause } => Self::Genesis { path, cause },
+            TrustFileError::Checkpoint { path, cause } => Self::Checkpoint { path, cause },
+        }
+    }
 }

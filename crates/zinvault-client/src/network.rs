@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use zinvault_config::read_genesis;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{Credits, NetworkId};
 use zinvault_ledger::light::TrustedVoters;
@@ -13,13 +14,6 @@ use crate::SetupError;
 use crate::receipt::ReceiptVerifier;
 use crate::transport::OperatorUrls;
 use crate::wire::{ErrorCode, WireError};
-
-/// Reads and validates the genesis document at `path`.
-pub fn read_genesis(path: &Path) -> Result<Genesis, SetupError> {
-    let to_error = |cause: String| SetupError::Genesis { path: path.to_owned(), cause };
-    let json = zinvault_fs::read_text_file(path).map_err(|error| to_error(error.to_string()))?;
-    Genesis::from_json(&json).map_err(|error| to_error(error.to_string()))
-}
 
 /// What a client trusts without proof. Clones share it.
 #[derive(Debug, Clone)]

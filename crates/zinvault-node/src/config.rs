@@ -7,7 +7,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zinvault_client::config::{ConfigError, read_toml_file, resolve_paths};
+use zinvault_config::{ConfigError, read_toml_file, resolve_paths};
 use zinvault_consensus::Restart;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_net::faults::FaultConfig;

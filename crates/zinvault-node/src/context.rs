@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_consensus::ChainView;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
@@ -15,6 +14,7 @@ use zinvault_store::StoreError;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::ReplicaStore;
 use zinvault_store::staging::StagingStore;
+use zinvault_wire::{ErrorCode, WireError};
 
 use crate::chain::ChainHandle;
 use crate::config::NodeConfig;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use zinvault_client::key_file::generate_key_file;
+use zinvault_config::key_file::generate_key_file;
 use zinvault_consensus::SigningMark;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_store::StoreResult;

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use zinvault_client::key_file::read_key_file;
-use zinvault_client::wire::server::bind_listener;
+use zinvault_config::key_file::read_key_file;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::{Network, NetworkConfig, Topic};
@@ -16,6 +15,7 @@ use zinvault_store::chain::ChainStore;
 use zinvault_store::durable;
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
+use zinvault_wire::server::bind_listener;
 
 use crate::config::{NodeConfig, Role};
 use crate::http::server::serve_http;
@@ -34,7 +34,7 @@ pub struct Node {
 impl Node {
     /// Opens the stores and the sockets and starts every service. It blocks, and needs a Tokio runtime's context.
     pub fn start(config: NodeConfig) -> Result<Self> {
-        let genesis = Arc::new(zinvault_client::read_genesis(&config.genesis)?);
+        let genesis = Arc::new(zinvault_config::read_genesis(&config.genesis)?);
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
         durable::create_directory(&config.data_dir)?;

@@ -12,6 +12,7 @@ use super::LightClient;
 use crate::transport::{CallError, Node, OperatorUrls};
 use crate::wire::FinalityRequest;
 use crate::{ClientError, Network, SetupError};
+use zinvault_config::write_checkpoint;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.json";
@@ -22,18 +23,7 @@ const FIRST_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads a checkpoint file of `network`.
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<TrustedVoters, SetupError> {
-    let to_error = |cause: String| SetupError::Checkpoint { path: path.to_owned(), cause };
-    let content = zinvault_fs::read_text_file(path).map_err(|error| to_error(error.to_string()))?;
-    let checkpoint: TrustedVoters = serde_json::from_str(&content).map_err(|error| to_error(error.to_string()))?;
-    if checkpoint.network_id != network.id() {
-        return Err(to_error(format!("network_id is {}, expected {}", checkpoint.network_id, network.id())));
-    }
-    Ok(checkpoint)
-}
-
-/// Writes a checkpoint file atomically.
-pub fn write_checkpoint(path: &Path, checkpoint: &TrustedVoters) -> std::io::Result<()> {
-    replace_file(path, &serde_json::to_vec(checkpoint)?, DEFAULT_MODE)
+    Ok(zinvault_config::read_checkpoint(path, network.id())?)
 }
 
 impl LightClient {

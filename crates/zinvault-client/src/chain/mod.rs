@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zinvault_ledger::light::TrustedVoters;
 
-pub use checkpoint::{read_checkpoint, write_checkpoint};
+pub use checkpoint::read_checkpoint;
 pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
 pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateReader};

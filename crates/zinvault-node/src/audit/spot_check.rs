@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use zinvault_client::wire::ChunkProofRequest;
 use zinvault_holder::audit::SpotCheck;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
@@ -11,6 +10,7 @@ use zinvault_ledger::records::BadChunkReport;
 use zinvault_net::Protocol;
 use zinvault_seal::content::Subtree;
 use zinvault_store::replica::ReplicaStore;
+use zinvault_wire::ChunkProofRequest;
 
 use crate::transfer::{PeerError, Refusal, send_request};
 use crate::{NodeContext, run_blocking};

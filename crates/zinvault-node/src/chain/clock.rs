@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use zinvault_client::time::get_current_time_ms;
+use zinvault_wire::time::get_current_time_ms;
 
 /// A smaller change of the offset is rounding, or the time between the readings of the two clocks.
 const MIN_STEP_MS: u64 = 10;

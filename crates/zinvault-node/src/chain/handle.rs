@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_consensus::{ChainView, LocalTicket};
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::error::BatchError;
+use zinvault_wire::{ErrorCode, WireError};
 
 /// What a service hands to the engine.
 pub(super) enum LocalInput {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::{mpsc, watch};
-use zinvault_client::key_file::read_key_file;
+use zinvault_config::key_file::read_key_file;
 use zinvault_consensus::{Engine, EngineConfig, RealBackend, SigningMark, StoredChain};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
@@ -75,8 +75,8 @@ pub(crate) fn restore_chain(
     }
     let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
     if let Some(path) = &config.chain.checkpoint {
-        let network = zinvault_client::Network::from(&**genesis);
-        engine_config.checkpoint = Some(zinvault_client::read_checkpoint(path, &network)?);
+        let network_id = genesis.compute_network_id();
+        engine_config.checkpoint = Some(zinvault_config::read_checkpoint(path, network_id)?);
     }
     engine_config.restarts.clone_from(&config.chain.restarts);
     engine_config.is_archive = config.storage.archive;

@@ -8,7 +8,6 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_consensus::ChainView;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::block::{Block, TicketKind};
@@ -19,6 +18,7 @@ use zinvault_ledger::ids::{AccountId, FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_ledger::records::AccountAction;
 use zinvault_seal::Hash;
+use zinvault_wire::{ErrorCode, WireError};
 
 use crate::{NodeContext, report_store_error, run_blocking};
 

@@ -10,8 +10,8 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::Uri;
 use axum::routing::get;
-use zinvault_client::wire::server::RouterExt;
-use zinvault_client::wire::{ErrorCode, SubmitRequest, WireError};
+use zinvault_wire::server::RouterExt;
+use zinvault_wire::{ErrorCode, SubmitRequest, WireError};
 
 use crate::{NodeContext, run_blocking};
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zinvault_client::wire::WireError;
 use zinvault_holder::admission::{Capacity, ReservationTable};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, OperatorId};
 use zinvault_seal::Hash;
+use zinvault_wire::WireError;
 
 use super::errors::{convert_admission_error, convert_deal_error};
 use crate::NodeContext;

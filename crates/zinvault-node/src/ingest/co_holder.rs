@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
 use zinvault_ledger::error::DealError;
@@ -13,6 +12,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_net::{InboundRequest, MAX_BODY_LENGTH, Protocol};
 use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
+use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::admission::Reservation;

@@ -1,10 +1,10 @@
 //! Maps local failures to the errors that an uploading client receives.
 
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_holder::admission::AdmissionError;
 use zinvault_ledger::error::DealError;
 use zinvault_store::StoreError;
 use zinvault_store::staging::ContentMismatch;
+use zinvault_wire::{ErrorCode, WireError};
 
 pub(super) fn convert_deal_error(error: DealError) -> WireError {
     let code = match error {

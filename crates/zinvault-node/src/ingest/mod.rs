@@ -21,8 +21,8 @@ use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use zinvault_client::wire::{ErrorCode, UPLOAD_PATH, WireError};
 use zinvault_ledger::ids::OperatorId;
+use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
 use self::admission::Admission;
 use self::range_transfer::RangeActivity;

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
 use zinvault_net::{InboundRequest, Protocol, RequestError};
 use zinvault_seal::content::count_segments;
+use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::errors::{convert_content_mismatch, convert_store_error};

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::verify_signatures;
@@ -13,6 +12,7 @@ use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_net::Protocol;
 use zinvault_seal::Hash;
 use zinvault_store::staging::VerifiedSmallFile;
+use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::admission::Reservation;

@@ -9,14 +9,14 @@ use axum::http::HeaderMap;
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use zinvault_client::wire::server::Encoded;
-use zinvault_client::wire::{ErrorCode, UploadResponse, WireError, decode_deal_header};
 use zinvault_consensus::PauseReason;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::staging::{ContentMismatch, MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
+use zinvault_wire::server::Encoded;
+use zinvault_wire::{ErrorCode, UploadResponse, WireError, decode_deal_header};
 
 use super::errors::convert_content_mismatch;
 use super::range_transfer::stage_large_file;

@@ -9,7 +9,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_holder::admission::get_bulk_threshold;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, Height, OperatorId, VolumeId};
@@ -18,6 +17,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_net::Network;
+use zinvault_wire::{ErrorCode, WireError};
 
 /// One in this many open volumes takes bulk files.
 const BULK_VOLUME_DIVISOR: usize = 4;

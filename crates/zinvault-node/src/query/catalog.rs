@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::watch;
-use zinvault_client::wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{FileId, VolumeId};
@@ -17,6 +16,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::history::HistoryStore;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
+use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 
 /// A final state up to which the indexer has processed every block that the node has.
 #[derive(Debug)]

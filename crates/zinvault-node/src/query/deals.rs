@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zinvault_client::wire::{DealQuery, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::saved::SavedProof;
@@ -12,6 +11,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
+use zinvault_wire::{DealQuery, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
 
 use super::Catalog;
 

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use zinvault_client::wire::{
-    ActivityRequest, BlockActivity, BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent,
-};
 use zinvault_consensus::{ChainBlock, ChainView};
 use zinvault_ledger::ids::{AccountId, REPLICA_COUNT};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::volume::Volume;
+use zinvault_wire::{
+    ActivityRequest, BlockActivity, BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent,
+};
 
 pub(super) fn list_events(view: &ChainView, request: EventsRequest) -> Vec<BlockEvents> {
     let account_ids = request.account_ids.map(BTreeSet::from_iter);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use zinvault_client::wire::HISTORY_PAGE_LENGTH;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::history::{HistoryProof, OutcomePosition};
@@ -16,6 +15,7 @@ use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 use zinvault_store::StoreResult;
 use zinvault_store::history::{HistoryStore, VolumeHistory};
+use zinvault_wire::HISTORY_PAGE_LENGTH;
 
 use super::indexer::KeptVolumes;
 use super::messages::{HistorySyncRequest, PeerRequest};

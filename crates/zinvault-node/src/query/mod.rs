@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::Height;
+use zinvault_wire::{ErrorCode, WireError};
 
 pub use self::catalog::Catalog;
 use self::catalog::IndexedState;

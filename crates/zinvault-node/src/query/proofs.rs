@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zinvault_client::wire::{
-    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, WireError,
-};
 use zinvault_consensus::{ChainReader, ChainView};
 use zinvault_ledger::header::SignedHeader;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVoters};
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
+use zinvault_wire::{
+    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, WireError,
+};
 
 use crate::context::report_store_error;
 

@@ -1,14 +1,14 @@
-//! The HTTP handlers. `zinvault_client::wire` specifies each call.
+//! The HTTP handlers. `zinvault_wire` specifies each call.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use zinvault_client::wire::server::RouterExt;
-use zinvault_client::wire::*;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_store::StoreResult;
+use zinvault_wire::server::RouterExt;
+use zinvault_wire::*;
 
 use super::catalog::list_locations;
 use super::history_sync::take_page;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use zinvault_client::time::get_current_time_ms;
 use zinvault_consensus::{ChainView, LocalTicket};
 use zinvault_holder::sealing::build_seal_record;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
@@ -15,6 +14,7 @@ use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
 use zinvault_seal::Hash;
+use zinvault_wire::time::get_current_time_ms;
 
 use super::Sealer;
 use super::copy_job::Progress;

@@ -1,7 +1,6 @@
 //! A holder's answers while its index, copy or proofs lag behind the ledger.
 
 use tempfile::TempDir;
-use zinvault_client::wire::{DealQuery, DealsResponse, StoredDeal};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
@@ -12,6 +11,7 @@ use zinvault_seal::content::{SEGMENT_LENGTH, Subtree};
 use zinvault_seal::{Hash, hash_leaves, pad_to_chunks};
 use zinvault_store::replica::DEFAULT_CACHE_BYTES;
 use zinvault_store::replica::test_utils::{SealedFile, open_store};
+use zinvault_wire::{DealQuery, DealsResponse, StoredDeal};
 
 use crate::query::Catalog;
 use crate::query::catalog::list_locations;

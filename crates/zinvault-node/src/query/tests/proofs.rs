@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zinvault_client::wire::{ChainProofRequest, ErrorCode};
 use zinvault_consensus::{ChainBlock, ChainPoint, ChainView, StoreWrite};
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
 use zinvault_ledger::header::Header;
@@ -13,6 +12,7 @@ use zinvault_ledger::test_utils::TestChain;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
+use zinvault_wire::{ChainProofRequest, ErrorCode};
 
 use crate::query::proofs::{Prover, TrustPath};
 

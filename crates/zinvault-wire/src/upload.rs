@@ -10,7 +10,7 @@ use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 
-use super::{ErrorCode, WireError};
+use crate::{ErrorCode, WireError};
 
 /// The route of uploads.
 pub const UPLOAD_PATH: &str = "/rpc/v1/upload";

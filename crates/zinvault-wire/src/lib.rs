@@ -9,6 +9,7 @@
 //! A node that is catching up answers [`TipRequest`], and [`SegmentRequest`] for the files that it holds. It answers
 //! everything else with [`ErrorCode::Syncing`].
 
+mod blocking;
 mod chain;
 mod error;
 mod files;
@@ -16,10 +17,12 @@ mod history;
 pub mod server;
 mod state;
 mod submit;
+pub mod time;
 mod upload;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use blocking::run_blocking;
 pub use chain::*;
 pub use error::*;
 pub use files::*;

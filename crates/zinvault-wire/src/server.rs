@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use tokio::net::{TcpListener, TcpSocket};
 use zinvault_ledger::codec;
 
-use super::{ErrorBody, ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
+use crate::{ErrorBody, ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
 
 const LISTEN_BACKLOG: u32 = 8192;
 
