@@ -94,7 +94,7 @@ fn measure_block(chain: &mut TestChain, template: &BlockTemplate, deal_count: us
 
 fn main() {
     // The generated volumes have no bytes with which to answer scheduled audits.
-    let parameters = Parameters { audit_period_intervals: 1 << 24, ..Parameters::production() };
+    let parameters = Parameters { audit_period_ms: 1 << 38, ..Parameters::production() };
     let mut chain = TestChain::new(parameters, OPERATOR_COUNT, 9_000);
     let template = chain.draw_ticket(derive_operator_id(0), None).unwrap();
     let block = chain.build_block(template.clone(), Vec::new()).block;

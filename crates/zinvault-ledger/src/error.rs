@@ -5,6 +5,7 @@ use zinvault_seal::{ChunkProofError, Hash};
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId, Height, OperatorId, VolumeId};
 use crate::obligation::ObligationId;
+use crate::version::ProtocolVersion;
 
 /// Returns `$error` from the function unless `$condition` holds.
 macro_rules! ensure {
@@ -89,6 +90,8 @@ pub enum BatchError {
     Format(#[from] FormatError),
     #[error("the batch exceeds the block's limit on batches, bytes or deals")]
     BlockFull,
+    #[error("the network runs protocol version {version}, which has no record of this kind")]
+    WrongVersion { version: ProtocolVersion },
     #[error("account {account_id} has no balance: it has received no deposit")]
     UnknownAccount { account_id: AccountId },
     #[error("operator {operator_id} does not exist")]
@@ -144,6 +147,7 @@ impl BatchError {
             Self::Format(_) | Self::FraudNotProven { .. } => Rejection::NeverValid,
             Self::WrongNonce { found, expected } if found < expected => Rejection::Obsolete,
             Self::Stale
+            | Self::WrongVersion { .. }
             | Self::TooManyDemands { .. }
             | Self::KeyInUse { .. }
             | Self::NotOwner { .. }
@@ -205,6 +209,8 @@ pub enum BlockError {
     BadSignature,
     #[error("the block has no witness proof for its parent")]
     Unwitnessed,
+    #[error("the header's protocol_version is {found}, expected {expected}")]
+    WrongVersion { found: ProtocolVersion, expected: ProtocolVersion },
     #[error("the proof is not that of the witness of rank {rank} at height {height}")]
     BadWitness { rank: u16, height: Height },
     #[error("producer {producer_id} is not in the voter set with the header's key")]

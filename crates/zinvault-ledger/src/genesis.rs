@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use zinvault_seal::content::hash_content;
 
 use crate::batch::{check_distinct, check_length};
-use crate::codec::{FORMAT_VERSION, hash_value};
+use crate::codec::hash_value;
 use crate::crypto::PublicKey;
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::{FormatError, ensure};
@@ -14,6 +14,8 @@ use crate::light::TrustedVoters;
 use crate::operator::{OperatorKeys, OperatorProfile};
 use crate::outcome::AppendedDeals;
 use crate::parameters::{ParameterError, Parameters};
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
+use crate::version1;
 use crate::voters::{Voter, VoterSet};
 
 const MAX_FOUNDER_COUNT: usize = 4_096;
@@ -24,8 +26,8 @@ const MAX_FOUNDING_FILE_LENGTH: usize = 1 << 20;
 pub enum GenesisError {
     #[error("malformed genesis document: {0}")]
     Json(String),
-    #[error("genesis version is {found}, expected {FORMAT_VERSION}")]
-    UnsupportedVersion { found: u8 },
+    #[error("invalid genesis document: {0}")]
+    UnsupportedVersion(#[from] UnsupportedVersion),
     #[error(transparent)]
     Parameter(#[from] ParameterError),
     #[error("invalid genesis document: {0}")]
@@ -86,15 +88,15 @@ pub struct Treasury {
     pub threshold: u32,
 }
 
-/// Block 0.
+/// Block 0. Read and write it with [`Genesis::from_json`] and [`Genesis::to_json`], which know every version.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Genesis {
-    /// Must be [`FORMAT_VERSION`].
-    pub version: u8,
+pub struct Genesis<P = Parameters> {
+    /// The version at which the network starts.
+    pub version: ProtocolVersion,
     /// In milliseconds since the Unix epoch. The founding file's retention term starts here.
     pub timestamp_ms: u64,
-    pub parameters: Parameters,
+    pub parameters: P,
     pub founding_file: FoundingFile,
     pub treasury: Treasury,
     /// In registration order.
@@ -102,22 +104,54 @@ pub struct Genesis {
     pub accounts: Vec<GenesisAccount>,
 }
 
+impl<P> Genesis<P> {
+    fn replace_parameters<Q>(self, parameters: Q) -> Genesis<Q> {
+        let Self { version, timestamp_ms, founding_file, treasury, founders, accounts, .. } = self;
+        Genesis { version, timestamp_ms, parameters, founding_file, treasury, founders, accounts }
+    }
+}
+
+fn parse_json<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, GenesisError> {
+    serde_json::from_str(json).map_err(|error| GenesisError::Json(error.to_string()))
+}
+
 impl Genesis {
     /// Parses and validates a document.
     pub fn from_json(json: &str) -> Result<Self, GenesisError> {
-        let genesis: Self = serde_json::from_str(json).map_err(|error| GenesisError::Json(error.to_string()))?;
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: ProtocolVersion,
+        }
+
+        let genesis = match parse_json::<Versioned>(json)?.version {
+            1 => {
+                let genesis: Genesis<version1::Parameters> = parse_json(json)?;
+                let parameters = genesis.parameters.to_current();
+                genesis.replace_parameters(parameters)
+            }
+            PROTOCOL_VERSION => parse_json(json)?,
+            found => return Err(UnsupportedVersion { found }.into()),
+        };
         genesis.validate()?;
         Ok(genesis)
     }
 
     /// Formats the document. The network id does not depend on the formatting.
     pub fn to_json(&self) -> String {
-        serde_json::to_string_pretty(self).expect("the document has no maps and no fallible serializers")
+        let json = match self.to_version1() {
+            Some(genesis) => serde_json::to_string_pretty(&genesis),
+            None => serde_json::to_string_pretty(self),
+        };
+        json.expect("the document has no maps and no fallible serializers")
+    }
+
+    fn to_version1(&self) -> Option<Genesis<version1::Parameters>> {
+        self.parameters.version1.map(|parameters| self.clone().replace_parameters(parameters))
     }
 
     /// Checks everything that the state transition relies on.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        ensure!(self.version == FORMAT_VERSION, GenesisError::UnsupportedVersion { found: self.version });
+        ensure!(self.version == self.parameters.protocol_version(), UnsupportedVersion { found: self.version });
         self.parameters.validate()?;
 
         let FoundingFile { file_id: found, content } = &self.founding_file;
@@ -159,8 +193,9 @@ impl Genesis {
 
     /// Computes the network id. It hashes the whole document.
     pub fn compute_network_id(&self) -> NetworkId {
-        let rules = self.parameters.list_enabled_rules();
-        if rules.is_empty() { hash_value("genesis", self) } else { hash_value("genesis", &(self, rules)) }
+        let Some(genesis) = self.to_version1() else { return hash_value("genesis", self) };
+        let rules = genesis.parameters.list_enabled_rules();
+        if rules.is_empty() { hash_value("genesis", &genesis) } else { hash_value("genesis", &(genesis, rules)) }
     }
 
     /// Builds voter set 0.

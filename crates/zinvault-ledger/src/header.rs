@@ -1,11 +1,18 @@
 //! Block headers and the witness proofs that link them.
 
+use std::io::{Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest, VrfProof};
 use crate::ids::{Height, NetworkId, OperatorId};
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
+use crate::version1::encoding::Version1Encoding;
+
+/// Follows the version at the start of an encoded header. Version 1 starts with its height, which is never as large.
+const VERSION_MARKER: [u8; 7] = [0xFF; 7];
 
 /// A witness's VRF proof over a block hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -28,8 +35,11 @@ impl WitnessProof {
 }
 
 /// The header of a block at height 1 or above. Block 0 is the genesis document, and its hash is the network id.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, smart_default::SmartDefault)]
 pub struct Header {
+    /// The version whose rules the block follows.
+    #[default(PROTOCOL_VERSION)]
+    pub protocol_version: ProtocolVersion,
     pub height: Height,
     pub parent_hash: Hash,
     /// The proof that witnessed the parent. `None` only at height 1.
@@ -55,6 +65,31 @@ pub struct Header {
     pub next_voter_set_hash: Hash,
     /// The Merkle root over the hashes of the `height` earlier blocks, from the genesis hash on.
     pub history_root: Hash,
+}
+
+impl BorshSerialize for Header {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        if self.protocol_version == 1 {
+            return self.write_version1(writer);
+        }
+        (self.protocol_version, VERSION_MARKER).serialize(writer)?;
+        self.write_version1(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let start = <[u8; 8]>::deserialize_reader(reader)?;
+        let [protocol_version, marker @ ..] = start;
+        if marker != VERSION_MARKER {
+            return Self::read_version1(&mut start.as_slice().chain(reader));
+        }
+        if protocol_version != PROTOCOL_VERSION {
+            return Err(UnsupportedVersion { found: protocol_version }.into());
+        }
+        let shared_fields = Self::read_version1(reader)?;
+        Ok(Self { protocol_version, ..shared_fields })
+    }
 }
 
 impl Header {

@@ -26,6 +26,8 @@ pub mod state;
 #[cfg(feature = "test-utils")]
 pub mod test_utils;
 pub mod transition;
+pub mod version;
+pub mod version1;
 pub mod volume;
 pub mod voters;
 

@@ -174,7 +174,7 @@ impl Operator {
         now_ms: u64,
     ) -> Self {
         // The offset spreads the operators' audits over the period.
-        let period_ms = parameters.intervals_to_ms(parameters.audit_period_intervals);
+        let period_ms = parameters.audit_period_ms;
         let audit_offset_ms = RandomStream::new("audit-offset", &registration_index).draw_below(period_ms);
         Self {
             id: OperatorId::from_first_key(&keys.signing_key),

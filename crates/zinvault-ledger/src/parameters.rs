@@ -1,15 +1,23 @@
-//! The constants of one network, fixed in its genesis document.
+//! The parameters of one network. Its genesis document has their first values, and its state the current ones.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CHUNK_BYTES, Credits};
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+use crate::version1;
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 const DAY_MS: u64 = 86_400_000;
+const MAX_DURATION_MS: u64 = 365_000 * DAY_MS;
 /// The denominator of every `_ppm` parameter.
 pub const PARTS_PER_MILLION: u64 = 1_000_000;
+
+pub(crate) const EARLY_REPAIR_UNITS: u64 = 3;
+pub(crate) const FOUNDER_RETENTION_UNITS: u64 = 8_640;
+pub(crate) const CATCH_UP_VOLUMES: u64 = 8;
+pub(crate) const DEMANDER_LIMIT: u64 = 16;
 
 /// Why parameters are not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -32,67 +40,46 @@ pub struct ParameterDescription {
     pub value: u64,
 }
 
-fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(), ParameterError> {
+pub(crate) fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(), ParameterError> {
     (min..=max).contains(&value).then_some(()).ok_or(ParameterError::OutOfRange { name, value, min, max })
 }
 
-fn is_zero(value: &u64) -> bool {
-    *value == 0
-}
-
 /// Each row is `name: production value, dev value, [minimum, maximum];`.
-///
-/// An `optional` row enables a rule that older networks lack. Its minimum is 0, which disables the rule and is encoded
-/// by omission, so that their genesis documents keep their network ids.
 macro_rules! define_parameters {
-    (
-        $(#[doc = $help:literal] $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*
-        optional:
-        $(#[doc = $rule_help:literal] $rule:ident: $rule_production:expr, $rule_dev:expr, [0, $rule_max:expr];)*
-    ) => {
-        define_parameters! {
-            @all
-            $($help $name: $production, $dev, [$min, $max];)*
-            $(
-                $rule_help #[borsh(skip)] #[serde(default, skip_serializing_if = "is_zero")]
-                $rule: $rule_production, $rule_dev, [0, $rule_max];
-            )*
-        }
-
-        impl Parameters {
-            /// Lists the optional parameters that are not 0. The binary encoding of `Parameters` omits them.
-            pub(crate) fn list_enabled_rules(&self) -> Vec<(&'static str, u64)> {
-                [$((stringify!($rule), self.$rule),)*].into_iter().filter(|(_, value)| !is_zero(value)).collect()
-            }
-
-            /// Sets every optional parameter to 0, as in a genesis document that has none.
-            pub fn disable_optional_rules(self) -> Self {
-                Self { $($rule: 0,)* ..self }
-            }
-        }
-    };
-    (@all $($help:literal $(#[$attribute:meta])* $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*) => {
-        /// The constants of one network. Names that end in `_intervals` count block intervals of ledger time.
-        #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+    ($(#[doc = $help:literal] $name:ident: $production:expr, $dev:expr, [$min:expr, $max:expr];)*) => {
+        /// The parameters of one network. Deadlines and periods run in ledger time.
+        #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(deny_unknown_fields)]
         pub struct Parameters {
-            $(#[doc = $help] $(#[$attribute])* pub $name: u64,)*
+            $(#[doc = $help] pub $name: u64,)*
+            /// The genesis document's values, from which the others derive, while the network runs version 1.
+            #[borsh(skip)]
+            #[serde(skip)]
+            pub version1: Option<version1::Parameters>,
         }
 
         impl Parameters {
-            /// Returns the profile with 10 s blocks.
+            /// Returns the profile for real networks.
             pub fn production() -> Self {
-                Self { $($name: $production,)* }
+                Self { $($name: $production,)* version1: None }
             }
 
             /// Returns the profile with every time divided by ten, small volumes and one sealing round.
             pub fn dev() -> Self {
-                Self { $($name: $dev,)* }
+                Self { $($name: $dev,)* version1: None }
             }
 
             /// Lists every parameter.
             pub fn list_descriptions(&self) -> Vec<ParameterDescription> {
                 vec![$(ParameterDescription { name: stringify!($name), help: $help.trim(), value: self.$name },)*]
+            }
+
+            /// Changes the time unit, and every duration in proportion.
+            pub fn scale_durations(self, time_unit_ms: u64) -> Self {
+                let scale = |name: &str, value| {
+                    if name.ends_with("_ms") { multiply_divide(value, time_unit_ms, self.time_unit_ms) } else { value }
+                };
+                Self { $($name: scale(stringify!($name), self.$name),)* ..self }
             }
 
             fn find_field(&mut self, name: &str) -> Option<&mut u64> {
@@ -113,6 +100,8 @@ macro_rules! define_parameters {
 define_parameters! {
     /// Blocks on top of a block before it yields receipts (k)
     confirmation_depth: 6, 6, [2, 1_000];
+    /// Unit of timeouts, retry periods and fixed durations; it does not depend on the block rate
+    time_unit_ms: 10_000, 1_000, [1, 2 * DAY_MS];
     /// Least time between a block and its child
     min_delay_ms: 8_000, 800, [1, DAY_MS];
     /// Mean time from the end of the minimum delay to the first due ticket
@@ -122,7 +111,7 @@ define_parameters! {
     /// Assumed bound on the one-way delay of a link
     delay_bound_ms: 2_000, 200, [0, DAY_MS];
     /// Minimum delay while idle, and the most that ledger time advances in one block
-    idle_intervals: 3, 3, [1, 100];
+    idle_delay_ms: 30_000, 3_000, [1, 100 * DAY_MS];
     /// Blocks for which one voter set is responsible
     epoch_length: 24, 24, [3, 1_000_000];
     /// Blocks for which a record may name a challenge
@@ -134,7 +123,7 @@ define_parameters! {
     /// Number of deals at which a volume closes
     volume_deal_limit: 65_536, 65_536, [1, 1 << 24];
     /// Age at which a volume closes
-    volume_age_intervals: 17_280, 17_280, [1, 1 << 24];
+    volume_age_ms: 2 * DAY_MS, 2 * DAY_MS / 10, [1, MAX_DURATION_MS];
     /// Most open volumes of an operator with the mean capacity; the limit scales with capacity
     max_open_volumes: 8, 8, [1, 64];
     /// Lead over the median queue position, in volumes, up to which an operator is assigned more
@@ -154,15 +143,15 @@ define_parameters! {
     /// Least duration of a refresh job
     refresh_min_blocks: 360, 360, [1, 1 << 24];
     /// Time to answer a demand (twice that for a scheduled audit), and to record a seal beyond the time that sealing takes
-    deadline_intervals: 20, 20, [4, 100_000];
+    deadline_ms: 200_000, 20_000, [1, MAX_DURATION_MS];
     /// Time after a suspension in which the holder of a volume with two other copies can return
-    grace_intervals: 8, 8, [0, 100_000];
+    grace_ms: 80_000, 8_000, [0, MAX_DURATION_MS];
     /// Time without sealing progress by any holder after which deals are voided
-    void_intervals: 60, 60, [4, 1_000_000];
+    void_ms: 600_000, 60_000, [1, MAX_DURATION_MS];
     /// Repair backlog, at the declared rate, above which an operator is assigned repairs last
-    repair_backlog_intervals: 15, 15, [1, 100_000];
+    repair_backlog_ms: 150_000, 15_000, [1, MAX_DURATION_MS];
     /// Time between an operator's scheduled audits
-    audit_period_intervals: 360, 360, [1, 1 << 24];
+    audit_period_ms: 3_600_000, 360_000, [1, MAX_DURATION_MS];
     /// Scheduled audits that together cover as many chunks as an operator claims
     audits_per_scan: 24, 24, [1, 10_000];
     /// Randomly sampled chunks in an answer to a scheduled audit
@@ -178,7 +167,7 @@ define_parameters! {
     /// Credits locked by a demand
     demand_deposit: 100_000, 100_000, [0, 1 << 40];
     /// Paid storage term of a deal
-    retention_ms: 3_650 * DAY_MS, 365 * DAY_MS, [1, 365_000 * DAY_MS];
+    retention_ms: 3_650 * DAY_MS, 365 * DAY_MS, [1, MAX_DURATION_MS];
     /// Credits per deal
     price_per_file: 10_000, 10_000, [1, 1 << 40];
     /// Credits per byte for the retention term
@@ -192,25 +181,13 @@ define_parameters! {
     /// Least bond of an operator
     min_bond: 10_000_000_000, 100_000_000, [1, 1 << 56];
     /// Time from an operator's last duty to the return of its bond
-    unbonding_intervals: 259_200, 259_200, [1, 1 << 28];
+    unbonding_ms: 30 * DAY_MS, 3 * DAY_MS, [1, MAX_DURATION_MS];
     /// Least sealing rate that an operator may declare, in bytes a second
     min_sealing_rate: MIB, MIB, [1, 1 << 40];
     /// Most that the total active capacity grows in one epoch
     capacity_growth_ppm: 200, 100_000, [1, 100 * PARTS_PER_MILLION];
     /// Most weight that moves at one handover, as a part of the total
     weight_step_ppm: 100_000, 100_000, [1, PARTS_PER_MILLION];
-
-    optional:
-    /// Silence under a demand after which replacements start sealing in a mass failure; 0 waits for the suspension
-    early_repair_intervals: 3, 3, [0, 100_000];
-    /// Blocks for which a suspended founder keeps its starting weight while the quorum has a reserve; 0 for none
-    founder_retention_blocks: 8_640, 8_640, [0, 1 << 28];
-    /// Most further open volumes of an operator that is behind in the queue, one for each volume beyond the band
-    catch_up_volumes: 8, 8, [0, 64];
-    /// 1 if leaving operators keep their refresh volumes until the others can produce blocks; 0 if not
-    retain_last_tickets: 1, 1, [0, 1];
-    /// Most open demands of one demander that protect no receipt; 0 also disables longer deadlines under a backlog
-    demander_limit: 16, 16, [0, 10_000];
 }
 
 impl Parameters {
@@ -224,19 +201,25 @@ impl Parameters {
     }
 
     /// Sets the parameter `name`. Call [`Parameters::validate`] after the last change.
+    ///
+    /// A duration's name in version 1, such as `deadline_intervals`, sets that duration in time units.
     pub fn set_by_name(&mut self, name: &str, value: &str) -> Result<(), ParameterError> {
-        let field = self.find_field(name).ok_or_else(|| ParameterError::UnknownName(name.to_owned()))?;
-        *field = value
+        let duration_name = version1::Parameters::find_duration_name(name);
+        let (field_name, factor) = duration_name.map_or((name, 1), |name| (name, self.time_unit_ms));
+        let field = self.find_field(field_name).ok_or_else(|| ParameterError::UnknownName(name.to_owned()))?;
+        let number: u64 = value
             .parse()
             .map_err(|_| ParameterError::NotAnInteger { name: name.to_owned(), value: value.to_owned() })?;
+        *field = number.saturating_mul(factor);
         Ok(())
     }
 
     /// Checks each parameter's range and the relations between parameters.
     pub fn validate(&self) -> Result<(), ParameterError> {
+        self.version1.iter().try_for_each(version1::Parameters::validate)?;
         self.validate_ranges()?;
         check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length - 1)?;
-        check_range("deadline_intervals", self.deadline_intervals, self.idle_intervals + 1, self.void_intervals)?;
+        check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, self.void_ms)?;
         check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits)
     }
 
@@ -247,22 +230,52 @@ impl Parameters {
 
     /// Returns the unit of local timers and timeouts: 10 s in production.
     pub fn time_unit_ms(&self) -> u64 {
-        self.block_interval_ms()
+        self.time_unit_ms
     }
 
-    /// Converts a number of block intervals to milliseconds.
+    /// Returns the version of the network that has these parameters.
+    pub fn protocol_version(&self) -> ProtocolVersion {
+        if self.version1.is_some() { 1 } else { PROTOCOL_VERSION }
+    }
+
+    /// Returns the silence under a demand after which replacements start sealing in a mass failure, or 0 for never.
+    pub fn early_repair_ms(&self) -> u64 {
+        self.version1.as_ref().map_or(EARLY_REPAIR_UNITS, |old| old.early_repair_intervals) * self.time_unit_ms
+    }
+
+    /// Returns the blocks for which a suspended founder keeps its starting weight while the quorum has a reserve.
+    pub fn founder_retention_blocks(&self) -> u64 {
+        self.version1.as_ref().map_or(FOUNDER_RETENTION_UNITS, |old| old.founder_retention_blocks)
+    }
+
+    /// Returns the most further open volumes of an operator that is behind in the queue.
+    pub fn catch_up_volumes(&self) -> u64 {
+        self.version1.as_ref().map_or(CATCH_UP_VOLUMES, |old| old.catch_up_volumes)
+    }
+
+    /// Returns whether leaving operators keep their refresh volumes until the others can produce blocks.
+    pub fn retains_last_tickets(&self) -> bool {
+        self.version1.as_ref().is_none_or(|old| old.retain_last_tickets > 0)
+    }
+
+    /// Returns the most open demands of one demander that protect no receipt, or 0 for no limit.
+    pub fn demander_limit(&self) -> u64 {
+        self.version1.as_ref().map_or(DEMANDER_LIMIT, |old| old.demander_limit)
+    }
+
+    /// Converts a number of time units to milliseconds.
     pub fn intervals_to_ms(&self, interval_count: u64) -> u64 {
-        interval_count * self.block_interval_ms()
+        interval_count * self.time_unit_ms
     }
 
     /// Returns the minimum delay after a block whose state is idle.
     pub fn idle_interval_ms(&self) -> u64 {
-        self.intervals_to_ms(self.idle_intervals)
+        self.idle_delay_ms
     }
 
-    /// Returns `deadline_intervals` in milliseconds.
+    /// Returns `deadline_ms`.
     pub fn deadline_ms(&self) -> u64 {
-        self.intervals_to_ms(self.deadline_intervals)
+        self.deadline_ms
     }
 
     /// Returns `seal_rounds` in the type that the sealing functions take.

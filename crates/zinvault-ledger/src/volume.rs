@@ -102,7 +102,7 @@ impl Replica {
     pub(crate) fn find_grace_end_ms(&self, parameters: &Parameters) -> Option<u64> {
         let ReplicaStatus::Suspended { reason, since_ms } = self.status else { return None };
         let has_grace = !matches!(reason, SuspensionReason::BadChunk | SuspensionReason::LostRepeatedly);
-        has_grace.then(|| since_ms + parameters.intervals_to_ms(parameters.grace_intervals))
+        has_grace.then(|| since_ms + parameters.grace_ms)
     }
 
     /// Returns whether the operator is one of the volume's three holders.

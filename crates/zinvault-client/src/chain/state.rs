@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::BorshSerialize;
 use tokio::time::Instant;
 use zinvault_ledger::Hash;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
 use zinvault_ledger::operator::{Membership, Operator};
-use zinvault_ledger::state::{MapKey, StateProof};
+use zinvault_ledger::state::{MapKey, MapValue, StateProof};
 use zinvault_ledger::volume::Volume;
 
 use super::LightClient;
@@ -68,7 +67,7 @@ fn send_results<K: Ord, V: Clone>(batch: Batch<K, V>, sorted_keys: &[K], result:
 fn verify_entries<K, V>(state_root: &Hash, keys: &[K], proofs: &[StateProof<K, V>]) -> Result<Vec<Option<V>>, CallError>
 where
     K: MapKey,
-    V: Clone + BorshSerialize,
+    V: MapValue,
 {
     if proofs.len() != keys.len() {
         return Err(CallError::Invalid(format!("the response has {} proofs, expected {}", proofs.len(), keys.len())));

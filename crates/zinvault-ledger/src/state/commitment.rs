@@ -3,14 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
-use super::merkle_map::{MapKey, MapProof};
-use super::{Constants, State};
+use super::deal_window::DealWindow;
+use super::merkle_map::{MapKey, MapProof, MapValue, MerkleMap};
+use super::{Constants, Globals, State};
 use crate::account::Account;
 use crate::codec::{self, DecodeError, hash_value};
 use crate::genesis::Genesis;
 use crate::header::Header;
 use crate::ids::{AccountId, OperatorId, VolumeId};
 use crate::operator::Operator;
+use crate::version1::encoding::{AsVersion1, Version1Encoding};
 use crate::volume::Volume;
 
 /// The limit on a snapshot's length.
@@ -48,6 +50,7 @@ fn check_root(parts: &RootParts, expected: Hash) -> Result<(), StateRootMismatch
 /// Proves one entry of the state, or that it does not exist.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateProof<K, V> {
+    #[borsh(bound(serialize = "K: MapKey, V: MapValue", deserialize = "K: MapKey, V: MapValue"))]
     map_proof: MapProof<K, V>,
     root_parts: RootParts,
 }
@@ -59,7 +62,7 @@ pub type OperatorProof = StateProof<OperatorId, Operator>;
 /// Proves a volume.
 pub type VolumeProof = StateProof<VolumeId, Volume>;
 
-impl<K: MapKey, V: BorshSerialize> StateProof<K, V> {
+impl<K: MapKey, V: MapValue> StateProof<K, V> {
     /// Returns the value of `key` in the state under `state_root`, or `None` if it is proven absent.
     pub fn verify(&self, state_root: &Hash, key: &K) -> Result<Option<&V>, StateRootMismatch> {
         let (map_root, value) = self.map_proof.evaluate(*key);
@@ -71,8 +74,17 @@ impl<K: MapKey, V: BorshSerialize> StateProof<K, V> {
 
 impl State {
     fn compute_root_parts(&self) -> RootParts {
-        let rest_hash = hash_value("state-globals", &(&self.globals, self.deal_window.compute_hash()));
-        [self.accounts.compute_root(), self.operators.compute_root(), self.volumes.compute_root(), rest_hash]
+        let (version, window_hash) = (self.protocol_version(), self.deal_window.compute_hash());
+        let rest_hash = match version {
+            1 => hash_value("state-globals", &(AsVersion1(&self.globals), window_hash)),
+            _ => hash_value("state-globals", &(&self.globals, window_hash)),
+        };
+        [
+            self.accounts.compute_root(version),
+            self.operators.compute_root(version),
+            self.volumes.compute_root(version),
+            rest_hash,
+        ]
     }
 
     /// Computes the tip header's `state_root`.
@@ -82,34 +94,81 @@ impl State {
 
     /// Proves an account or its absence.
     pub fn prove_account(&self, account_id: &AccountId) -> AccountProof {
-        StateProof { map_proof: self.accounts.build_proof(*account_id), root_parts: self.compute_root_parts() }
+        StateProof {
+            map_proof: self.accounts.build_proof(self.protocol_version(), *account_id),
+            root_parts: self.compute_root_parts(),
+        }
     }
 
     /// Proves an operator or its absence.
     pub fn prove_operator(&self, operator_id: &OperatorId) -> OperatorProof {
-        StateProof { map_proof: self.operators.build_proof(*operator_id), root_parts: self.compute_root_parts() }
+        StateProof {
+            map_proof: self.operators.build_proof(self.protocol_version(), *operator_id),
+            root_parts: self.compute_root_parts(),
+        }
     }
 
     /// Proves a volume or its absence.
     pub fn prove_volume(&self, volume_id: VolumeId) -> VolumeProof {
-        StateProof { map_proof: self.volumes.build_proof(volume_id), root_parts: self.compute_root_parts() }
+        StateProof {
+            map_proof: self.volumes.build_proof(self.protocol_version(), volume_id),
+            root_parts: self.compute_root_parts(),
+        }
     }
 
-    /// Encodes the whole state. Equal states give equal bytes.
+    /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        codec::encode(&(&self.globals, &self.accounts, &self.operators, &self.volumes, &self.deal_window))
+        let Self { globals, accounts, operators, volumes, deal_window, .. } = self;
+        if self.protocol_version() == 1 {
+            let maps = (AsVersion1(accounts), AsVersion1(operators), AsVersion1(volumes));
+            return codec::encode(&(AsVersion1(globals), maps, deal_window));
+        }
+        codec::encode(&(globals, accounts, operators, volumes, deal_window))
     }
 
     /// Decodes a snapshot and checks that it is the state after `header`, which the caller has verified.
     pub fn from_snapshot(genesis: &Genesis, header: &Header, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (globals, accounts, operators, volumes, deal_window) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
+        let (globals, accounts, operators, volumes, deal_window) = if header.protocol_version == 1 {
+            let Version1Snapshot(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
+            parts.0.parameters = genesis.parameters.clone().into();
+            parts
+        } else {
+            codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?
+        };
         let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
         let mut state =
             Self { constants, tip_hash, globals, accounts, operators, volumes, deal_window, index: Default::default() };
         check_root(&state.compute_root_parts(), header.state_root)?;
-        for volume in state.volumes.values() {
-            state.index.update(None, Some(volume), &genesis.parameters);
-        }
+        state.rebuild_index();
         Ok(state)
+    }
+
+    /// Rebuilds the index, which depends on the parameters.
+    pub(crate) fn rebuild_index(&mut self) {
+        self.index = Default::default();
+        for volume in self.volumes.values() {
+            self.index.update(None, Some(volume), &self.globals.parameters);
+        }
+    }
+
+    /// Rebuilds what depends on the protocol version.
+    pub(crate) fn rebuild_derived_data(&mut self) {
+        self.accounts.clear_hashes();
+        self.operators.clear_hashes();
+        self.volumes.clear_hashes();
+        self.rebuild_index();
+    }
+}
+
+type SnapshotParts =
+    (Globals, MerkleMap<AccountId, Account>, MerkleMap<OperatorId, Operator>, MerkleMap<VolumeId, Volume>, DealWindow);
+
+struct Version1Snapshot(SnapshotParts);
+
+impl BorshDeserialize for Version1Snapshot {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (globals, accounts) = (Globals::read_version1(reader)?, MerkleMap::read_version1(reader)?);
+        let (operators, volumes) = (MerkleMap::read_version1(reader)?, MerkleMap::read_version1(reader)?);
+        Ok(Self((globals, accounts, operators, volumes, DealWindow::deserialize_reader(reader)?)))
     }
 }

@@ -15,8 +15,7 @@ const FOUNDING_DEADLINE_FACTOR: u64 = 3;
 
 impl Constants {
     pub(super) fn from_genesis(genesis: &Genesis) -> Arc<Self> {
-        let (parameters, treasury) = (genesis.parameters.clone(), genesis.treasury.clone());
-        Arc::new(Self { network_id: genesis.compute_network_id(), parameters, treasury })
+        Arc::new(Self { network_id: genesis.compute_network_id(), treasury: genesis.treasury.clone() })
     }
 }
 
@@ -27,6 +26,8 @@ impl State {
         let constants = Constants::from_genesis(genesis);
         let founder_count = genesis.founders.len() as u32;
         let globals = Globals {
+            protocol_version: genesis.version,
+            parameters: Arc::new(genesis.parameters.clone()),
             timestamp_ms: genesis.timestamp_ms,
             recent_challenges: [(constants.network_id, 0)].into(),
             voters: Arc::new(genesis.build_voter_set()),

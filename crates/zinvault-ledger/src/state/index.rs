@@ -78,10 +78,10 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
     if volume.needs_repairer() || volume.appends.first().is_some_and(|append| append.seals.is_some()) {
         return Some(0);
     }
-    let closing_ms = volume.opened_ms + parameters.intervals_to_ms(parameters.volume_age_intervals);
+    let closing_ms = volume.opened_ms + parameters.volume_age_ms;
     let has_finished_repairer = volume.repairers().iter().any(|replica| !volume.needs_sealing_by(&replica.operator_id));
     let is_draining = volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Draining);
-    if has_finished_repairer && is_draining && parameters.retain_last_tickets > 0 {
+    if has_finished_repairer && is_draining && parameters.retains_last_tickets() {
         return Some(0);
     }
     let replica_timers = volume.replicas.iter().flat_map(|replica| {

@@ -3,6 +3,7 @@
 //! The shape depends only on the keys. Hashes are computed on demand and cached in the nodes, so a root costs one
 //! hash per node that changed.
 
+use std::io::{Read, Write};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,9 +11,11 @@ use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
 use crate::ids::{AccountId, OperatorId, VolumeId};
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
+use crate::version1::encoding::{AsVersion1, Version1Encoding};
 
 /// A key of fixed length.
-pub trait MapKey: Copy + Eq + BorshSerialize {
+pub trait MapKey: Copy + Eq + BorshSerialize + BorshDeserialize {
     /// The index of this key's map among the parts of the state root.
     const PART_INDEX: usize;
 
@@ -44,6 +47,11 @@ impl MapKey for VolumeId {
     }
 }
 
+/// An entry of the state, which each version encodes in its own way.
+pub trait MapValue: Clone + BorshSerialize + BorshDeserialize + Version1Encoding {}
+
+impl<V: Clone + BorshSerialize + BorshDeserialize + Version1Encoding> MapValue for V {}
+
 fn get_bit(key: impl MapKey, bit_index: u8) -> usize {
     let byte = key.to_bytes().as_ref().get(usize::from(bit_index / 8)).copied().unwrap_or(0);
     usize::from(byte >> (7 - bit_index % 8) & 1)
@@ -56,8 +64,12 @@ fn find_first_different_bit<K: MapKey>(left: K, right: K) -> Option<u8> {
     Some(byte_index as u8 * 8 + difference.leading_zeros() as u8)
 }
 
-fn hash_entry(key: &impl MapKey, value: &impl BorshSerialize) -> Hash {
-    hash_value("map-entry", &(key, value))
+fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl MapValue) -> Hash {
+    if version == 1 {
+        hash_value("map-entry", &(key, AsVersion1(value)))
+    } else {
+        hash_value("map-entry", &(key, value))
+    }
 }
 
 fn hash_branch(bit_index: u8, children: [Hash; 2]) -> Hash {
@@ -76,16 +88,16 @@ struct Node<K, V> {
     content: Content<K, V>,
 }
 
-impl<K: MapKey, V: Clone + BorshSerialize> Node<K, V> {
+impl<K: MapKey, V: MapValue> Node<K, V> {
     fn new(content: Content<K, V>) -> Arc<Self> {
         Arc::new(Self { hash: OnceLock::new(), content })
     }
 
-    fn compute_hash(&self) -> Hash {
+    fn compute_hash(&self, version: ProtocolVersion) -> Hash {
         *self.hash.get_or_init(|| match &self.content {
-            Content::Entry(key, value) => hash_entry(key, value),
+            Content::Entry(key, value) => hash_entry(version, key, value.as_ref()),
             Content::Branch(bit_index, [left, right]) => {
-                hash_branch(*bit_index, [left.compute_hash(), right.compute_hash()])
+                hash_branch(*bit_index, [left.compute_hash(version), right.compute_hash(version)])
             }
         })
     }
@@ -116,6 +128,12 @@ impl<K: MapKey, V: Clone + BorshSerialize> Node<K, V> {
         node
     }
 
+    fn clear_hashes(node: &mut Arc<Self>) {
+        if let Content::Branch(_, children) = Self::unshare_content(node) {
+            children.iter_mut().for_each(Self::clear_hashes);
+        }
+    }
+
     fn unshare_content(node: &mut Arc<Self>) -> &mut Content<K, V> {
         let node = Arc::make_mut(node);
         node.hash.take();
@@ -135,7 +153,7 @@ impl<K, V> Default for MerkleMap<K, V> {
     }
 }
 
-impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
+impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
     pub(crate) fn get(&self, key: K) -> Option<&V> {
         let (closest_key, value) = self.root.as_ref()?.find_closest(key, |_, _| {});
         (closest_key == key).then_some(value)
@@ -199,54 +217,102 @@ impl<K: MapKey, V: Clone + BorshSerialize> MerkleMap<K, V> {
         self.iter().map(|(_, value)| value)
     }
 
-    pub(crate) fn compute_root(&self) -> Hash {
-        self.root.as_ref().map_or(Hash::ZERO, |root| root.compute_hash())
+    /// Drops the cached hashes, which belong to one version.
+    pub(crate) fn clear_hashes(&mut self) {
+        self.root.iter_mut().for_each(Node::clear_hashes);
     }
 
-    pub(crate) fn build_proof(&self, key: K) -> MapProof<K, V> {
+    pub(crate) fn compute_root(&self, version: ProtocolVersion) -> Hash {
+        self.root.as_ref().map_or(Hash::ZERO, |root| root.compute_hash(version))
+    }
+
+    pub(crate) fn build_proof(&self, version: ProtocolVersion, key: K) -> MapProof<K, V> {
         let mut siblings = Vec::new();
         let closest_entry = self.root.as_ref().map(|root| {
             let (closest_key, value) =
-                root.find_closest(key, |bit_index, sibling| siblings.push((bit_index, sibling.compute_hash())));
+                root.find_closest(key, |bit_index, sibling| siblings.push((bit_index, sibling.compute_hash(version))));
             (closest_key, V::clone(value))
         });
-        MapProof { closest_entry, siblings }
+        MapProof { version, closest_entry, siblings }
     }
 }
 
-impl<K: MapKey, V: Clone + BorshSerialize> BorshSerialize for MerkleMap<K, V> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+impl<K: MapKey, V: MapValue> BorshSerialize for MerkleMap<K, V> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
         self.iter().collect::<Vec<_>>().serialize(writer)
     }
 }
 
-impl<K: MapKey + BorshDeserialize, V: Clone + BorshSerialize + BorshDeserialize> BorshDeserialize for MerkleMap<K, V> {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let mut map = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (key, value) = <(K, V)>::deserialize_reader(reader)?;
-            map.insert(key, value);
-        }
-        Ok(map)
+impl<K: MapKey, V: MapValue> BorshDeserialize for MerkleMap<K, V> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        read_map(reader, V::deserialize_reader)
     }
 }
 
+impl<K: MapKey, V: MapValue> Version1Encoding for MerkleMap<K, V> {
+    fn write_version1(&self, writer: &mut impl Write) -> std::io::Result<()> {
+        self.iter().map(|(key, value)| (key, AsVersion1(value))).collect::<Vec<_>>().serialize(writer)
+    }
+
+    fn read_version1(reader: &mut impl Read) -> std::io::Result<Self> {
+        read_map(reader, V::read_version1)
+    }
+}
+
+fn read_map<K: MapKey, V: MapValue, R: Read>(
+    reader: &mut R,
+    read_value: impl Fn(&mut R) -> std::io::Result<V>,
+) -> std::io::Result<MerkleMap<K, V>> {
+    let mut map = MerkleMap::default();
+    for _ in 0..u32::deserialize_reader(reader)? {
+        map.insert(K::deserialize_reader(reader)?, read_value(reader)?);
+    }
+    Ok(map)
+}
+
 /// The path that a key's bits select. It ends at that key's entry, or at another if the key is absent.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct MapProof<K, V> {
+    version: ProtocolVersion,
     closest_entry: Option<(K, V)>,
     /// From the root downward.
     siblings: Vec<(u8, Hash)>,
 }
 
-impl<K: MapKey, V: BorshSerialize> MapProof<K, V> {
+impl<K: MapKey, V: MapValue> MapProof<K, V> {
     /// Computes the root of the map in which `key` has the returned value.
     pub(crate) fn evaluate(&self, key: K) -> (Hash, Option<&V>) {
         let Some((closest_key, value)) = &self.closest_entry else { return (Hash::ZERO, None) };
-        let root = self.siblings.iter().rev().fold(hash_entry(closest_key, value), |node, &(bit_index, sibling)| {
-            hash_branch(bit_index, if get_bit(key, bit_index) == 0 { [node, sibling] } else { [sibling, node] })
-        });
+        let root = self.siblings.iter().rev().fold(
+            hash_entry(self.version, closest_key, value),
+            |node, &(bit_index, sibling)| {
+                hash_branch(bit_index, if get_bit(key, bit_index) == 0 { [node, sibling] } else { [sibling, node] })
+            },
+        );
         (root, (*closest_key == key).then_some(value))
+    }
+}
+
+/// The first byte is the version. Version 1 omits it, and starts with the tag of `closest_entry`, which is 0 or 1.
+impl<K: MapKey, V: MapValue> BorshSerialize for MapProof<K, V> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match self.version {
+            1 => self.closest_entry.as_ref().map(|(key, value)| (key, AsVersion1(value))).serialize(writer),
+            version => (version, &self.closest_entry).serialize(writer),
+        }?;
+        self.siblings.serialize(writer)
+    }
+}
+
+impl<K: MapKey, V: MapValue> BorshDeserialize for MapProof<K, V> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (version, closest_entry) = match u8::deserialize_reader(reader)? {
+            0 => (1, None),
+            1 => (1, Some((K::deserialize_reader(reader)?, V::read_version1(reader)?))),
+            PROTOCOL_VERSION => (PROTOCOL_VERSION, Option::deserialize_reader(reader)?),
+            found => return Err(UnsupportedVersion { found }.into()),
+        };
+        Ok(Self { version, closest_entry, siblings: Vec::deserialize_reader(reader)? })
     }
 }
 
@@ -262,7 +328,7 @@ mod tests {
         let mut random = RandomStream::new("test", &1u8);
         let (mut map, mut model) = (MerkleMap::<u32, u64>::default(), BTreeMap::new());
         for step in 0..3_000 {
-            let (clone, clone_model, clone_root) = (map.clone(), model.clone(), map.compute_root());
+            let (clone, clone_model, clone_root) = (map.clone(), model.clone(), map.compute_root(PROTOCOL_VERSION));
             let key = (random.draw_below(8) << random.draw_below(29)) as u32;
             match random.draw_below(3) {
                 0 => assert_eq!(map.insert(key, step).map(|value| *value), model.insert(key, step)),
@@ -270,10 +336,13 @@ mod tests {
                 _ => map.get_mut(key).into_iter().chain(model.get_mut(&key)).for_each(|value| *value += 1),
             }
             assert!(map.iter().eq(&model) && clone.iter().eq(&clone_model));
-            assert_eq!(map.compute_root() == clone_root, model == clone_model);
-            assert_eq!(map.build_proof(key).evaluate(key), (map.compute_root(), model.get(&key)));
+            assert_eq!(map.compute_root(PROTOCOL_VERSION) == clone_root, model == clone_model);
+            assert_eq!(
+                map.build_proof(PROTOCOL_VERSION, key).evaluate(key),
+                (map.compute_root(PROTOCOL_VERSION), model.get(&key))
+            );
             let rebuilt: MerkleMap<u32, u64> = borsh::from_slice(&borsh::to_vec(&map).unwrap()).unwrap();
-            assert_eq!(rebuilt.compute_root(), map.compute_root());
+            assert_eq!(rebuilt.compute_root(PROTOCOL_VERSION), map.compute_root(PROTOCOL_VERSION));
         }
     }
 
@@ -281,6 +350,6 @@ mod tests {
     fn proof_of_another_key_does_not_show_absence() {
         let mut map = MerkleMap::<u32, u64>::default();
         (0..10).for_each(|key| drop(map.insert(key, 0)));
-        assert_ne!(map.build_proof(3).evaluate(4).0, map.compute_root());
+        assert_ne!(map.build_proof(PROTOCOL_VERSION, 3).evaluate(4).0, map.compute_root(PROTOCOL_VERSION));
     }
 }

@@ -19,8 +19,8 @@ pub use self::commitment::{
 };
 use self::deal_window::DealWindow;
 use self::index::{ReplicaSet, VolumeIndex};
-pub use self::merkle_map::MapKey;
 use self::merkle_map::MerkleMap;
+pub use self::merkle_map::{MapKey, MapValue};
 pub(crate) use self::usage::compute_queue_distance;
 use crate::account::Account;
 use crate::deal::Deal;
@@ -30,19 +30,21 @@ use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, Volu
 use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
+use crate::version::ProtocolVersion;
 use crate::volume::Volume;
 use crate::voters::{VoterSet, get_set_id};
 
 /// What the genesis document fixes.
 pub(crate) struct Constants {
     pub(crate) network_id: NetworkId,
-    pub(crate) parameters: Parameters,
     pub(crate) treasury: Treasury,
 }
 
 /// The part of the state that belongs to no account, operator or volume.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Globals {
+    pub(crate) protocol_version: ProtocolVersion,
+    pub(crate) parameters: Arc<Parameters>,
     pub(crate) height: Height,
     pub(crate) timestamp_ms: u64,
     pub(crate) ledger_time_ms: u64,
@@ -86,9 +88,14 @@ impl State {
         &self.constants.network_id
     }
 
-    /// Returns the network's parameters.
+    /// Returns the version of the tip.
+    pub fn protocol_version(&self) -> ProtocolVersion {
+        self.globals.protocol_version
+    }
+
+    /// Returns the network's current parameters.
     pub fn parameters(&self) -> &Parameters {
-        &self.constants.parameters
+        &self.globals.parameters
     }
 
     /// Returns the tip's height.

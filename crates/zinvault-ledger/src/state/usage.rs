@@ -40,7 +40,7 @@ impl State {
     }
 
     fn account_for_change(&mut self, old: Option<&Volume>, new: Option<&Volume>) {
-        let parameters = &self.constants.parameters;
+        let parameters = &self.globals.parameters;
         self.index.update(old, new, parameters);
 
         let replicas = old.into_iter().chain(new).flat_map(|volume| &volume.replicas);

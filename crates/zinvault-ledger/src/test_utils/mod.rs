@@ -10,7 +10,7 @@ pub use self::chain::TestChain;
 pub use self::holdings::Holdings;
 use crate::batch::VerifiedBatch;
 use crate::chunk_proof::ReplicaVersion;
-use crate::codec::{FORMAT_VERSION, hash_value};
+use crate::codec::hash_value;
 use crate::crypto::Keyring;
 use crate::deal::VolumePrefix;
 use crate::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
@@ -79,7 +79,7 @@ pub fn build_genesis(parameters: Parameters, operator_count: usize, account_coun
     let build_account =
         |index| GenesisAccount { key: derive_account_keyring(index).public_key(), balance: INITIAL_BALANCE };
     Genesis {
-        version: FORMAT_VERSION,
+        version: parameters.protocol_version(),
         timestamp_ms: GENESIS_TIMESTAMP_MS,
         parameters,
         founding_file: FoundingFile::new("The charter of a test network.\n".repeat(100)),

@@ -10,7 +10,7 @@ use crate::outcome::Outcome;
 use crate::records::{AccountAction, AccountRecord, Deposit, Signed, SignedDeposit};
 
 impl Transition<'_> {
-    pub(super) fn apply_deposit(&mut self, signed: &SignedDeposit) -> Result<(), BatchError> {
+    pub(crate) fn apply_deposit(&mut self, signed: &SignedDeposit) -> Result<(), BatchError> {
         let Deposit { sequence, first_key, amount, .. } = signed.deposit;
         let treasury = &self.state.constants.treasury;
         let found = signed.signers.iter().filter(|signer| treasury.keys.contains(&signer.key)).count();
@@ -34,7 +34,7 @@ impl Transition<'_> {
         Ok(())
     }
 
-    pub(super) fn apply_account_record(&mut self, signed: &Signed<AccountRecord>) -> Result<(), BatchError> {
+    pub(crate) fn apply_account_record(&mut self, signed: &Signed<AccountRecord>) -> Result<(), BatchError> {
         let AccountRecord { account_id, nonce, ref action } = signed.body;
         let account = self.state.get_account(&account_id).ok_or(BatchError::UnknownAccount { account_id })?;
         ensure!(nonce == account.nonce, BatchError::WrongNonce { found: nonce, expected: account.nonce });

@@ -34,7 +34,7 @@ struct Candidate {
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
 /// leaves fewer than [`MIN_BAND_WIDTH`] operators at or below it. Many small identities cannot move it.
-pub(super) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
+pub(crate) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
     queue.sort_unstable_by_key(|&(position, _)| position);
     let total_bytes: u128 = queue.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
     let mut cumulative_bytes = 0;
@@ -62,7 +62,7 @@ fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
 
 impl Transition<'_> {
     /// Assigns replacements for `short_volume_ids`, the most endangered first, and then opens volumes.
-    pub(super) fn assign_copies(&mut self, mut short_volume_ids: Vec<VolumeId>) {
+    pub(crate) fn assign_copies(&mut self, mut short_volume_ids: Vec<VolumeId>) {
         let assignable = self.state.list_operators().filter(|operator| operator.is_assignable());
         let mut candidates: Vec<_> = assignable.map(|operator| self.build_candidate(operator)).collect();
         candidates.sort_unstable_by_key(|candidate| candidate.registration_index);
@@ -114,7 +114,8 @@ impl Transition<'_> {
 
     /// Draws the holders of a new volume, unless enough volumes are open or too few operators can take one.
     fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
-        let Parameters { volume_bytes, max_open_volumes, catch_up_volumes, .. } = *self.parameters;
+        let Parameters { volume_bytes, max_open_volumes, .. } = *self.parameters;
+        let catch_up_volumes = self.parameters.catch_up_volumes();
         // A quarter of the slots stays free, or the holders of a closing volume would be drawn together again.
         let slot_count = candidates.len() as u64 * max_open_volumes;
         let target_count = slot_count.div_ceil(REPLICA_COUNT as u64 + 1);
@@ -158,7 +159,7 @@ impl Transition<'_> {
     fn count_catch_up_slots(&self, candidate: &Candidate, reference: u64) -> u64 {
         let volume_distance = compute_queue_distance(self.parameters.volume_bytes, candidate.capacity_bytes);
         let lag_volumes = reference.saturating_sub(candidate.queue_position) / volume_distance.max(1);
-        lag_volumes.saturating_sub(self.parameters.assignment_band_volumes).min(self.parameters.catch_up_volumes)
+        lag_volumes.saturating_sub(self.parameters.assignment_band_volumes).min(self.parameters.catch_up_volumes())
     }
 
     fn choose_repairer(&mut self, candidates: &[Candidate], volume: &Volume) -> Option<OperatorId> {
@@ -170,7 +171,7 @@ impl Transition<'_> {
         let compute_finish_ms =
             |candidate: &&Candidate| compute_sealing_ms(candidate.backlog_bytes + byte_count, candidate.sealing_rate);
         let earliest_ms = band.iter().map(compute_finish_ms).min()?;
-        let backlog_limit_ms = self.parameters.intervals_to_ms(self.parameters.repair_backlog_intervals);
+        let backlog_limit_ms = self.parameters.repair_backlog_ms;
         let latest_ms = backlog_limit_ms.max(earliest_ms.saturating_add(earliest_ms / 32));
         band.retain(|candidate| compute_finish_ms(candidate) <= latest_ms);
         let reference = restrict_to_band(&mut band);

@@ -24,7 +24,7 @@ const MAX_COPIES_PER_AUDIT: usize = 256;
 const ANSWERS_PER_BLOCK: u64 = MAX_BODY_LENGTH as u64 / 2 / 100_000;
 
 impl Transition<'_> {
-    pub(super) fn apply_demand(
+    pub(crate) fn apply_demand(
         &mut self,
         demander: Demander,
         demand: &AuditDemand,
@@ -72,7 +72,7 @@ impl Transition<'_> {
         for (count, max_open_demands) in [(total_count, total_limit), (own_count, MAX_DEMANDS_PER_DEMANDER)] {
             ensure!(count < max_open_demands, BatchError::TooManyDemands { max_open_demands });
         }
-        let max_open_demands = self.parameters.demander_limit;
+        let max_open_demands = self.parameters.demander_limit();
         let is_allowed = max_open_demands == 0
             || protects_receipts
             || self.state.count_pending_demands_by(demander) < max_open_demands;
@@ -83,7 +83,7 @@ impl Transition<'_> {
     /// Computes the time that the answers to all pending demands take beyond half a deadline. A new obligation gets that
     /// much longer, so that a flood of demands suspends nobody.
     fn compute_answer_backlog_ms(&self) -> u64 {
-        let demand_count = if self.parameters.demander_limit > 0 { self.state.count_pending_demands() } else { 0 };
+        let demand_count = if self.parameters.demander_limit() > 0 { self.state.count_pending_demands() } else { 0 };
         self.parameters
             .intervals_to_ms(demand_count / ANSWERS_PER_BLOCK)
             .saturating_sub(self.parameters.deadline_ms() / 2)
@@ -95,7 +95,7 @@ impl Transition<'_> {
     }
 
     /// Opens obligations on a random run of the operator's recorded chunks, which wraps around at the last volume.
-    pub(super) fn open_scheduled_audit(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn open_scheduled_audit(&mut self, operator_id: &OperatorId) {
         let copies: Vec<_> = (self.state.list_operator_volumes(operator_id))
             .filter_map(|volume| {
                 let holder = volume.list_good_copies(1).find(|holder| holder.operator_id == *operator_id)?;
@@ -160,7 +160,7 @@ impl Transition<'_> {
         self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });
     }
 
-    pub(super) fn apply_answer(
+    pub(crate) fn apply_answer(
         &mut self,
         operator_id: OperatorId,
         answer: &AuditAnswer,
@@ -216,7 +216,7 @@ impl Transition<'_> {
     }
 
     /// Marks the obligations whose deadline has passed.
-    pub(super) fn fail_overdue_obligations(&mut self, volume: &mut Volume) {
+    pub(crate) fn fail_overdue_obligations(&mut self, volume: &mut Volume) {
         let (volume_id, now_ms) = (volume.id, self.now_ms());
         for replica in &mut volume.replicas {
             let operator_id = replica.operator_id;
@@ -232,13 +232,13 @@ impl Transition<'_> {
         }
     }
 
-    pub(super) fn cancel_obligations(&mut self, replica: &mut Replica) {
+    pub(crate) fn cancel_obligations(&mut self, replica: &mut Replica) {
         for mut obligation in replica.obligations.drain(..) {
             self.refund_demand_deposit(&mut obligation);
         }
     }
 
-    pub(super) fn apply_bad_chunk_report(
+    pub(crate) fn apply_bad_chunk_report(
         &mut self,
         reporter_id: &OperatorId,
         report: &BadChunkReport,

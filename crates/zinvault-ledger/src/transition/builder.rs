@@ -74,8 +74,16 @@ pub fn build_block(
     let voter_key = parent.child_voters().find_voter(&producer_id).map(|(_, voter)| voter.signing_key);
     ensure!(voter_key == Some(producer_key), BlockError::UnknownProducer { producer_id });
     let (height, parent_hash) = (parent.height() + 1, parent.tip_hash());
-    let header =
-        Header { height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, ..Header::default() };
+    let header = Header {
+        protocol_version: parent.protocol_version(),
+        height,
+        parent_hash,
+        parent_witness,
+        timestamp_ms,
+        producer_id,
+        producer_key,
+        ..Header::default()
+    };
 
     let mut seen_hashes = BTreeSet::new();
     let mut offered: Vec<_> = (offered_batches.into_iter())

@@ -6,10 +6,13 @@ use crate::header::Header;
 use crate::outcome::Outcome;
 use crate::state::State;
 
-pub(super) fn check_parent(parent: &State, header: &Header) -> Result<(), BlockError> {
+pub(crate) fn check_parent(parent: &State, header: &Header) -> Result<(), BlockError> {
     let Header { height, parent_hash, .. } = *header;
     let is_child = parent_hash == parent.tip_hash() && height == parent.height() + 1;
-    is_child.then_some(()).ok_or(BlockError::WrongParent { height, parent_hash })
+    ensure!(is_child, BlockError::WrongParent { height, parent_hash });
+    let (found, expected) = (header.protocol_version, parent.protocol_version());
+    ensure!(found == expected, BlockError::WrongVersion { found, expected });
+    Ok(())
 }
 
 /// Checks everything that does not need the block's batches: that its producer has won the lottery on this parent.

@@ -25,30 +25,30 @@ struct BodySize {
     deal_count: usize,
 }
 
-pub(super) struct Transition<'a> {
-    pub(super) parameters: &'a Parameters,
+pub(crate) struct Transition<'a> {
+    pub(crate) parameters: &'a Parameters,
     /// Its height, times and latest challenge are already those of the new block.
-    pub(super) state: State,
-    pub(super) outcomes: Vec<Outcome>,
-    pub(super) appended: BTreeMap<VolumeId, AppendedDeals>,
+    pub(crate) state: State,
+    pub(crate) outcomes: Vec<Outcome>,
+    pub(crate) appended: BTreeMap<VolumeId, AppendedDeals>,
     /// This block's deals, each with the last height at which its id counts as a replay.
-    pub(super) new_deal_ids: BTreeMap<DealId, Height>,
+    pub(crate) new_deal_ids: BTreeMap<DealId, Height>,
     /// The volumes to reconcile at the end of the block.
-    pub(super) dirty_volume_ids: BTreeSet<VolumeId>,
+    pub(crate) dirty_volume_ids: BTreeSet<VolumeId>,
     /// The silent operators of a mass failure, which assignment avoids.
-    pub(super) unresponsive_ids: BTreeSet<OperatorId>,
+    pub(crate) unresponsive_ids: BTreeSet<OperatorId>,
     body_size: BodySize,
 }
 
 impl<'a> Transition<'a> {
-    pub(super) fn new(parent: &'a State) -> Self {
+    pub(crate) fn new(parent: &'a State) -> Self {
         let (outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size) = Default::default();
         let (parameters, state) = (parent.parameters(), parent.clone());
         Self { parameters, state, outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size }
     }
 
     /// Advances to the block of `header`, whose commitments are not read.
-    pub(super) fn begin_block(parent: &'a State, header: &Header) -> Self {
+    pub(crate) fn begin_block(parent: &'a State, header: &Header) -> Self {
         let mut transition = Self::new(parent);
         let (globals, parameters) = (&mut transition.state.globals, parent.parameters());
         let elapsed_ms = header.timestamp_ms.saturating_sub(globals.timestamp_ms);
@@ -67,7 +67,9 @@ impl<'a> Transition<'a> {
     }
 
     /// Applies `batch`, or returns an error and changes nothing.
-    pub(super) fn apply_batch(&mut self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+    pub(crate) fn apply_batch(&mut self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        let version = self.state.protocol_version();
+        ensure!(batch.batch().is_in_version(version), BatchError::WrongVersion { version });
         let mut size = self.body_size;
         size.batch_count += 1;
         size.byte_count = size.byte_count.saturating_add(batch.encoded_length());
@@ -88,7 +90,7 @@ impl<'a> Transition<'a> {
     }
 
     /// Runs the end of the block, and returns `header` with its commitments filled in.
-    pub(super) fn finish_block(
+    pub(crate) fn finish_block(
         mut self,
         header: Header,
         ticket: &TicketProof,
@@ -99,6 +101,7 @@ impl<'a> Transition<'a> {
         self.advance_operators();
         self.prepare_next_epoch();
 
+        debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));
         let Self { mut state, outcomes, appended, new_deal_ids, parameters, .. } = self;
         state.deal_window.advance(header.height, new_deal_ids);
         state.globals.recent_challenges.truncate(parameters.challenge_lifetime_blocks as usize);
@@ -118,53 +121,58 @@ impl<'a> Transition<'a> {
         (header, AppliedBlock { state, outcomes, appended: appended.into_values().collect() })
     }
 
-    pub(super) fn height(&self) -> Height {
+    /// Returns whether the block follows the rules in [`crate::version1`].
+    pub(crate) fn is_version1(&self) -> bool {
+        self.state.protocol_version() == 1
+    }
+
+    pub(crate) fn height(&self) -> Height {
         self.state.height()
     }
 
     /// Returns the ledger time of the new block.
-    pub(super) fn now_ms(&self) -> u64 {
+    pub(crate) fn now_ms(&self) -> u64 {
         self.state.ledger_time_ms()
     }
 
     /// Keeps the chain at full pace until this block is buried.
-    pub(super) fn require_burial(&mut self) {
+    pub(crate) fn require_burial(&mut self) {
         self.state.globals.last_work_height = self.height();
     }
 
     /// Returns an operator that a volume names or that was just looked up.
-    pub(super) fn get_operator(&self, operator_id: &OperatorId) -> &Operator {
+    pub(crate) fn get_operator(&self, operator_id: &OperatorId) -> &Operator {
         self.state.get_operator(operator_id).expect("an operator is removed only when no volume names it")
     }
 
     /// See [`Transition::get_operator`].
-    pub(super) fn get_operator_mut(&mut self, operator_id: &OperatorId) -> &mut Operator {
+    pub(crate) fn get_operator_mut(&mut self, operator_id: &OperatorId) -> &mut Operator {
         self.state.operators.get_mut(*operator_id).expect("an operator is removed only when no volume names it")
     }
 
     /// Checks that `key` is the operator's current signing key.
-    pub(super) fn authenticate_operator(&self, operator_id: OperatorId, key: PublicKey) -> Result<(), BatchError> {
+    pub(crate) fn authenticate_operator(&self, operator_id: OperatorId, key: PublicKey) -> Result<(), BatchError> {
         let operator = self.state.get_operator(&operator_id).ok_or(BatchError::UnknownOperator { operator_id })?;
         ensure!(operator.keys.signing_key == key, BatchError::WrongKey { key });
         Ok(())
     }
 
     /// Returns the height of the tip that the signer of `challenge` had seen.
-    pub(super) fn get_signing_height(&self, challenge: Hash) -> Result<Height, BatchError> {
+    pub(crate) fn get_signing_height(&self, challenge: Hash) -> Result<Height, BatchError> {
         self.state.find_challenge_height(&challenge).ok_or(BatchError::UnknownChallenge { challenge })
     }
 
     /// Returns a copy of the volume to edit and pass to [`Transition::store_volume`].
-    pub(super) fn load_volume(&self, volume_id: VolumeId) -> Result<Volume, BatchError> {
+    pub(crate) fn load_volume(&self, volume_id: VolumeId) -> Result<Volume, BatchError> {
         self.state.get_volume(volume_id).cloned().ok_or(BatchError::UnknownVolume { volume_id })
     }
 
-    pub(super) fn store_volume(&mut self, volume: Volume) {
+    pub(crate) fn store_volume(&mut self, volume: Volume) {
         self.dirty_volume_ids.insert(volume.id);
         self.state.put_volume(volume);
     }
 
-    pub(super) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
         self.dirty_volume_ids.extend(self.state.list_operator_volumes(operator_id).map(|volume| volume.id));
     }
 }

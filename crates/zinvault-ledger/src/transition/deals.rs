@@ -11,7 +11,7 @@ use crate::volume::Volume;
 const REPLAY_WINDOW_LIFETIMES: u64 = 2;
 
 impl Transition<'_> {
-    pub(super) fn apply_deal_batch(&mut self, batch: &DealBatch) -> Result<(), BatchError> {
+    pub(crate) fn apply_deal_batch(&mut self, batch: &DealBatch) -> Result<(), BatchError> {
         let volume_id = batch.volume_id;
         let mut volume = self.load_volume(volume_id)?;
         for acknowledgement in &batch.acknowledgements {

@@ -18,9 +18,9 @@ const MAX_SILENT_WEIGHT_DIVISOR: u64 = 5;
 const MAX_CHANGED_VOLUMES_PER_BLOCK: usize = 4_096;
 
 impl Transition<'_> {
-    /// Returns whether the operator has recorded nothing in the `early_repair_intervals` since a demand on it.
+    /// Returns whether the operator has recorded nothing in the `early_repair_ms` since a demand on it.
     fn is_unresponsive(&self, operator: &Operator) -> bool {
-        let silence_ms = self.parameters.intervals_to_ms(self.parameters.early_repair_intervals);
+        let silence_ms = self.parameters.early_repair_ms();
         if silence_ms == 0 || operator.is_suspended || self.now_ms() < operator.last_active_ms + silence_ms {
             return false;
         }
@@ -30,7 +30,7 @@ impl Transition<'_> {
     }
 
     /// Sets [`ReplicaStatus::Unresponsive`] during a mass failure, and clears it for operators that are active again.
-    pub(super) fn update_unresponsive_holders(&mut self) {
+    pub(crate) fn update_unresponsive_holders(&mut self) {
         let silent_ids = BTreeSet::from_iter(self.select_operators(|operator| self.is_unresponsive(operator)));
         let is_mass_failure = !silent_ids.is_empty() && self.is_mass_failure(&silent_ids);
         let compute_status = |holder: &Replica| match holder.status {
@@ -62,7 +62,7 @@ impl Transition<'_> {
         }
     }
 
-    /// Returns whether the others need more than `repair_backlog_intervals` to seal the copies of `silent_ids` and of
+    /// Returns whether the others need more than `repair_backlog_ms` to seal the copies of `silent_ids` and of
     /// the suspended operators. A smaller loss has enough slack, so a single reboot in a large network moves no data.
     fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
         let set = self.state.voters();
@@ -78,7 +78,7 @@ impl Transition<'_> {
                 sealing_rate = sealing_rate.saturating_add(operator.profile.sealing_rate);
             }
         }
-        let backlog_limit_ms = self.parameters.intervals_to_ms(self.parameters.repair_backlog_intervals);
+        let backlog_limit_ms = self.parameters.repair_backlog_ms;
         sealing_rate > 0 && compute_sealing_ms(failed_bytes, sealing_rate) > backlog_limit_ms
     }
 }

@@ -28,7 +28,7 @@ fn limit_share(amount: u64, total: u64, budget: u64) -> u64 {
 
 impl Transition<'_> {
     /// Fixes the next voter set `confirmation_depth` blocks before the handover, so that it is final when it starts.
-    pub(super) fn prepare_next_epoch(&mut self) {
+    pub(crate) fn prepare_next_epoch(&mut self) {
         if !(self.height() + self.parameters.confirmation_depth).is_multiple_of(self.parameters.epoch_length) {
             return;
         }
@@ -98,7 +98,7 @@ impl Transition<'_> {
     }
 
     /// Completes [`State::remove_lost_operators`] in the first block after the restart.
-    pub(super) fn retire_lost_operators(&mut self) {
+    pub(crate) fn retire_lost_operators(&mut self) {
         for operator_id in std::mem::take(&mut self.state.globals.lost_operator_ids) {
             self.suspend_operator(&operator_id);
             self.start_draining(&operator_id);

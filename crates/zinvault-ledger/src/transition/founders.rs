@@ -22,9 +22,9 @@ fn is_unproven(operator: &Operator) -> bool {
 impl Transition<'_> {
     /// Ends a retention after a report on the disk, which resets the `status_height` from which the retention counts. The
     /// weight then falls within the step bound.
-    pub(super) fn end_weight_retention(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn end_weight_retention(&mut self, operator_id: &OperatorId) {
         let operator = self.get_operator(operator_id);
-        if self.parameters.founder_retention_blocks > 0
+        if self.parameters.founder_retention_blocks() > 0
             && operator.usage.founding_copy_count == 0
             && is_unproven(operator)
         {
@@ -33,7 +33,7 @@ impl Transition<'_> {
     }
 
     /// Selects the founders whose starting weight a voter set that is fixed in this block takes away.
-    pub(super) fn select_lapsing_founders(&self) -> Vec<OperatorId> {
+    pub(crate) fn select_lapsing_founders(&self) -> Vec<OperatorId> {
         let replaced = (self.state.list_operators())
             .filter(|operator| operator.has_founder_weight)
             .filter(|founder| founder.usage.founding_copy_count == 0 || self.is_drained(founder));
@@ -59,7 +59,7 @@ impl Transition<'_> {
     fn may_retain_weight(&self, founder: &Operator) -> bool {
         let silent_block_count = if is_unproven(founder) { self.height() - founder.status_height } else { 0 };
         let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
-        silent_block_count < self.parameters.founder_retention_blocks
+        silent_block_count < self.parameters.founder_retention_blocks()
             && is_founding_file_paid
             && founder.membership == Membership::Active
     }

@@ -24,7 +24,7 @@ use zinvault_seal::merkle;
 
 pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_block};
 pub use self::candidate::{verify_candidate, verify_ticket_record};
-use self::context::Transition;
+pub(crate) use self::context::Transition;
 pub use self::epoch::RestartError;
 pub use self::saving::SAVED_DELAY_BLOCKS;
 use crate::batch::{Batch, VerifiedBatch};

@@ -15,21 +15,21 @@ fn subtract_credits(source: &mut Credits, required: Credits) -> Result<(), Batch
 
 impl Transition<'_> {
     /// Returns an account that the state names or that was just looked up.
-    pub(super) fn get_account_mut(&mut self, account_id: &AccountId) -> &mut Account {
+    pub(crate) fn get_account_mut(&mut self, account_id: &AccountId) -> &mut Account {
         self.state.accounts.get_mut(*account_id).expect("accounts are never removed")
     }
 
-    pub(super) fn debit_account(&mut self, account_id: &AccountId, amount: Credits) -> Result<(), BatchError> {
+    pub(crate) fn debit_account(&mut self, account_id: &AccountId, amount: Credits) -> Result<(), BatchError> {
         subtract_credits(&mut self.get_account_mut(account_id).balance, amount)
     }
 
-    pub(super) fn credit_owner(&mut self, operator_id: &OperatorId, amount: Credits) {
+    pub(crate) fn credit_owner(&mut self, operator_id: &OperatorId, amount: Credits) {
         let owner_id = self.get_operator(operator_id).owner_id;
         self.get_account_mut(&owner_id).balance += amount;
     }
 
     /// Pays from the pool as it stands before the block, so no record can raise its own block's reward.
-    pub(super) fn pay_producer(&mut self, producer_id: &OperatorId) {
+    pub(crate) fn pay_producer(&mut self, producer_id: &OperatorId) {
         let reward =
             multiply_divide(self.state.producer_pool(), self.parameters.producer_payout_ppm, PARTS_PER_MILLION);
         if let Some(producer) = self.state.operators.get_mut(*producer_id) {
@@ -40,14 +40,14 @@ impl Transition<'_> {
         }
     }
 
-    pub(super) fn pay_holder(&mut self, operator_id: &OperatorId, amount: Credits) {
+    pub(crate) fn pay_holder(&mut self, operator_id: &OperatorId, amount: Credits) {
         let operator = self.get_operator_mut(operator_id);
         operator.storage_earnings = operator.storage_earnings.saturating_add(amount);
         self.credit_owner(operator_id, amount);
     }
 
     /// Divides the charges for saved deals between the holders' escrows and the producers' pool.
-    pub(super) fn fund_escrow(&mut self, volume: &mut Volume, append: &Append) {
+    pub(crate) fn fund_escrow(&mut self, volume: &mut Volume, append: &Append) {
         let total: Credits = append.charges.values().sum();
         let producer_cut = multiply_divide(total, self.parameters.producer_cut_ppm, PARTS_PER_MILLION);
         let holder_share = (total - producer_cut) / REPLICA_COUNT as u64;
@@ -60,14 +60,14 @@ impl Transition<'_> {
         self.state.globals.producer_pool += total - holder_share * REPLICA_COUNT as u64;
     }
 
-    pub(super) fn refund_charges(&mut self, append: &Append) {
+    pub(crate) fn refund_charges(&mut self, append: &Append) {
         for (account_id, amount) in &append.charges {
             self.get_account_mut(account_id).balance += amount;
         }
     }
 
     /// Removes the part of the escrow that belongs to the time since the last payment, and returns it.
-    pub(super) fn take_accrued_escrow(&self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
+    pub(crate) fn take_accrued_escrow(&self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
         let end_ms = self.state.timestamp_ms().min(expires_at_ms);
         let start_ms = std::mem::replace(&mut replica.paid_until_ms, end_ms);
         let amount =
@@ -77,7 +77,7 @@ impl Transition<'_> {
     }
 
     /// Settles a copy that leaves the ledger, and returns the escrow that it did not earn.
-    pub(super) fn settle_copy(&mut self, mut replica: Replica, expires_at_ms: u64) -> Credits {
+    pub(crate) fn settle_copy(&mut self, mut replica: Replica, expires_at_ms: u64) -> Credits {
         self.cancel_obligations(&mut replica);
         if replica.is_in_good_standing() {
             let payment = self.take_accrued_escrow(&mut replica, expires_at_ms);
@@ -87,12 +87,12 @@ impl Transition<'_> {
     }
 
     /// An operator's deposit comes from its bond, so that its node's key cannot spend the owner's balance.
-    pub(super) fn take_demand_deposit(&mut self, demander: Demander) -> Result<Credits, BatchError> {
+    pub(crate) fn take_demand_deposit(&mut self, demander: Demander) -> Result<Credits, BatchError> {
         let deposit = self.parameters.demand_deposit;
         subtract_credits(self.get_deposit_source(demander), deposit).map(|()| deposit)
     }
 
-    pub(super) fn refund_demand_deposit(&mut self, obligation: &mut Obligation) {
+    pub(crate) fn refund_demand_deposit(&mut self, obligation: &mut Obligation) {
         if let Some(demander) = obligation.demander {
             *self.get_deposit_source(demander) += std::mem::take(&mut obligation.deposit);
         }

@@ -14,7 +14,7 @@ use crate::volume::Volume;
 const REPORTER_REWARD_DIVISOR: u64 = 10;
 
 impl Transition<'_> {
-    pub(super) fn apply_operator_record(
+    pub(crate) fn apply_operator_record(
         &mut self,
         signed: &Signed<OperatorRecord>,
         is_answer_trusted: bool,
@@ -49,7 +49,7 @@ impl Transition<'_> {
         Ok(())
     }
 
-    pub(super) fn record_activity(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn record_activity(&mut self, operator_id: &OperatorId) {
         self.get_operator_mut(operator_id).last_active_ms = self.now_ms();
     }
 
@@ -63,25 +63,25 @@ impl Transition<'_> {
     }
 
     /// Suspends an operator that has missed a deadline, unless it was active in the second half of that deadline.
-    pub(super) fn suspend_if_silent(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn suspend_if_silent(&mut self, operator_id: &OperatorId) {
         if self.get_operator(operator_id).last_active_ms + self.parameters.deadline_ms() / 2 <= self.now_ms() {
             self.suspend_operator(operator_id);
         }
     }
 
-    pub(super) fn suspend_operator(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn suspend_operator(&mut self, operator_id: &OperatorId) {
         if !self.get_operator(operator_id).is_suspended {
             self.change_status(operator_id).is_suspended = true;
             self.outcomes.push(Outcome::OperatorSuspended { operator_id: *operator_id });
         }
     }
 
-    pub(super) fn start_draining(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn start_draining(&mut self, operator_id: &OperatorId) {
         self.change_status(operator_id).membership = Membership::Draining;
     }
 
     /// Takes the bond of an operator whose fraud is proven, and returns the amount.
-    pub(super) fn expel_operator(&mut self, operator_id: &OperatorId, reporter_id: &OperatorId) -> Credits {
+    pub(crate) fn expel_operator(&mut self, operator_id: &OperatorId, reporter_id: &OperatorId) -> Credits {
         self.start_draining(operator_id);
         let operator = self.get_operator_mut(operator_id);
         (operator.is_expelled, operator.active_capacity_bytes) = (true, 0);
@@ -93,10 +93,10 @@ impl Transition<'_> {
     }
 
     /// Runs what is due for each operator. Most blocks read every operator and write few.
-    pub(super) fn advance_operators(&mut self) {
+    pub(crate) fn advance_operators(&mut self) {
         let (now_ms, height) = (self.now_ms(), self.height());
         for operator_id in self.select_operators(|operator| operator.next_audit_ms <= now_ms) {
-            let period_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+            let period_ms = self.parameters.audit_period_ms;
             self.get_operator_mut(&operator_id).next_audit_ms += period_ms;
             self.open_scheduled_audit(&operator_id);
         }
@@ -115,7 +115,7 @@ impl Transition<'_> {
         }
     }
 
-    pub(super) fn select_operators(&self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
+    pub(crate) fn select_operators(&self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
         self.state.list_operators().filter(|operator| predicate(operator)).map(|operator| operator.id).collect()
     }
 
@@ -145,8 +145,8 @@ impl Transition<'_> {
 
     /// Returns whether the operator is leaving and has at most the copy that it keeps for its tickets, which gives no
     /// weight.
-    pub(super) fn is_drained(&self, operator: &Operator) -> bool {
-        self.parameters.retain_last_tickets > 0
+    pub(crate) fn is_drained(&self, operator: &Operator) -> bool {
+        self.parameters.retains_last_tickets()
             && operator.membership == Membership::Draining
             && self.state.list_operator_volumes(&operator.id).nth(1).is_none()
     }
@@ -158,7 +158,7 @@ impl Transition<'_> {
             || voter_sets.any(|voters| voters.find_voter(&operator_id).is_some());
         match membership {
             Membership::Draining if !has_duties => {
-                let release_ms = self.now_ms() + self.parameters.intervals_to_ms(self.parameters.unbonding_intervals);
+                let release_ms = self.now_ms() + self.parameters.unbonding_ms;
                 self.get_operator_mut(&operator_id).membership = Membership::Unbonding { release_ms };
             }
             Membership::Unbonding { release_ms } if release_ms <= self.now_ms() => {

@@ -10,7 +10,7 @@ use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
 
 impl Transition<'_> {
     /// Reconciles the dirty volumes and those that are due. Returns the ones that need a replacement.
-    pub(super) fn reconcile_volumes(&mut self) -> Vec<VolumeId> {
+    pub(crate) fn reconcile_volumes(&mut self) -> Vec<VolumeId> {
         for &AppendedDeals { volume_id, first_deal_index, prefix, .. } in self.appended.values() {
             self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
         }
@@ -57,7 +57,7 @@ impl Transition<'_> {
         }
     }
 
-    pub(super) fn find_suspension_reason(&self, replica: &Replica) -> Option<SuspensionReason> {
+    pub(crate) fn find_suspension_reason(&self, replica: &Replica) -> Option<SuspensionReason> {
         let operator = self.get_operator(&replica.operator_id);
         let has_missed_audit = replica.obligations.iter().any(|obligation| obligation.is_overdue);
         (operator.is_expelled.then_some(SuspensionReason::BadChunk))
@@ -94,7 +94,7 @@ impl Transition<'_> {
         volume.is_truncated
             || volume.prefix.chunk_count * CHUNK_BYTES >= parameters.volume_bytes
             || u64::from(volume.prefix.deal_count) >= parameters.volume_deal_limit
-            || self.now_ms() >= volume.opened_ms + parameters.intervals_to_ms(parameters.volume_age_intervals)
+            || self.now_ms() >= volume.opened_ms + parameters.volume_age_ms
             || volume.holders().iter().any(is_unwritable)
     }
 

@@ -10,7 +10,7 @@ use crate::voters::{Voter, sum_weights};
 
 impl Transition<'_> {
     /// Adds `operator_id` as a replacement, instead of a stalled one if the volume has enough.
-    pub(super) fn start_repair(&mut self, volume: &mut Volume, operator_id: OperatorId) {
+    pub(crate) fn start_repair(&mut self, volume: &mut Volume, operator_id: OperatorId) {
         if volume.repairers().len() >= volume.count_outgoing_holders()
             && let Some(index) = find_repairer(volume, |repairer| repairer.fault.is_some())
         {
@@ -26,7 +26,7 @@ impl Transition<'_> {
     }
 
     /// Drops replacements that cannot finish, promotes finished ones, and drops those that are no longer needed.
-    pub(super) fn advance_repairs(&mut self, volume: &mut Volume) {
+    pub(crate) fn advance_repairs(&mut self, volume: &mut Volume) {
         let chunk_count = volume.prefix.chunk_count;
         let is_finished = |repairer: &Replica| repairer.version.sealed_chunk_count >= chunk_count.max(1);
         while let Some(index) = find_repairer(volume, |repairer| self.is_disqualified(repairer, is_finished(repairer)))
@@ -54,7 +54,7 @@ impl Transition<'_> {
     /// Takes back the assignment of a repair that is no longer needed. A coalition could otherwise move all others
     /// ahead in the queue by a minute of silence.
     fn revert_queue_position(&mut self, operator_id: &OperatorId, chunk_count: u64) {
-        if self.parameters.early_repair_intervals > 0 {
+        if self.parameters.early_repair_ms() > 0 {
             let counted_bytes = self.parameters.compute_counted_bytes(chunk_count);
             // The capacity may have been lowered since the assignment, but the bond has not.
             let capacity_bytes = self.parameters.compute_max_capacity(self.get_operator(operator_id).bond);
@@ -90,7 +90,7 @@ impl Transition<'_> {
     /// weight. Without its tickets, the blocks that move the weight to them would take arbitrarily long.
     fn yields_last_tickets(&self, volume: &Volume, holder: &Replica) -> bool {
         let job = self.get_operator(&holder.operator_id).refresh;
-        if self.parameters.retain_last_tickets == 0 || job.is_none_or(|job| job.volume_id != volume.id) {
+        if !self.parameters.retains_last_tickets() || job.is_none_or(|job| job.volume_id != volume.id) {
             return false;
         }
         let is_staying = |voter: &&Voter| {
@@ -125,7 +125,7 @@ impl Transition<'_> {
     }
 
     fn start_probation(&mut self, operator_id: &OperatorId) {
-        let duration_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+        let duration_ms = self.parameters.audit_period_ms;
         self.get_operator_mut(operator_id).probation_end_ms = self.now_ms() + duration_ms;
     }
 }

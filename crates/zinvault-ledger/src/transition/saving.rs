@@ -41,7 +41,7 @@ fn update_append_seals(volume: &mut Volume) {
 ///
 /// Otherwise a holder could record a faked root, replace it, and answer for the replacement. Each seal is replaced only
 /// once, because a replacement restarts the delay and repeated demands must not defer receipts without limit.
-pub(super) fn pin_demanded_seals(volume: &mut Volume, index: usize) {
+pub(crate) fn pin_demanded_seals(volume: &mut Volume, index: usize) {
     let Some(seal) = volume.holders().get(index).map(to_recorded_seal) else { return };
     for append in volume.appends.iter_mut().filter(|append| !append.is_demanded[index]).map(Arc::make_mut) {
         if let Some(seals) = &mut append.seals {
@@ -51,7 +51,7 @@ pub(super) fn pin_demanded_seals(volume: &mut Volume, index: usize) {
 }
 
 impl Transition<'_> {
-    pub(super) fn save_sealed_deals(&mut self, volume: &mut Volume) {
+    pub(crate) fn save_sealed_deals(&mut self, volume: &mut Volume) {
         update_append_seals(volume);
         while let Some(saved) = volume.appends.first().and_then(|append| self.build_saved(volume, append)) {
             let append = volume.appends.remove(0);
@@ -77,21 +77,21 @@ impl Transition<'_> {
     }
 
     /// Runs the deadline for deals that no copy covers. Progress by the longest copy restarts it.
-    pub(super) fn void_unsealed_deals(&mut self, volume: &mut Volume) {
+    pub(crate) fn void_unsealed_deals(&mut self, volume: &mut Volume) {
         let sealed_count = volume.longest_copy_length();
         let first_unsealed = volume.appends.iter().position(|append| append.prefix.chunk_count > sealed_count);
         let Some(index) = first_unsealed.filter(|_| !volume.is_founding()) else {
             volume.void_deadline_ms = None;
             return;
         };
-        let deadline_ms = self.now_ms() + self.parameters.intervals_to_ms(self.parameters.void_intervals);
+        let deadline_ms = self.now_ms() + self.parameters.void_ms;
         if *volume.void_deadline_ms.get_or_insert(deadline_ms) <= self.now_ms() {
             self.void_appends(volume, index);
         }
     }
 
     /// Refunds the appends from `first_index` on and truncates the volume.
-    pub(super) fn void_appends(&mut self, volume: &mut Volume, first_index: usize) {
+    pub(crate) fn void_appends(&mut self, volume: &mut Volume, first_index: usize) {
         let voided_appends = volume.appends.split_off(first_index);
         let Some(first) = voided_appends.first() else { return };
         voided_appends.iter().for_each(|append| self.refund_charges(append));

@@ -15,12 +15,12 @@ use crate::volume::{Replica, SuspensionReason, Volume};
 const RATE_SLACK_FACTOR: u64 = 2;
 
 /// Computes the time that `byte_count` bytes take at `sealing_rate` bytes a second.
-pub(super) fn compute_sealing_ms(byte_count: u64, sealing_rate: u64) -> u64 {
+pub(crate) fn compute_sealing_ms(byte_count: u64, sealing_rate: u64) -> u64 {
     multiply_divide(byte_count, 1_000, sealing_rate)
 }
 
 impl Transition<'_> {
-    pub(super) fn apply_seal_batch(&mut self, signed: &Signed<SealBatch>) -> Result<(), BatchError> {
+    pub(crate) fn apply_seal_batch(&mut self, signed: &Signed<SealBatch>) -> Result<(), BatchError> {
         let operator_id = signed.body.operator_id;
         self.authenticate_operator(operator_id, signed.signer.key)?;
         let signing_height = self.get_signing_height(signed.body.challenge)?;
@@ -80,14 +80,14 @@ impl Transition<'_> {
     }
 
     /// Computes the time that deadlines allow for the operator's backlog plus `extra_bytes`.
-    pub(super) fn compute_backlog_allowance_ms(&self, operator_id: &OperatorId, extra_bytes: u64) -> u64 {
+    pub(crate) fn compute_backlog_allowance_ms(&self, operator_id: &OperatorId, extra_bytes: u64) -> u64 {
         let operator = self.get_operator(operator_id);
         let byte_count = RATE_SLACK_FACTOR * (operator.usage.backlog_bytes + extra_bytes);
         compute_sealing_ms(byte_count, operator.profile.sealing_rate)
     }
 
     /// Clears the deadlines and faults of complete copies, sets those of short ones, and records misses.
-    pub(super) fn update_seal_deadlines(&mut self, volume: &mut Volume) {
+    pub(crate) fn update_seal_deadlines(&mut self, volume: &mut Volume) {
         let has_repairer = !volume.repairers().is_empty();
         let has_source = volume.count_good_copies() > 0;
         let base_ms = self.parameters.deadline_ms();
@@ -124,7 +124,7 @@ impl Transition<'_> {
         }
     }
 
-    pub(super) fn apply_loss_report(
+    pub(crate) fn apply_loss_report(
         &mut self,
         operator_id: OperatorId,
         volume_id: VolumeId,
@@ -139,7 +139,7 @@ impl Transition<'_> {
         let expected = replica.version.replica_root;
         ensure!(replica_root == expected, BatchError::WrongReplicaRoot { found: replica_root, expected });
 
-        let period_ms = self.parameters.intervals_to_ms(self.parameters.audit_period_intervals);
+        let period_ms = self.parameters.audit_period_ms;
         let previous_loss_ms = replica.last_loss_ms.replace(self.now_ms());
         let is_repeated = previous_loss_ms.is_some_and(|loss_ms| self.now_ms() < loss_ms + period_ms);
         replica.fault = Some(if is_repeated { SuspensionReason::LostRepeatedly } else { SuspensionReason::Lost });
@@ -150,7 +150,7 @@ impl Transition<'_> {
     }
 
     /// Makes the copy empty and withdraws the obligations on it.
-    pub(super) fn reset_copy(&mut self, replica: &mut Replica) {
+    pub(crate) fn reset_copy(&mut self, replica: &mut Replica) {
         self.cancel_obligations(replica);
         replica.version = ReplicaVersion::default();
         replica.seal_height = self.height();

@@ -155,7 +155,7 @@ fn outsiders_pay_for_answers_and_cannot_crowd_out_co_holders() {
 #[test]
 fn scheduled_audit_needs_its_samples_and_real_hits_and_pays() {
     let parameters = Parameters {
-        audit_period_intervals: 40,
+        audit_period_ms: 40_000,
         audits_per_scan: 1,
         audit_expected_hits: 16,
         audit_required_hits: 3,
@@ -196,7 +196,7 @@ fn scheduled_audit_needs_its_samples_and_real_hits_and_pays() {
 #[test]
 fn holders_have_earned_all_but_the_producer_cut_at_expiry() {
     let mut chain =
-        start_chain_with(Parameters { retention_ms: 60_000, audit_period_intervals: 12, ..build_parameters() }, 3);
+        start_chain_with(Parameters { retention_ms: 60_000, audit_period_ms: 12_000, ..build_parameters() }, 3);
     chain.run_until(|state| state.get_volume(0).is_none());
     let price = chain.state.parameters().compute_price(3_100);
     assert!(chain.state.list_operators().all(|operator| operator.storage_earnings == price * 9 / 10));

@@ -99,12 +99,12 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
         volume_bytes: 4_096,
         refresh_window_chunks: 1,
         epoch_length: 8,
-        deadline_intervals: 4,
-        grace_intervals: 2,
-        void_intervals: 5,
-        audit_period_intervals: 20,
-        unbonding_intervals: 3,
-        volume_age_intervals: 30,
+        deadline_ms: 4_000,
+        grace_ms: 2_000,
+        void_ms: 5_000,
+        audit_period_ms: 20_000,
+        unbonding_ms: 3_000,
+        volume_age_ms: 30_000,
         retention_ms: 90_000,
         ..build_parameters()
     };

@@ -93,14 +93,14 @@ fn state_proofs_show_presence_and_absence_under_the_header() {
 #[test]
 fn block_hash_matches_the_committed_vector() {
     assert_eq!(
-        SAMPLE.1.block.compute_hash().to_string(),
+        build_sample(build_parameters().to_version1()).1.block.compute_hash().to_string(),
         "7f3dbccd0a8fd44de3c7682afeabaadaf8e262d5500fb5f4e11d1fec13128d36"
     );
 }
 
 #[test]
 fn genesis_without_optional_parameters_keeps_its_network_id_and_block_hashes() {
-    let (chain, built) = build_sample(build_parameters().disable_optional_rules());
+    let (chain, built) = build_sample(disable_optional_rules(build_parameters()));
     let json = chain.genesis.to_json();
     assert!(!json.contains("early_repair_intervals"), "{json}");
     assert_eq!(Genesis::from_json(&json), Ok(chain.genesis));

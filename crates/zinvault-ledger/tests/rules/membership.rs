@@ -104,7 +104,7 @@ fn rotated_keys_sign_records_at_once_and_blocks_from_the_next_set() {
 
 #[test]
 fn exit_drains_without_losing_a_copy_and_returns_the_bond_after_unbonding() {
-    let mut chain = start_chain_with(Parameters { unbonding_intervals: 15, ..build_parameters() }, 7);
+    let mut chain = start_chain_with(Parameters { unbonding_ms: 15_000, ..build_parameters() }, 7);
     let (_, [operator_id, ..]) = save_upload(&mut chain, 3_000);
     let (owner_id, bond) = (get_operator(&chain, operator_id).owner_id, get_operator(&chain, operator_id).bond);
     chain.produce_block(vec![chain.sign_account_action(owner_id, AccountAction::ExitOperator { operator_id })]);
@@ -144,7 +144,7 @@ fn replace_all_founders(parameters: Parameters) -> TestChain {
 fn chain_continues_when_all_voters_exit_at_once() {
     let has_tickets =
         |chain: &TestChain| (0..3).any(|it| get_operator(chain, derive_operator_id(it)).refresh.is_some());
-    assert!(!has_tickets(&replace_all_founders(build_parameters().disable_optional_rules())));
+    assert!(!has_tickets(&replace_all_founders(disable_optional_rules(build_parameters()))));
 
     let mut chain = replace_all_founders(build_parameters());
     let start_ms = chain.state.timestamp_ms();

@@ -7,6 +7,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AccountAction, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
+use zinvault_ledger::version1;
 use zinvault_ledger::volume::ReplicaStatus;
 
 use crate::support::*;
@@ -41,7 +42,7 @@ fn repair_starts_before_the_suspension_only_in_a_mass_failure() {
         |parameters, volume_count| count_repairs(&run_short_outage(parameters, volume_count, 1).0.state);
     assert_matches!(count_early_repairs(Parameters::production(), 600), 170..=190);
     assert_eq!(count_early_repairs(Parameters::production(), 100), 0);
-    assert_eq!(count_early_repairs(Parameters::production().disable_optional_rules(), 600), 0);
+    assert_eq!(count_early_repairs(disable_optional_rules(Parameters::production()), 600), 0);
 }
 
 #[test]
@@ -90,7 +91,7 @@ fn count_founder_weights(chain: &TestChain) -> u64 {
 
 #[test]
 fn weight_of_silent_founders_lapses_only_as_far_as_the_quorum_needs() {
-    assert_eq!(count_founder_weights(&replace_founders(build_parameters().disable_optional_rules(), 7)), 24);
+    assert_eq!(count_founder_weights(&replace_founders(disable_optional_rules(build_parameters()), 7)), 24);
     assert_eq!(count_founder_weights(&replace_founders(build_parameters(), 7)), 31);
     // With 5 silent and 3 more lost, 18 of 26 voters are a quorum.
     assert_eq!(count_founder_weights(&replace_founders(build_parameters(), 10)), 26);
@@ -98,7 +99,10 @@ fn weight_of_silent_founders_lapses_only_as_far_as_the_quorum_needs() {
 
 #[test]
 fn retained_founder_weight_lapses_unless_the_founder_returns_and_seals_a_copy() {
-    let mut chain = replace_founders(Parameters { founder_retention_blocks: 32, ..build_parameters() }, 3);
+    let mut chain = replace_founders(
+        version1::Parameters { founder_retention_blocks: 32, ..(&build_parameters()).into() }.to_current(),
+        3,
+    );
     assert_eq!(count_founder_weights(&chain), 31);
     let ids @ [working_id, full_id, dead_id] = [0, 3, 6].map(derive_operator_id);
     chain.run_block(vec![chain.sign_operator_action(full_id, OperatorAction::SetDiskFull(true))]);
@@ -129,7 +133,7 @@ fn count_fewest_copies(parameters: Parameters) -> usize {
 
 #[test]
 fn operator_whose_open_volumes_get_no_uploads_still_gets_new_ones() {
-    let copy_counts = [build_parameters(), build_parameters().disable_optional_rules()].map(count_fewest_copies);
+    let copy_counts = [build_parameters(), disable_optional_rules(build_parameters())].map(count_fewest_copies);
     assert_matches!(copy_counts, [20..=30, 0..=5]);
 }
 
@@ -148,7 +152,10 @@ fn flood_with_demands(parameters: Parameters, demander_count: usize) -> Vec<u64>
 #[test]
 fn demands_are_limited_per_demander_and_their_backlog_extends_new_deadlines() {
     assert_eq!(flood_with_demands(build_parameters(), 1), [20_000; 16]);
-    assert_eq!(flood_with_demands(build_parameters().disable_optional_rules(), 40), [20_000; 40 * 59]);
-    let deadlines_ms = flood_with_demands(Parameters { demander_limit: 64, ..build_parameters() }, 40);
+    assert_eq!(flood_with_demands(disable_optional_rules(build_parameters()), 40), [20_000; 40 * 59]);
+    let deadlines_ms = flood_with_demands(
+        version1::Parameters { demander_limit: 64, ..(&build_parameters()).into() }.to_current(),
+        40,
+    );
     assert_eq!((deadlines_ms.iter().min(), deadlines_ms.iter().max()), (Some(&20_000), Some(&24_000)));
 }

@@ -27,6 +27,11 @@ pub fn build_parameters() -> Parameters {
     Parameters { volume_bytes: 64 << 10, refresh_window_chunks: 2, upload_ticket_limit: 16, ..Parameters::dev() }
 }
 
+/// Returns the parameters of a version 1 network without optional rules.
+pub fn disable_optional_rules(parameters: Parameters) -> Parameters {
+    zinvault_ledger::version1::Parameters::from(&parameters).disable_optional_rules().to_current()
+}
+
 /// Returns an idle chain with four accounts, whose founding copies are sealed.
 pub fn start_chain_with(parameters: Parameters, operator_count: usize) -> TestChain {
     let mut chain = TestChain::new(parameters, operator_count, 4);

@@ -56,7 +56,7 @@ impl Generator {
         parameters: Parameters,
         find_address: impl Fn(usize) -> Option<SocketAddr>,
     ) -> Self {
-        let parameters = Parameters { audit_period_intervals: 1 << 24, refresh_min_blocks: 1 << 24, ..parameters };
+        let parameters = Parameters { audit_period_ms: 1 << 38, refresh_min_blocks: 1 << 24, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
         // An address without a port is never resolved or dialed.
@@ -200,7 +200,9 @@ impl Generator {
             };
             self.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(answer))
         };
-        (0..answers_per_period.div_ceil(parameters.audit_period_intervals as usize)).map(sign_answer).collect()
+        (0..answers_per_period.div_ceil((parameters.audit_period_ms / parameters.block_interval_ms()) as usize))
+            .map(sign_answer)
+            .collect()
     }
 
     pub fn witness_tip(&self) -> WitnessProof {

@@ -10,11 +10,11 @@ use zinvault_client::key_file::{generate_key_file, read_key_file};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_ledger::Hash;
-use zinvault_ledger::codec::FORMAT_VERSION;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::operator::OperatorProfile;
+use zinvault_ledger::version::PROTOCOL_VERSION;
 use zinvault_net::faults::FaultConfig;
 use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
 use zinvault_node::keys::generate_node_key;
@@ -48,7 +48,7 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     let balance = parameters.compute_price(0).saturating_mul(FUNDED_FILE_COUNT);
     let balance = balance.saturating_add(parameters.compute_price(FUNDED_BYTES));
     let genesis = Genesis {
-        version: FORMAT_VERSION,
+        version: PROTOCOL_VERSION,
         timestamp_ms: get_current_time_ms(),
         parameters,
         founding_file: FoundingFile::new("This Zinvault network is for development and tests.\n"),

@@ -15,7 +15,8 @@ use crate::harness::{Devnet, poll_until, wait_until};
 
 /// Blocks of 0.3 s, also while idle. Three of the four operators are a quorum. The long deadlines keep a
 /// stopped operator in the voter set.
-const FAST_NETWORK: &str = "--operators 4 --set min_delay_ms=240 --set lottery_mean_ms=60 --set idle_intervals=1 \
+const FAST_NETWORK: &str = "--operators 4 --set time_unit_ms=300 \
+    --set min_delay_ms=240 --set lottery_mean_ms=60 --set idle_intervals=1 \
                             --set delay_bound_ms=60 --set deadline_intervals=1000 --set void_intervals=1000 \
                             --set grace_intervals=1000";
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_fs::{DEFAULT_MODE, create_new_file};
-use zinvault_ledger::codec::FORMAT_VERSION;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::{FoundingFile, Genesis, GenesisAccount, Treasury};
+use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use super::operator::Description;
 use crate::output::Output;
@@ -52,7 +52,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let founders = arguments.founders.iter().map(|path| Ok(Description::read_file(path)?.operator));
     let threshold = arguments.treasury_threshold.unwrap_or(arguments.treasury_key.len() as u32 / 2 + 1);
     let genesis = Genesis {
-        version: FORMAT_VERSION,
+        version: PROTOCOL_VERSION,
         timestamp_ms: get_current_time_ms(),
         parameters: build_parameters(&arguments.profile, &arguments.set)?,
         founding_file: FoundingFile::new(content),

@@ -1,0 +1,176 @@
+//! The encodings of headers and state entries in version 1.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{Read, Result, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::Accumulator;
+
+use crate::account::Account;
+use crate::chunk_proof::ReplicaVersion;
+use crate::crypto::PublicKey;
+use crate::deal::VolumePrefix;
+use crate::header::{Header, WitnessProof};
+use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT};
+use crate::obligation::{Demander, Obligation, Scan};
+use crate::operator::{Membership, Operator, OperatorKeys, OperatorProfile, RefreshJob, Usage};
+use crate::saved::RecordedSeal;
+use crate::state::Globals;
+use crate::volume::{Append, Replica, ReplicaStatus, SuspensionReason, Volume};
+use crate::voters::VoterSet;
+
+/// A type that version 1 has, possibly with fewer fields.
+pub trait Version1Encoding: Sized {
+    /// Writes the fields of version 1.
+    fn write_version1(&self, writer: &mut impl Write) -> Result<()>;
+
+    /// Reads the fields of version 1, and gives the others their initial values.
+    fn read_version1(reader: &mut impl Read) -> Result<Self>;
+}
+
+/// Makes Borsh write the encoding of version 1.
+pub(crate) struct AsVersion1<'a, T>(pub(crate) &'a T);
+
+impl<T: Version1Encoding> BorshSerialize for AsVersion1<'_, T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.0.write_version1(writer)
+    }
+}
+
+/// Each row lists the fields of version 1 in their order, and then each later field with its value in version 1.
+macro_rules! define_layouts {
+    ($($type:ident { $($field:ident),* } added { $($added:ident: $value:expr),* $(,)? };)*) => {$(
+        impl Version1Encoding for $type {
+            fn write_version1(&self, writer: &mut impl Write) -> Result<()> {
+                $(self.$field.write_version1(writer)?;)*
+                Ok(())
+            }
+
+            fn read_version1(reader: &mut impl Read) -> Result<Self> {
+                Ok(Self { $($field: Version1Encoding::read_version1(reader)?,)* $($added: $value,)* })
+            }
+        }
+    )*};
+}
+
+define_layouts! {
+    Header {
+        height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, records_root, proofs_root,
+        outcomes_root, outcome_count, state_root, voter_set_hash, next_voter_set_hash, history_root
+    } added {
+        protocol_version: 1,
+    };
+
+    Globals {
+        height, timestamp_ms, ledger_time_ms, recent_challenges, history, voters, next_voters, last_work_height,
+        volume_count, registration_count, obligation_count, assignment_count, deposit_count, supply, producer_pool,
+        lost_operator_ids
+    } added {
+        protocol_version: 1,
+        parameters: Arc::default(),
+    };
+
+    Account {
+        key, balance, nonce, manifest, last_deposit_sequence
+    } added {
+    };
+
+    Operator {
+        id, registration_index, owner_id, keys, profile, membership, bond, active_capacity_bytes, queue_position, usage,
+        has_founder_weight, is_suspended, is_disk_full, is_expelled, status_height, last_active_ms, next_audit_ms,
+        probation_end_ms, refresh, storage_earnings, block_earnings, passed_audit_count, failed_audit_count
+    } added {
+    };
+
+    Usage {
+        reserved_bytes, sealed_bytes, backlog_bytes, open_volume_count, founding_copy_count
+    } added {
+    };
+
+    RefreshJob {
+        volume_id, prefix, start_height, end_height
+    } added {
+    };
+
+    Volume {
+        id, prefix, accumulator, saved_prefix, appends, replicas, opened_ms, closed_height, is_truncated,
+        void_deadline_ms, expires_at_ms
+    } added {
+    };
+
+    Append {
+        height, ledger_time_ms, first_chunk, previous_accumulator, prefix, charges, seals, is_demanded
+    } added {
+    };
+
+    Replica {
+        operator_id, status, version, seal_height, assigned_height, seal_deadline_ms, fault, last_loss_ms, obligations,
+        answer_height, escrow, paid_until_ms
+    } added {
+    };
+
+    Obligation {
+        id, height, version, positions, scan, demander, deposit, deadline_ms, is_overdue
+    } added {
+    };
+
+    Scan {
+        positions, key, threshold, required_hit_count
+    } added {
+    };
+}
+
+/// Lists the types whose Borsh encoding is that of version 1. They may gain enum variants at the end, but no fields.
+macro_rules! define_unchanged {
+    ($($type:ty),* $(,)?) => {$(
+        impl Version1Encoding for $type {
+            fn write_version1(&self, writer: &mut impl Write) -> Result<()> {
+                self.serialize(writer)
+            }
+
+            fn read_version1(reader: &mut impl Read) -> Result<Self> {
+                Self::deserialize_reader(reader)
+            }
+        }
+    )*};
+}
+
+define_unchanged! {
+    bool, u32, u64, Range<u64>, Hash, AccountId, OperatorId, PublicKey, Accumulator, WitnessProof, VoterSet,
+    OperatorKeys, OperatorProfile, Membership, VolumePrefix, ReplicaVersion, ReplicaStatus, SuspensionReason, Demander,
+    VecDeque<(Hash, Height)>, BTreeMap<AccountId, Credits>, [RecordedSeal; REPLICA_COUNT], [bool; REPLICA_COUNT],
+}
+
+impl<T: Version1Encoding> Version1Encoding for Arc<T> {
+    fn write_version1(&self, writer: &mut impl Write) -> Result<()> {
+        T::write_version1(self, writer)
+    }
+
+    fn read_version1(reader: &mut impl Read) -> Result<Self> {
+        T::read_version1(reader).map(Self::new)
+    }
+}
+
+impl<T: Version1Encoding> Version1Encoding for Option<T> {
+    fn write_version1(&self, writer: &mut impl Write) -> Result<()> {
+        self.as_ref().map(AsVersion1).serialize(writer)
+    }
+
+    fn read_version1(reader: &mut impl Read) -> Result<Self> {
+        bool::deserialize_reader(reader)?.then(|| T::read_version1(reader)).transpose()
+    }
+}
+
+impl<T: Version1Encoding> Version1Encoding for Vec<T> {
+    fn write_version1(&self, writer: &mut impl Write) -> Result<()> {
+        (self.len() as u32).serialize(writer)?;
+        self.iter().try_for_each(|item| item.write_version1(writer))
+    }
+
+    fn read_version1(reader: &mut impl Read) -> Result<Self> {
+        (0..u32::deserialize_reader(reader)?).map(|_| T::read_version1(reader)).collect()
+    }
+}

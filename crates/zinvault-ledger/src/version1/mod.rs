@@ -1,0 +1,11 @@
+//! All that distinguishes protocol version 1 from the current version. A change here splits a running network.
+//!
+//! The types in memory are always those of the current version. While a network runs version 1, the fields that it
+//! lacks keep the values that `encoding` gives them.
+
+pub(crate) mod encoding;
+mod migration;
+mod parameters;
+mod records;
+
+pub use self::parameters::Parameters;

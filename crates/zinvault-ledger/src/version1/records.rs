@@ -1,0 +1,54 @@
+//! Which records each version has.
+
+use crate::batch::Batch;
+use crate::outcome::Outcome;
+use crate::records::{AccountAction, OperatorAction};
+use crate::version::ProtocolVersion;
+
+impl Batch {
+    /// Returns whether blocks of `version` may contain the batch.
+    pub fn is_in_version(&self, version: ProtocolVersion) -> bool {
+        if version == 1 { self.is_in_version1() } else { !self.is_retired() }
+    }
+
+    /// A variant that is not listed here is later than version 1.
+    fn is_in_version1(&self) -> bool {
+        match self {
+            Self::Operator(signed) => matches!(
+                signed.body.action,
+                OperatorAction::DemandAudit(_)
+                    | OperatorAction::AnswerAudit(_)
+                    | OperatorAction::ReportBadChunk(_)
+                    | OperatorAction::ReportLoss { .. }
+                    | OperatorAction::Resume
+                    | OperatorAction::SetDiskFull(_)
+            ),
+            Self::Account(signed) => matches!(
+                signed.body.action,
+                AccountAction::Withdraw { .. }
+                    | AccountAction::RotateKey { .. }
+                    | AccountAction::SetManifest { .. }
+                    | AccountAction::DemandAudit(_)
+                    | AccountAction::RegisterOperator { .. }
+                    | AccountAction::UpdateOperator { .. }
+                    | AccountAction::RotateOperatorKeys { .. }
+                    | AccountAction::ExitOperator { .. }
+            ),
+            _ => matches!(self, Self::Deals(_) | Self::Seals(_) | Self::Deposit(_)),
+        }
+    }
+
+    /// Returns whether only version 1 has the batch.
+    fn is_retired(&self) -> bool {
+        false
+    }
+}
+
+impl Outcome {
+    /// Returns whether version 1 has the outcome's variant.
+    pub(crate) fn is_in_version1(&self) -> bool {
+        const VARIANT_COUNT: u8 = 22;
+
+        borsh::to_vec(self).is_ok_and(|bytes| bytes[0] < VARIANT_COUNT)
+    }
+}
