@@ -6,6 +6,8 @@ use std::io::Write;
 use std::path::Component;
 
 use zinvault_client::FileDigest;
+use zinvault_fs::append_log::{LogWriter, NewRecord};
+use zinvault_ledger::codec;
 
 use crate::fixture::CONTENT;
 use crate::targets::Case;
@@ -17,12 +19,13 @@ mod range;
 #[path = "../../crates/zinvault-gateway/src/spool/format.rs"]
 mod spool;
 
+const SPOOL_FILE_NAME: &str = "spool";
+
 pub fn list_cases() -> Vec<Case> {
     let digest = FileDigest::from_bytes(CONTENT);
-    let spool_header = spool::RecordHeader { account_id: Default::default(), digest, synced_length: 0 };
     vec![
         Case::new([build_manifest(digest)], check_manifest),
-        Case::new([[&spool_header.encode(), CONTENT].concat().repeat(2)], check_spool_file),
+        Case::new([build_spool_file(digest)], check_spool_file),
         Case::new(["dbytes=0-9", "dbytes=-5", "dbytes=7-"].map(Vec::from), check_range_header),
     ]
 }
@@ -50,11 +53,22 @@ fn check_manifest(input: &[u8]) -> bool {
     true
 }
 
+fn build_spool_file(digest: FileDigest) -> Vec<u8> {
+    let header = spool::UploadHeader { account_id: Default::default(), digest, attributes: Default::default() };
+    let record = NewRecord { payload: codec::encode(&spool::Entry::Upload(header)), content: CONTENT };
+    let mut file = std::io::Cursor::new(Vec::new());
+    LogWriter::new(SPOOL_FILE_NAME.as_ref()).append_records(&mut file, [record.clone(), record]).unwrap();
+    file.into_inner()
+}
+
 /// Every recovered upload lies within the file.
 fn check_spool_file(input: &[u8]) -> bool {
-    let records = spool::recover_records(write_temporary_file(input).path()).unwrap_or_default();
-    assert!(records.iter().all(|(header, offset)| offset + header.digest.size <= input.len() as u64), "{records:?}");
-    !records.is_empty()
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(SPOOL_FILE_NAME);
+    std::fs::write(&path, input).unwrap();
+    let uploads = spool::recover_file(&path).map(|file| file.uploads).unwrap_or_default();
+    assert!(uploads.values().all(|(header, offset)| offset + header.digest.size <= input.len() as u64), "{uploads:?}");
+    !uploads.is_empty()
 }
 
 /// A selected range is not empty and lies within the file, whose size is the first byte of `input`.

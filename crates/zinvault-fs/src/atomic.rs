@@ -7,18 +7,32 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-use crate::{create_directory, get_parent_directory, sync_directory};
+use crate::{create_directory, get_parent_directory, is_random_name, list_own_files, sync_directory};
 
 /// The mode of a file that holds a secret.
 pub const OWNER_ONLY_MODE: u32 = 0o600;
 /// The mode of any other file, before the umask.
 pub const DEFAULT_MODE: u32 = 0o666;
 
+const TEMPORARY_PREFIX: &str = ".zinvault-";
+const TEMPORARY_NAME_LENGTH: usize = 6;
+
 /// Creates a temporary file in the directory of `path`, which it creates too. Dropping the result deletes the file.
 pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
     let directory = get_parent_directory(path);
     create_directory(directory)?;
-    tempfile::Builder::new().prefix(".zinvault-").permissions(Permissions::from_mode(mode)).tempfile_in(directory)
+    tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .rand_bytes(TEMPORARY_NAME_LENGTH)
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)
+}
+
+/// Removes the files of [`create_temporary_file`] that a crash left in `directory`, which no other process may use.
+pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
+    let parse_name =
+        |name: &str| is_random_name(name.strip_prefix(TEMPORARY_PREFIX)?, TEMPORARY_NAME_LENGTH).then_some(());
+    list_own_files(directory, parse_name)?.into_iter().try_for_each(|((), path)| std::fs::remove_file(path))
 }
 
 /// Syncs `file`, renames it to `path` and syncs the directory.

@@ -1,16 +1,21 @@
-//! The file operations that clients, gateways and nodes share: durable writes, locks and text input.
+//! The file operations that clients, gateways and nodes share: durable writes, logs, locks and text input.
 
+pub mod append_log;
 mod atomic;
 mod directory;
+pub mod frame;
 mod group;
 mod lock;
+mod own_files;
 mod text;
+pub mod version1;
 
 pub use atomic::{
-    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_new_file, replace_file,
-    replace_single_writer_file,
+    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_new_file,
+    remove_temporary_files, replace_file, replace_single_writer_file,
 };
 pub use directory::{create_directory, get_parent_directory, sync_directory};
 pub use group::{FileWrite, write_file_group};
 pub use lock::{lock_directory, lock_path};
+pub use own_files::{DAMAGED_EXTENSION, is_random_name, list_own_files, parse_padded_number, set_damaged_file_aside};
 pub use text::{decode_text, read_text, read_text_file};

@@ -5,8 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zinvault_client::wire::WireError;
-use zinvault_fs::{DEFAULT_MODE, replace_file, sync_directory};
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_fs::{DEFAULT_MODE, list_own_files, replace_file, sync_directory};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 /// The content of one marker.
@@ -28,8 +28,8 @@ pub(crate) struct FailureStore {
 impl FailureStore {
     /// Opens or creates the store, and lists its markers.
     pub fn open(directory: &Path) -> io::Result<(Self, Vec<Failure>)> {
-        let paths = super::list_files(directory, "json")?;
-        let failures = paths.iter().map(|path| Ok(serde_json::from_slice(&std::fs::read(path)?)?));
+        super::prepare_directory(directory)?;
+        let failures = list_own_files(directory, parse_name)?.into_iter().map(|(key, path)| read_marker(key, &path));
         Ok((Self { directory: directory.to_owned() }, failures.collect::<io::Result<_>>()?))
     }
 
@@ -49,4 +49,22 @@ impl FailureStore {
     fn get_path(&self, file_id: &FileId, account_id: &AccountId) -> PathBuf {
         self.directory.join(format!("{file_id}-{account_id}.json"))
     }
+}
+
+fn parse_name(name: &str) -> Option<(FileId, AccountId)> {
+    let (file_id, account_id) = name.strip_suffix(".json")?.split_once('-')?;
+    Some((file_id.parse().ok()?, account_id.parse().ok()?))
+}
+
+/// The name alone states which upload failed, so damaged content loses only the cause.
+fn read_marker((file_id, account_id): (FileId, AccountId), path: &Path) -> io::Result<Failure> {
+    let (failed_at_ms, error) = match serde_json::from_slice(&std::fs::read(path)?) {
+        Ok(Failure { failed_at_ms, error, .. }) => (failed_at_ms, error),
+        Err(error) => {
+            tracing::warn!(%error, path = %path.display(), "a failure marker is damaged");
+            let modified = path.metadata()?.modified()?.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
+            (modified.as_millis() as u64, WireError::new(ErrorCode::Unavailable, "the stored cause is unreadable"))
+        }
+    };
+    Ok(Failure { file_id, account_id, failed_at_ms, error })
 }

@@ -1,18 +1,19 @@
 //! The thread that appends small uploads to a shared spool file, with one `fdatasync` for each group.
 
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use zinvault_client::FileDigest;
+use zinvault_fs::append_log::{LogWriter, NewRecord, Record};
 use zinvault_fs::sync_directory;
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::codec;
 
-use super::format::{HEADER_LENGTH, RecordHeader};
-use super::{SpoolDirectory, SpoolFile, SpoolRecord};
+use super::file::SpoolFile;
+use super::format::{Entry, UploadHeader};
+use super::{SpoolDirectory, SpoolRecord};
 
 /// A file is deleted only when all of its uploads have ended, so it takes no more after this length or age.
 const MAX_LOG_LENGTH: u64 = 64 << 20;
@@ -20,8 +21,7 @@ const MAX_LOG_AGE: Duration = Duration::from_secs(5);
 
 /// An upload to append, with the channel that reports it durable.
 pub(super) struct Append {
-    pub account_id: AccountId,
-    pub digest: FileDigest,
+    pub header: UploadHeader,
     pub bytes: Vec<u8>,
     pub result_sender: oneshot::Sender<io::Result<SpoolRecord>>,
 }
@@ -31,18 +31,20 @@ pub(super) fn write_groups(directory: &SpoolDirectory, receiver: &Receiver<Appen
     let mut open_log: Option<Log> = None;
     loop {
         let first_append = receiver.recv_timeout(MAX_LOG_AGE);
-        open_log.take_if(|log| log.length >= MAX_LOG_LENGTH || log.creation_time.elapsed() >= MAX_LOG_AGE);
-        let group: Vec<_> = match first_append {
-            Ok(append) => std::iter::once(append).chain(receiver.try_iter()).collect(),
+        open_log.take_if(|log| log.file.get_length() >= MAX_LOG_LENGTH || log.creation_time.elapsed() >= MAX_LOG_AGE);
+        let group = match first_append {
+            Ok(append) => std::iter::once(append).chain(receiver.try_iter()),
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return,
         };
-        let result = open_log.take().map_or_else(|| Log::create(directory), Ok).and_then(|mut log| {
-            let records = log.append_group(&group)?;
+        let (uploads, senders): (Vec<_>, Vec<_>) =
+            group.map(|append| ((append.header, append.bytes), append.result_sender)).unzip();
+        let result = open_log.take().map_or_else(|| Log::create(directory), Ok).and_then(|log| {
+            let records = log.append_group(uploads)?;
             open_log = Some(log);
             Ok(records)
         });
-        let senders = group.into_iter().map(|append| append.result_sender);
+        let senders = senders.into_iter();
         match result {
             Ok(records) => senders.zip(records).for_each(|(sender, record)| drop(sender.send(Ok(record)))),
             Err(error) => senders.for_each(|sender| drop(sender.send(Err(io::Error::other(error.to_string()))))),
@@ -50,44 +52,30 @@ pub(super) fn write_groups(directory: &SpoolDirectory, receiver: &Receiver<Appen
     }
 }
 
-struct Log {
-    file: File,
-    spool_file: Arc<SpoolFile>,
-    /// The synced length.
-    length: u64,
+/// A spool file that takes new uploads.
+pub(super) struct Log {
+    file: Arc<SpoolFile>,
     creation_time: Instant,
 }
 
 impl Log {
-    fn create(directory: &SpoolDirectory) -> io::Result<Self> {
-        let path = directory.allocate_path();
-        let file = File::create_new(&path)?;
-        let log = Self { file, spool_file: SpoolFile::new(&path), length: 0, creation_time: Instant::now() };
+    pub fn create(directory: &SpoolDirectory) -> io::Result<Self> {
+        let path = directory.allocate_path()?;
+        File::create_new(&path)?;
+        let file = SpoolFile::new(&path, LogWriter::new(&path), false);
         sync_directory(&directory.path)?;
-        Ok(log)
+        Ok(Self { file, creation_time: Instant::now() })
     }
 
-    fn append_group(&mut self, group: &[Append]) -> io::Result<Vec<SpoolRecord>> {
-        if let Err(error) = self.write_and_sync(group) {
-            // These uploads are refused, so a restart must not resume them.
-            let _ = self.file.set_len(self.length).and_then(|()| self.file.sync_data());
-            return Err(error);
-        }
-        let create_record = |append: &Append| {
-            let offset = self.length + HEADER_LENGTH;
-            self.length = offset + append.digest.size;
-            self.spool_file.create_record(append.account_id, append.digest, offset)
-        };
-        Ok(group.iter().map(create_record).collect())
-    }
-
-    fn write_and_sync(&self, group: &[Append]) -> io::Result<()> {
-        let mut writer = BufWriter::with_capacity(32 << 10, &self.file);
-        for &Append { account_id, digest, ref bytes, .. } in group {
-            writer.write_all(&RecordHeader { account_id, digest, synced_length: self.length }.encode())?;
-            writer.write_all(bytes)?;
-        }
-        writer.flush()?;
-        self.file.sync_data()
+    /// Appends `uploads`, and returns once they are durable.
+    pub fn append_group(&self, uploads: Vec<(UploadHeader, Vec<u8>)>) -> io::Result<Vec<SpoolRecord>> {
+        let new_records = (uploads.iter())
+            .map(|(header, content)| NewRecord { payload: codec::encode(&Entry::Upload(header.clone())), content });
+        let records = self.file.append_records(new_records, File::sync_data)?;
+        // Without this entry, the next start hashes the group's bytes.
+        let _ = self.file.append_entry(&Entry::Synced);
+        let create_record =
+            |((header, _), record): (_, Record)| self.file.create_record(header, record.index, record.content.start);
+        Ok(uploads.into_iter().zip(records).map(create_record).collect())
     }
 }

@@ -5,41 +5,41 @@
 //! be resumed. It then finds its deal by look-up and ends at no charge.
 
 mod failures;
+mod file;
 mod format;
 mod log;
+#[cfg(test)]
+mod tests;
+mod version1;
 
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
-use zinvault_client::{Content, FileDigest, FileHasher};
-use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, get_parent_directory, sync_directory};
-use zinvault_ledger::ids::AccountId;
+use zinvault_client::{FileDigest, FileHasher};
+use zinvault_fs::append_log::LogWriter;
+use zinvault_fs::{
+    DEFAULT_MODE, commit_file, create_temporary_file, is_random_name, list_own_files, parse_padded_number,
+};
+use zinvault_ledger::codec;
 
 pub(crate) use failures::{Failure, FailureStore};
-use format::{HEADER_LENGTH, RecordHeader};
+use file::SpoolFile;
+pub(crate) use file::SpoolRecord;
+use format::Entry;
+pub(crate) use format::{UploadAttributes, UploadHeader};
 
-const EXTENSION: &str = "spool";
+const NUMBER_WIDTH: usize = 20;
+const RANDOM_PART_WIDTH: usize = 16;
 
-/// Creates `directory` if needed, deletes the temporary files that a crash left in it, and lists the others.
-fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+/// Durably creates `directory`, and deletes the temporary files that a crash left in it.
+fn prepare_directory(directory: &Path) -> io::Result<()> {
     zinvault_fs::create_directory(directory)?;
-    sync_directory(get_parent_directory(directory))?;
-    let mut paths = Vec::new();
-    for entry in std::fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|found| found == extension) {
-            paths.push(path);
-        } else {
-            std::fs::remove_file(path)?;
-        }
-    }
-    paths.sort();
-    Ok(paths)
+    zinvault_fs::sync_directory(zinvault_fs::get_parent_directory(directory))?;
+    zinvault_fs::remove_temporary_files(directory)
 }
 
 struct SpoolDirectory {
@@ -48,59 +48,17 @@ struct SpoolDirectory {
 }
 
 impl SpoolDirectory {
-    fn allocate_path(&self) -> PathBuf {
-        self.path.join(format!("{:020}.{EXTENSION}", self.next_file_number.fetch_add(1, Ordering::Relaxed)))
+    /// The name has a random part, because it keys the checksums that tell records from clients' bytes.
+    fn allocate_path(&self) -> io::Result<PathBuf> {
+        let number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
+        let random_part = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        Ok(self.path.join(format!("{number:0NUMBER_WIDTH$}-{random_part:0RANDOM_PART_WIDTH$x}.spool")))
     }
 }
 
-struct SpoolFile {
-    path: Arc<Path>,
-    /// The records that have not been released. Dropping a record, as a shutdown does, leaves it counted.
-    live_record_count: AtomicUsize,
-}
-
-impl SpoolFile {
-    fn new(path: &Path) -> Arc<Self> {
-        Arc::new(Self { path: path.into(), live_record_count: AtomicUsize::new(0) })
-    }
-
-    fn create_record(self: &Arc<Self>, account_id: AccountId, digest: FileDigest, offset: u64) -> SpoolRecord {
-        self.live_record_count.fetch_add(1, Ordering::Relaxed);
-        SpoolRecord { account_id, digest, file: self.clone(), offset }
-    }
-}
-
-impl Drop for SpoolFile {
-    fn drop(&mut self) {
-        if *self.live_record_count.get_mut() == 0
-            && let Err(error) = std::fs::remove_file(&self.path)
-        {
-            tracing::warn!(%error, path = %self.path.display(), "cannot delete a spool file");
-        }
-    }
-}
-
-/// One upload that is durable in the spool. It is resumed at every start until its file is deleted.
-pub(crate) struct SpoolRecord {
-    pub account_id: AccountId,
-    pub digest: FileDigest,
-    file: Arc<SpoolFile>,
-    offset: u64,
-}
-
-impl SpoolRecord {
-    /// Returns the location of the bytes.
-    pub fn to_content(&self) -> Content {
-        Content::File { path: self.file.path.clone(), offset: self.offset }
-    }
-
-    /// Marks the upload as ended. Dropping the last record of a file then deletes the file.
-    fn mark_ended(self) {
-        self.file.live_record_count.fetch_sub(1, Ordering::Relaxed);
-        if let Err(error) = format::mark_record_ended(&self.file.path, self.offset) {
-            tracing::warn!(%error, path = %self.file.path.display(), "cannot mark a spool record as ended");
-        }
-    }
+fn parse_file_number(name: &str) -> Option<u64> {
+    let (number, random_part) = name.strip_suffix(".spool")?.split_once('-')?;
+    parse_padded_number(number, NUMBER_WIDTH).filter(|_| is_random_name(random_part, RANDOM_PART_WIDTH))
 }
 
 /// The directory of spool files.
@@ -114,17 +72,17 @@ pub(crate) struct Spool {
 impl Spool {
     /// Opens or creates the spool, and lists its records, oldest first.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<SpoolRecord>)> {
-        let (mut records, mut next_file_number) = (Vec::new(), 0);
-        for file_path in list_files(path, EXTENSION)? {
-            let file_number = file_path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
-            next_file_number = next_file_number.max(file_number.map_or(0, |number| number + 1));
-            let headers = format::recover_records(&file_path)?;
-            let file = SpoolFile::new(&file_path);
-            for (header, offset) in headers {
-                records.push(file.create_record(header.account_id, header.digest, offset));
-            }
+        prepare_directory(path)?;
+        let files = list_own_files(path, parse_file_number)?;
+        let next_file_number = files.last().map_or(0, |(number, _)| number + 1).into();
+        let (directory, mut records) =
+            (Arc::new(SpoolDirectory { path: path.to_owned(), next_file_number }), Vec::new());
+        for (_, path) in list_own_files(path, |name| parse_padded_number(name.strip_suffix(".spool")?, NUMBER_WIDTH))? {
+            records.extend(version1::convert_file(&directory, &path)?);
         }
-        let directory = Arc::new(SpoolDirectory { path: path.to_owned(), next_file_number: next_file_number.into() });
+        for (_, path) in files {
+            records.extend(SpoolFile::recover_records(&path)?);
+        }
         let (append_sender, receiver) = std::sync::mpsc::channel();
         let (release_sender, release_receiver) = std::sync::mpsc::channel();
         let spool = Self { directory: directory.clone(), append_sender, release_sender };
@@ -135,9 +93,9 @@ impl Spool {
     }
 
     /// Stores a small upload, and returns once it is durable.
-    pub async fn append(&self, account_id: AccountId, digest: FileDigest, bytes: Vec<u8>) -> io::Result<SpoolRecord> {
+    pub async fn append(&self, header: UploadHeader, bytes: Vec<u8>) -> io::Result<SpoolRecord> {
         let (result_sender, result_receiver) = oneshot::channel();
-        let _ = self.append_sender.send(log::Append { account_id, digest, bytes, result_sender });
+        let _ = self.append_sender.send(log::Append { header, bytes, result_sender });
         result_receiver.await.map_err(io::Error::other)?
     }
 
@@ -148,10 +106,7 @@ impl Spool {
 
     /// Starts the file of a large upload. Blocks the thread.
     pub fn create_writer(&self) -> io::Result<SpoolWriter> {
-        let path = self.directory.allocate_path();
-        let mut file = create_temporary_file(&path, DEFAULT_MODE)?;
-        file.write_all(&[0; HEADER_LENGTH as usize])?;
-        Ok(SpoolWriter { file, path, hasher: FileHasher::default() })
+        SpoolWriter::create(&self.directory)
     }
 }
 
@@ -163,6 +118,13 @@ pub(crate) struct SpoolWriter {
 }
 
 impl SpoolWriter {
+    fn create(directory: &SpoolDirectory) -> io::Result<Self> {
+        let path = directory.allocate_path()?;
+        let file = create_temporary_file(&path, DEFAULT_MODE)?;
+        LogWriter::begin_streamed_record(file.as_file())?;
+        Ok(Self { file, path, hasher: FileHasher::default() })
+    }
+
     /// Appends `bytes`.
     pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hasher.update(bytes);
@@ -175,74 +137,11 @@ impl SpoolWriter {
     }
 
     /// Makes the upload durable.
-    pub fn commit(self, account_id: AccountId) -> io::Result<SpoolRecord> {
-        let digest = self.compute_digest();
-        let header = RecordHeader { account_id, digest, synced_length: HEADER_LENGTH + digest.size };
-        self.file.as_file().write_all_at(&header.encode(), 0)?;
+    pub fn commit(self, header: UploadHeader) -> io::Result<SpoolRecord> {
+        let payload = codec::encode(&Entry::Upload(header.clone()));
+        let (mut writer, record) = LogWriter::finish_streamed_record(&self.path, self.file.as_file(), payload)?;
+        writer.append_records(self.file.as_file(), [codec::encode(&Entry::Synced).into()])?;
         commit_file(self.file, &self.path).inspect_err(|_| drop(std::fs::remove_file(&self.path)))?;
-        Ok(SpoolFile::new(&self.path).create_record(account_id, digest, HEADER_LENGTH))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    async fn append_bytes(spool: &Spool, bytes: &[u8]) -> SpoolRecord {
-        spool.append(AccountId::ZERO, FileDigest::from_bytes(bytes), bytes.to_vec()).await.unwrap()
-    }
-
-    async fn recover_contents(path: &Path) -> Vec<Vec<u8>> {
-        let mut contents = Vec::new();
-        for record in Spool::open(path).unwrap().1 {
-            contents.push(record.to_content().read_range(0, record.digest.size as usize).await.unwrap().to_vec());
-        }
-        contents
-    }
-
-    #[tokio::test]
-    async fn records_survive_a_restart_until_they_are_released() {
-        let directory = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(directory.path()).unwrap();
-        append_bytes(&spool, b"").await;
-        append_bytes(&spool, b"small").await;
-        let (mut committed, mut interrupted) = (spool.create_writer().unwrap(), spool.create_writer().unwrap());
-        committed.write_bytes(b"large").unwrap();
-        committed.commit(AccountId::ZERO).unwrap();
-        interrupted.write_bytes(b"partial").unwrap();
-        std::mem::forget(interrupted);
-        drop(spool);
-        assert_eq!(recover_contents(directory.path()).await, [&b""[..], b"small", b"large"]);
-
-        Spool::open(directory.path()).unwrap().1.remove(0).mark_ended();
-        assert_eq!(recover_contents(directory.path()).await, [b"small", b"large"]);
-        Spool::open(directory.path()).unwrap().1.into_iter().for_each(SpoolRecord::mark_ended);
-        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
-    }
-
-    #[tokio::test]
-    async fn torn_last_write_loses_no_earlier_record() {
-        let directory = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(directory.path()).unwrap();
-        append_bytes(&spool, b"first").await;
-        let second = append_bytes(&spool, b"second").await;
-        let complete = std::fs::read(&second.file.path).unwrap();
-        for written_length in ((second.offset - HEADER_LENGTH) as usize..complete.len()).step_by(3) {
-            // A crash truncates the file, or leaves its new length with zeros in it.
-            for file_length in [written_length, complete.len()] {
-                let mut torn = complete[..written_length].to_vec();
-                torn.resize(file_length, 0);
-                std::fs::write(&second.file.path, torn).unwrap();
-                assert_eq!(recover_contents(directory.path()).await, [b"first"], "written_length {written_length}");
-            }
-        }
-    }
-
-    #[test]
-    fn file_of_another_release_is_an_error_and_is_kept() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("1.spool");
-        std::fs::write(&path, [2; 200]).unwrap();
-        assert!(Spool::open(directory.path()).is_err() && path.exists());
+        Ok(SpoolFile::new(&self.path, writer, false).create_record(header, record.index, record.content.start))
     }
 }

@@ -22,7 +22,7 @@ pub(crate) use registry::Upload;
 
 use crate::accounts::Accounts;
 use crate::admission::{Quota, Reservation};
-use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter};
+use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter, UploadAttributes, UploadHeader};
 
 /// A start deletes older failure markers, unless their uploads are still in the spool.
 const FAILURE_RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
@@ -163,11 +163,10 @@ impl Uploads {
         let task = tokio::spawn(async move {
             let account_id = account.id;
             uploads.clear_failure(digest.file_id, account_id).await?;
+            let header = UploadHeader { account_id, digest, attributes: UploadAttributes::default() };
             let record = match body {
-                ReceivedBody::Memory(bytes) => {
-                    uploads.spool.append(account_id, digest, bytes).await.map_err(to_disk_error)
-                }
-                ReceivedBody::File(writer) => run_blocking(move || writer.commit(account_id)).await,
+                ReceivedBody::Memory(bytes) => uploads.spool.append(header, bytes).await.map_err(to_disk_error),
+                ReceivedBody::File(writer) => run_blocking(move || writer.commit(header)).await,
             };
             Ok(uploads.start_upload(account, record?, admission, false))
         });
