@@ -23,6 +23,7 @@ mod random;
 pub mod records;
 pub mod saved;
 pub mod state;
+pub mod storage_estimate;
 #[cfg(feature = "test-utils")]
 pub mod test_utils;
 pub mod transition;

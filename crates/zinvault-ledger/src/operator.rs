@@ -12,6 +12,7 @@ use crate::error::{FormatError, ensure};
 use crate::ids::{AccountId, Credits, Height, OperatorId, VolumeId};
 use crate::parameters::Parameters;
 use crate::random::RandomStream;
+use crate::storage_estimate::StorageEstimate;
 
 /// The most capacity or sealing rate that one operator may declare. It keeps sums over operators within 64 bits.
 const MAX_DECLARED_BYTES: u64 = 1 << 48;
@@ -122,6 +123,15 @@ pub struct Usage {
     pub founding_copy_count: u64,
 }
 
+/// Obliges an operator to record `OperatorAction::Resume` within `deadline_ms`, or be suspended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct HeartbeatRequest {
+    pub height: Height,
+    /// In ledger time.
+    pub time_ms: u64,
+    pub is_answered: bool,
+}
+
 /// A bonded storage provider.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Operator {
@@ -161,6 +171,14 @@ pub struct Operator {
     pub block_earnings: Credits,
     pub passed_audit_count: u64,
     pub failed_audit_count: u64,
+    pub storage_estimate: StorageEstimate,
+    pub last_heartbeat_request: Option<HeartbeatRequest>,
+    /// The ledger time at which the operator's budget for demands is full again.
+    pub demand_refill_ms: u64,
+    /// The height at which one of the operator's own demands was last closed. Those signed up to it are stale.
+    pub demand_close_height: Height,
+    /// Rises with each repair that the operator stalls, and falls with each that it finishes.
+    pub stalled_repair_count: u32,
 }
 
 impl Operator {
@@ -200,7 +218,17 @@ impl Operator {
             block_earnings: 0,
             passed_audit_count: 0,
             failed_audit_count: 0,
+            storage_estimate: StorageEstimate::default(),
+            last_heartbeat_request: None,
+            demand_refill_ms: 0,
+            demand_close_height: 0,
+            stalled_repair_count: 0,
         }
+    }
+
+    /// Returns the request for a heartbeat that the operator has yet to answer, unless it is suspended already.
+    pub fn find_open_heartbeat_request(&self) -> Option<HeartbeatRequest> {
+        self.last_heartbeat_request.filter(|request| !request.is_answered && !self.is_suspended)
     }
 
     /// Returns whether the operator may be assigned new copies, given free capacity.

@@ -83,6 +83,11 @@ define_layouts! {
         has_founder_weight, is_suspended, is_disk_full, is_expelled, status_height, last_active_ms, next_audit_ms,
         probation_end_ms, refresh, storage_earnings, block_earnings, passed_audit_count, failed_audit_count
     } added {
+        storage_estimate: Default::default(),
+        last_heartbeat_request: None,
+        demand_refill_ms: 0,
+        demand_close_height: 0,
+        stalled_repair_count: 0,
     };
 
     Usage {

@@ -1,0 +1,81 @@
+//! Estimates from scheduled audits which part of its claimed chunks an operator has.
+//!
+//! If a holder has `n` chunks of a range, and the `m`-th lowest of their keyed hashes is the fraction `u` of the hash
+//! space, then `(m - 1) / u` estimates `n` without bias, with a relative variance under `1 / (m - 2)`. An answer with
+//! other chunks only lowers the result. See `journal/storage-estimate.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+
+/// Below this estimate, an operator's pay and weight fall.
+pub const MIN_STORED_PPM: u64 = 870_000;
+/// The hits of one audit, beside [`EXTRA_HITS_PER_RANGE`]. Its estimate has a relative variance of one over this.
+const AUDIT_HIT_COUNT: u64 = 128;
+/// The hits that each range spends on making its own estimate unbiased.
+const EXTRA_HITS_PER_RANGE: u64 = 2;
+/// The time constant of the moving average, in audits.
+const AVERAGED_AUDIT_COUNT: u64 = 8;
+/// A range counts for at most this multiple of its length, which bounds the gain from a lucky or ground key.
+const MAX_RANGE_ESTIMATE_FACTOR: u64 = 16;
+
+/// Computes how many hits answer for `range_length` chunks, in an audit of `audited_chunk_count` chunks.
+pub fn compute_required_hit_count(range_length: u64, audited_chunk_count: u64) -> u64 {
+    let share = AUDIT_HIT_COUNT.saturating_mul(range_length).div_ceil(audited_chunk_count.max(range_length).max(1));
+    (share + EXTRA_HITS_PER_RANGE).min(range_length)
+}
+
+/// Estimates the stored part of `range_length` chunks from `hit_count` hits, whose highest hash is `highest_hash`.
+pub fn estimate_range_ppm(range_length: u64, hit_count: u64, highest_hash: u64) -> u64 {
+    if hit_count >= range_length {
+        return PARTS_PER_MILLION;
+    }
+    let stored_millionths = multiply_divide(hit_count.saturating_sub(1) * PARTS_PER_MILLION, u64::MAX, highest_hash);
+    (stored_millionths / range_length).min(MAX_RANGE_ESTIMATE_FACTOR * PARTS_PER_MILLION)
+}
+
+/// An exponential moving average over an operator's audited ranges.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct StorageEstimate {
+    /// The part of its claimed chunks that the operator has. With intact copies it varies around one million.
+    pub stored_ppm: u64,
+    /// The total length of the ranges of the latest audit.
+    pub audited_chunk_count: u64,
+}
+
+impl Default for StorageEstimate {
+    fn default() -> Self {
+        Self { stored_ppm: PARTS_PER_MILLION, audited_chunk_count: 0 }
+    }
+}
+
+impl StorageEstimate {
+    /// Averages in one range of the latest audit. An unanswered range has a `range_ppm` of zero.
+    pub fn record_range(&mut self, range_length: u64, range_ppm: u64) {
+        self.stored_ppm -= self.weigh_range(range_length, self.stored_ppm);
+        self.amend_range(range_length, range_ppm);
+    }
+
+    /// Adds a late answer for a range that was recorded as unanswered.
+    pub fn amend_range(&mut self, range_length: u64, range_ppm: u64) {
+        self.stored_ppm += self.weigh_range(range_length, range_ppm);
+    }
+
+    fn weigh_range(&self, range_length: u64, value_ppm: u64) -> u64 {
+        multiply_divide(value_ppm, range_length, self.audited_chunk_count.max(range_length) * AVERAGED_AUDIT_COUNT)
+    }
+
+    /// Returns whether the estimate is below [`MIN_STORED_PPM`].
+    pub fn is_deficient(&self) -> bool {
+        self.stored_ppm < MIN_STORED_PPM
+    }
+
+    /// Reduces a payment or a weight by twice the missing part, so that dropping chunks loses more than it saves.
+    pub fn discount_amount(&self, amount: u64) -> u64 {
+        if !self.is_deficient() {
+            return amount;
+        }
+        multiply_divide(amount, (2 * self.stored_ppm).saturating_sub(PARTS_PER_MILLION), PARTS_PER_MILLION)
+    }
+}
