@@ -13,11 +13,13 @@ mod deals;
 mod early_repair;
 mod epoch;
 mod founders;
+mod fraud;
 mod money;
 mod operators;
 mod reconcile;
 mod repair;
 mod saving;
+mod seal_records;
 mod seals;
 
 use zinvault_seal::merkle;
