@@ -24,7 +24,7 @@ const RESERVATION_LIFETIME_BLOCKS: u64 = 3;
 
 /// Returns the size above which a file is a bulk file.
 pub fn get_bulk_threshold(parameters: &Parameters) -> u64 {
-    parameters.deal_lifetime_bytes_per_block.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
+    parameters.deal_lifetime_bytes_per_unit.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
 }
 
 /// Why a holder refuses a deal that the ledger would accept.
@@ -234,7 +234,7 @@ mod tests {
 
     fn build_deal(account_index: u8, sequence: u32, size: u64) -> Deal {
         let account_id = AccountId([account_index; 32]);
-        Deal { account_id, file_id: Hash::ZERO, sha256: Hash::ZERO, size, sequence, expiry_height: 100 }
+        Deal { account_id, file_id: Hash::ZERO, sha256: Hash::ZERO, size, sequence, expiry_tick: 100 }
     }
 
     fn reserve_until_refused(table: &mut ReservationTable, account_index: u8, size: u64) -> usize {
@@ -262,7 +262,7 @@ mod tests {
         let mut table = ReservationTable::default();
         let [first, second] = [0, 1].map(|sequence| build_deal(0, sequence, FILE_SIZE));
         let deal_id = table.reserve_deal(&first, 60, 100, &CAPACITY).unwrap();
-        assert_eq!(table.reserve_deal(&Deal { expiry_height: 101, ..first }, 60, 100, &CAPACITY), Ok(deal_id));
+        assert_eq!(table.reserve_deal(&Deal { expiry_tick: 101, ..first }, 60, 100, &CAPACITY), Ok(deal_id));
         let expected = Err(AdmissionError::PendingCharges { balance: 100, price: 60, pending_price: 60 });
         table.finish_transfer(&deal_id);
         assert_eq!(table.reserve_deal(&second, 60, 100, &CAPACITY), expected);

@@ -2,20 +2,20 @@
 //!
 //! Every rule reads the state after the last final block, so no reorg can make a deletion wrong.
 
-use zinvault_ledger::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::ids::{Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Replica;
 use zinvault_seal::Hash;
 
-/// Computes the lowest expiry height of a deal whose plaintext the operator may still have to seal.
+/// Computes the lowest expiry tick of a deal whose plaintext the operator may still have to seal.
 ///
 /// A deal with a lower one can no longer be recorded, and if it was, the operator's seal of it is final.
-pub fn compute_min_staged_expiry(finalized: &State, operator_id: &OperatorId) -> Height {
+pub fn compute_min_staged_expiry(finalized: &State, operator_id: &OperatorId) -> Tick {
     let oldest_unsealed_heights = finalized.list_unsealed_volumes(operator_id).filter_map(|volume| {
         let sealed_chunk_count = volume.find_replica(operator_id)?.version.sealed_chunk_count;
         volume.appends.iter().find(|append| append.prefix.chunk_count > sealed_chunk_count).map(|append| append.height)
     });
-    oldest_unsealed_heights.min().unwrap_or(finalized.height() + 1)
+    finalized.get_tick_at(oldest_unsealed_heights.min().unwrap_or(finalized.height() + 1))
 }
 
 /// What one operator has to keep of one volume.
@@ -32,7 +32,7 @@ pub struct CopyRetention<'a> {
 impl CopyRetention<'_> {
     /// Returns whether no block that is not final can contain a seal record that the operator has signed so far.
     pub fn is_settled(&self) -> bool {
-        self.finalized.height() > self.last_active_height + self.finalized.parameters().challenge_lifetime_blocks
+        self.finalized.has_challenge_expired(self.last_active_height.saturating_add(1))
     }
 
     /// Returns the operator's copy in the final state.

@@ -53,7 +53,7 @@ fn plaintext_is_kept_until_the_own_seal_is_recorded() {
 #[test]
 fn a_lost_copy_is_repaired_and_kept_until_its_replacement_is_final() {
     let (mut chain, volume_id, [holder_id, ..]) = record_upload();
-    chain.run_until(|state| state.height() > 2 * state.parameters().challenge_lifetime_blocks);
+    chain.run_until(|state| state.ledger_time_ms() > 6 * state.parameters().challenge_lifetime_ms);
     let saved_state = chain.state.clone();
     let replica_root = saved_state.get_volume(volume_id).unwrap().replicas[0].version.replica_root;
     chain.offline_ids.insert(holder_id);

@@ -6,7 +6,7 @@ use zinvault_seal::{Hash, merkle};
 
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, Signature, SigningDigest};
-use crate::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId};
+use crate::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId, Tick};
 
 /// An account's order to store one file for the network's retention term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,12 +18,12 @@ pub struct Deal {
     pub size: u64,
     /// Zero at first, and one more for each renewal or new attempt after a voided deal.
     pub sequence: u32,
-    /// The last height at which a block may include the deal.
-    pub expiry_height: Height,
+    /// The last tick at which a block may include the deal.
+    pub expiry_tick: Tick,
 }
 
 impl Deal {
-    /// Computes the id, which a retry under another `expiry_height` keeps.
+    /// Computes the id, which a retry under another `expiry_tick` keeps.
     pub fn compute_id(&self) -> DealId {
         DealId::new(&self.account_id, &self.file_id, self.sequence)
     }

@@ -3,7 +3,7 @@
 use zinvault_seal::{ChunkProofError, Hash};
 
 use crate::crypto::PublicKey;
-use crate::ids::{AccountId, Credits, FileId, Height, OperatorId, VolumeId};
+use crate::ids::{AccountId, Credits, FileId, Height, OperatorId, Tick, VolumeId};
 use crate::obligation::ObligationId;
 use crate::version::ProtocolVersion;
 
@@ -54,10 +54,10 @@ pub enum ProofError {
 pub enum DealError {
     #[error("the file has {size} bytes, above the limit of {max_file_bytes}")]
     TooLarge { size: u64, max_file_bytes: u64 },
-    #[error("the deal expired at height {expiry_height}, before height {height}")]
-    Expired { expiry_height: Height, height: Height },
-    #[error("expiry_height is {expiry_height}, above the limit of {max_expiry_height}")]
-    ExpiryTooFar { expiry_height: Height, max_expiry_height: Height },
+    #[error("the deal expired at tick {expiry_tick}, before tick {tick}")]
+    Expired { expiry_tick: Tick, tick: Tick },
+    #[error("expiry_tick is {expiry_tick}, above the limit of {max_expiry_tick}")]
+    ExpiryTooFar { expiry_tick: Tick, max_expiry_tick: Tick },
     #[error("the deal is already recorded")]
     Replay,
     #[error("account {account_id} has no balance: it has received no deposit")]
@@ -233,6 +233,8 @@ pub enum BlockError {
     Batch { index: usize, cause: BatchError },
     #[error("the header's {field} is {found}, expected {expected}")]
     WrongCommitment { field: &'static str, found: Hash, expected: Hash },
+    #[error("the header's {field} is {found}, expected {expected}")]
+    WrongPosition { field: &'static str, found: u64, expected: u64 },
     #[error("the header's outcome_count is {found}, expected {expected}")]
     WrongOutcomeCount { found: u32, expected: u32 },
 }

@@ -7,7 +7,8 @@ use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest, VrfProof};
-use crate::ids::{Height, NetworkId, OperatorId};
+use crate::ids::{Height, NetworkId, OperatorId, Tick};
+use crate::parameters::Parameters;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
 use crate::version1::encoding::Version1Encoding;
 
@@ -65,6 +66,12 @@ pub struct Header {
     pub next_voter_set_hash: Hash,
     /// The Merkle root over the hashes of the `height` earlier blocks, from the genesis hash on.
     pub history_root: Hash,
+    /// The tick of the state after the block.
+    pub tick: Tick,
+    /// Zero in version 1. See [`Header::get_set_id`].
+    pub set_id: u64,
+    /// `None` in version 1. See [`Header::get_handover_height`].
+    pub handover_height: Option<Height>,
 }
 
 impl BorshSerialize for Header {
@@ -73,7 +80,8 @@ impl BorshSerialize for Header {
             return self.write_version1(writer);
         }
         (self.protocol_version, VERSION_MARKER).serialize(writer)?;
-        self.write_version1(writer)
+        self.write_version1(writer)?;
+        (self.tick, self.set_id, self.handover_height).serialize(writer)
     }
 }
 
@@ -88,7 +96,8 @@ impl BorshDeserialize for Header {
             return Err(UnsupportedVersion { found: protocol_version }.into());
         }
         let shared_fields = Self::read_version1(reader)?;
-        Ok(Self { protocol_version, ..shared_fields })
+        let (tick, set_id, handover_height) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { protocol_version, tick, set_id, handover_height, ..shared_fields })
     }
 }
 
@@ -101,6 +110,27 @@ impl Header {
     /// Computes the challenge under which this block's ticket was sealed.
     pub fn compute_challenge(&self) -> Hash {
         self.parent_witness.map_or(self.parent_hash, |witness| witness.compute_challenge())
+    }
+
+    /// Returns the id of the set that finalizes this block, given the parameters of the genesis document.
+    pub fn get_set_id(&self, genesis_parameters: &Parameters) -> u64 {
+        match &genesis_parameters.version1 {
+            Some(old) if self.protocol_version == 1 => old.get_set_id(self.height),
+            _ => self.set_id,
+        }
+    }
+
+    /// Returns the last height of that set, which is known from `confirmation_depth` blocks before it.
+    pub fn get_handover_height(&self, genesis_parameters: &Parameters) -> Option<Height> {
+        match &genesis_parameters.version1 {
+            Some(old) if self.protocol_version == 1 => old.find_handover_height(self.height),
+            _ => self.handover_height,
+        }
+    }
+
+    /// Returns whether this is the last block of its voter set.
+    pub fn is_handover(&self, genesis_parameters: &Parameters) -> bool {
+        self.get_handover_height(genesis_parameters) == Some(self.height)
     }
 
     /// Computes what the producer signs.

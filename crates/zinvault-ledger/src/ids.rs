@@ -13,6 +13,8 @@ pub type FileId = Hash;
 pub type VolumeId = u32;
 /// The number of blocks between genesis and a block.
 pub type Height = u64;
+/// Ledger time in whole time units. In version 1, each block is one tick.
+pub type Tick = u64;
 /// An amount of money.
 pub type Credits = u64;
 
@@ -32,7 +34,7 @@ define_byte_array!(
     32
 );
 define_byte_array!(
-    /// Identifies a deal, whatever its expiry height and volume.
+    /// Identifies a deal, whatever its expiry tick and volume.
     DealId,
     32
 );

@@ -54,7 +54,7 @@ impl State {
             }
         }
         if let Some(job) = self.get_operator(operator_id).and_then(|operator| operator.refresh) {
-            let (positions, prefix) = (job.get_window(self.height(), self.parameters()), job.prefix);
+            let (positions, prefix) = (job.get_window(self), job.prefix);
             ranges.push(TicketRange { kind: TicketKind::Refresh, volume_id: job.volume_id, prefix, positions });
         }
         ranges

@@ -9,9 +9,10 @@ use crate::batch::{MAX_TEXT_LENGTH, check_length};
 use crate::crypto::{Keyring, PublicKey, VrfPublicKey};
 use crate::deal::VolumePrefix;
 use crate::error::{FormatError, ensure};
-use crate::ids::{AccountId, Credits, Height, OperatorId, VolumeId};
+use crate::ids::{AccountId, Credits, Height, OperatorId, Tick, VolumeId};
 use crate::parameters::Parameters;
 use crate::random::RandomStream;
+use crate::state::State;
 use crate::storage_estimate::StorageEstimate;
 
 /// The most capacity or sealing rate that one operator may declare. It keeps sums over operators within 64 bits.
@@ -95,17 +96,31 @@ pub struct RefreshJob {
     pub prefix: VolumePrefix,
     /// The first tip whose state lists a window of this job.
     pub start_height: Height,
-    /// The tip at which the next job starts and the holder records the finished copy.
-    pub end_height: Height,
+    /// The job lasts at least until this tick.
+    pub end_tick: Tick,
+    /// The number of chunks in the windows of all tips below `start_height`.
+    pub start_offset: u64,
 }
 
 impl RefreshJob {
-    /// Returns the positions that are sealed on top of the tip at `tip_height`.
-    pub fn get_window(&self, tip_height: Height, parameters: &Parameters) -> Range<u64> {
-        let window_chunks = parameters.refresh_window_chunks;
-        let window_count = self.prefix.chunk_count.div_ceil(window_chunks).max(1);
-        let start = tip_height.saturating_sub(self.start_height) % window_count * window_chunks;
-        start..self.prefix.chunk_count.min(start + window_chunks)
+    /// Returns the positions that are sealed on top of the tip of `state`.
+    pub fn get_window(&self, state: &State) -> Range<u64> {
+        let chunk_count = self.prefix.chunk_count;
+        let (start, length) = if state.protocol_version() == 1 {
+            let length = state.parameters().refresh_window_chunks;
+            (state.height().saturating_sub(self.start_height) % chunk_count.div_ceil(length).max(1) * length, length)
+        } else {
+            let offsets = &state.globals.clock.refresh_offsets;
+            (offsets.start.saturating_sub(self.start_offset) % chunk_count.max(1), offsets.end - offsets.start)
+        };
+        start..chunk_count.min(start + length)
+    }
+
+    /// Returns whether the windows below the tip of `state` have covered the volume and `end_tick` is reached. The next
+    /// job then starts, and the holder records the finished copy.
+    pub fn is_finished(&self, state: &State) -> bool {
+        let is_covered = state.globals.clock.refresh_offsets.start >= self.start_offset + self.prefix.chunk_count;
+        state.tick() >= self.end_tick && (is_covered || state.protocol_version() == 1)
     }
 }
 
@@ -158,6 +173,8 @@ pub struct Operator {
     pub is_expelled: bool,
     /// The height at which `is_suspended` or `is_disk_full` last changed.
     pub status_height: Height,
+    /// The tick of that block.
+    pub status_tick: Tick,
     /// The ledger time of the operator's last record or block.
     pub last_active_ms: u64,
     /// The ledger time of the next scheduled audit.
@@ -210,6 +227,7 @@ impl Operator {
             is_disk_full: false,
             is_expelled: false,
             status_height: 0,
+            status_tick: 0,
             last_active_ms: now_ms,
             next_audit_ms: now_ms + period_ms / 4 + audit_offset_ms,
             probation_end_ms: 0,

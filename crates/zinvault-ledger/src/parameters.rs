@@ -114,8 +114,8 @@ define_parameters! {
     idle_delay_ms: 30_000, 3_000, [1, 100 * DAY_MS];
     /// Blocks for which one voter set is responsible
     epoch_length: 24, 24, [3, 1_000_000];
-    /// Blocks for which a record may name a challenge
-    challenge_lifetime_blocks: 32, 32, [2, 1_000];
+    /// Time for which a record may name a challenge
+    challenge_lifetime_ms: 320_000, 32_000, [1, MAX_DURATION_MS];
     /// Passes of the sealing permutation
     seal_rounds: 4, 1, [1, 64];
     /// Size at which a volume closes
@@ -131,17 +131,17 @@ define_parameters! {
     /// Largest file
     max_file_bytes: 16 * GIB, 16 * GIB, [1, 1_024 * GIB];
     /// Longest lifetime of a small file's deal
-    deal_lifetime_blocks: 40, 40, [2, 10_000];
-    /// File bytes that add one block to a deal's longest lifetime
-    deal_lifetime_bytes_per_block: 4 * MIB, MIB, [CHUNK_BYTES, 1_024 * GIB];
+    deal_lifetime_ms: 400_000, 40_000, [1, MAX_DURATION_MS];
+    /// File bytes that add one time unit to a deal's longest lifetime
+    deal_lifetime_bytes_per_unit: 4 * MIB, MIB, [CHUNK_BYTES, 1_024 * GIB];
     /// Most deals in the batches of one block
     max_block_deals: 100_000, 100_000, [1, 1 << 24];
     /// Most upload chunks that are one operator's tickets for one block
     upload_ticket_limit: 8_192, 512, [1, 1 << 24];
-    /// Chunks in one refresh window
+    /// Chunks that an operator refreshes in one time unit
     refresh_window_chunks: 256, 32, [1, 1 << 20];
     /// Least duration of a refresh job
-    refresh_min_blocks: 360, 360, [1, 1 << 24];
+    refresh_min_ms: 3_600_000, 360_000, [1, MAX_DURATION_MS];
     /// Time to answer a demand (twice that for a scheduled audit), and to record a seal beyond the time that sealing takes
     deadline_ms: 200_000, 20_000, [1, MAX_DURATION_MS];
     /// Time after a suspension in which the holder of a volume with two other copies can return
@@ -174,7 +174,7 @@ define_parameters! {
     price_per_byte: 1, 1, [0, 1 << 20];
     /// Part of each price that pays block producers
     producer_cut_ppm: 100_000, 100_000, [0, PARTS_PER_MILLION];
-    /// Part of the producers' pool that each block pays out
+    /// Part of the producers' pool that is paid out in one time unit
     producer_payout_ppm: 2_000, 2_000, [1, PARTS_PER_MILLION];
     /// Credits bonded per GiB of capacity
     bond_per_gib: 100_000_000, 100_000_000, [0, 1 << 32];
@@ -204,8 +204,7 @@ impl Parameters {
     ///
     /// A duration's name in version 1, such as `deadline_intervals`, sets that duration in time units.
     pub fn set_by_name(&mut self, name: &str, value: &str) -> Result<(), ParameterError> {
-        let duration_name = version1::Parameters::find_duration_name(name);
-        let (field_name, factor) = duration_name.map_or((name, 1), |name| (name, self.time_unit_ms));
+        let (field_name, factor) = version1::Parameters::translate_name(name, self.time_unit_ms);
         let field = self.find_field(field_name).ok_or_else(|| ParameterError::UnknownName(name.to_owned()))?;
         let number: u64 = value
             .parse()
@@ -220,6 +219,9 @@ impl Parameters {
         self.validate_ranges()?;
         check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length - 1)?;
         check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, self.void_ms)?;
+        let unit_ms = self.time_unit_ms;
+        check_range("challenge_lifetime_ms", self.challenge_lifetime_ms, 2 * unit_ms, 1_000 * unit_ms)?;
+        check_range("deal_lifetime_ms", self.deal_lifetime_ms, 2 * unit_ms, 10_000 * unit_ms)?;
         check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits)
     }
 
@@ -233,6 +235,16 @@ impl Parameters {
         self.time_unit_ms
     }
 
+    /// Converts a duration to ticks, rounded up.
+    pub fn to_ticks(&self, duration_ms: u64) -> u64 {
+        duration_ms.div_ceil(self.time_unit_ms)
+    }
+
+    /// Returns the most ticks between a block and its child.
+    pub fn max_ticks_per_block(&self) -> u64 {
+        self.to_ticks(self.idle_delay_ms)
+    }
+
     /// Returns the version of the network that has these parameters.
     pub fn protocol_version(&self) -> ProtocolVersion {
         if self.version1.is_some() { 1 } else { PROTOCOL_VERSION }
@@ -243,8 +255,8 @@ impl Parameters {
         self.version1.as_ref().map_or(EARLY_REPAIR_UNITS, |old| old.early_repair_intervals) * self.time_unit_ms
     }
 
-    /// Returns the blocks for which a suspended founder keeps its starting weight while the quorum has a reserve.
-    pub fn founder_retention_blocks(&self) -> u64 {
+    /// Returns the ticks for which a suspended founder keeps its starting weight while the quorum has a reserve.
+    pub fn founder_retention_ticks(&self) -> u64 {
         self.version1.as_ref().map_or(FOUNDER_RETENTION_UNITS, |old| old.founder_retention_blocks)
     }
 
@@ -288,12 +300,13 @@ impl Parameters {
         self.price_per_byte.saturating_mul(size).saturating_add(self.price_per_file)
     }
 
-    /// Computes how far above the including block's height the expiry of a deal for `size` bytes may lie.
+    /// Computes how many ticks after the including block the expiry of a deal for `size` bytes may lie.
     ///
-    /// The result is `deal_lifetime_blocks` times a power of two, so that the replay window has few classes.
+    /// The result is `deal_lifetime_ms` times a power of two, so that the replay window has few classes.
     pub fn compute_deal_lifetime(&self, size: u64) -> u64 {
-        let transfer_blocks = size.min(self.max_file_bytes) / self.deal_lifetime_bytes_per_block;
-        (1 + transfer_blocks.div_ceil(self.deal_lifetime_blocks)).next_power_of_two() * self.deal_lifetime_blocks
+        let transfer_ticks = size.min(self.max_file_bytes) / self.deal_lifetime_bytes_per_unit;
+        let base_ticks = self.to_ticks(self.deal_lifetime_ms);
+        (1 + transfer_ticks.div_ceil(base_ticks)).next_power_of_two() * base_ticks
     }
 
     /// Computes the bond for `capacity_bytes`.

@@ -10,7 +10,7 @@ use zinvault_seal::merkle::Accumulator;
 use crate::chunk_proof::ReplicaVersion;
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::BatchError;
-use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::obligation::Obligation;
 use crate::parameters::Parameters;
 use crate::saved::RecordedSeal;
@@ -152,6 +152,8 @@ pub struct Volume {
     /// In ledger time.
     pub opened_ms: u64,
     pub closed_height: Option<Height>,
+    /// The tick of that block. Storing the volume sets it.
+    pub closed_tick: Option<Tick>,
     /// Whether deals have been voided. Their positions are never used again.
     pub is_truncated: bool,
     /// The ledger time at which the deals that no copy covers are voided.
@@ -172,6 +174,7 @@ impl Volume {
             replicas: holder_ids.map(|holder_id| Replica::new(holder_id, ReplicaStatus::Active, height)).into(),
             opened_ms,
             closed_height: None,
+            closed_tick: None,
             is_truncated: false,
             void_deadline_ms: None,
             expires_at_ms: u64::MAX,
@@ -250,14 +253,14 @@ impl Volume {
         }
     }
 
-    /// Returns whether a block at `height` may append a file of `size` bytes, given holders in good standing.
+    /// Returns whether a block at `tick` may append a file of `size` bytes, given holders in good standing.
     ///
     /// A closed volume takes uploads that were under way, for one deal lifetime and up to twice its deal limit.
-    pub fn can_append(&self, size: u64, height: Height, parameters: &Parameters) -> bool {
+    pub fn can_append(&self, size: u64, tick: Tick, parameters: &Parameters) -> bool {
         !self.is_truncated
             && !self.is_founding()
             && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
-            && self.closed_height.is_none_or(|closed| height <= closed + parameters.compute_deal_lifetime(size))
+            && self.closed_tick.is_none_or(|closed| tick <= closed + parameters.compute_deal_lifetime(size))
     }
 
     /// Returns the copies of the three holders, suspended ones included.

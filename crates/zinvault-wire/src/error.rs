@@ -13,7 +13,7 @@ pub enum ErrorCode {
     BadSignature,
     /// The bytes do not have the stated size, BLAKE3 hash or SHA-256 hash.
     DigestMismatch,
-    /// The deal's `expiry_height` has passed, or lies too far ahead. The client signs the deal again.
+    /// The deal's `expiry_tick` has passed, or lies too far ahead. The client signs the deal again.
     BadExpiry,
     /// The ledger does not accept the submitted record.
     InvalidRecord,

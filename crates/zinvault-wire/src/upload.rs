@@ -1,7 +1,7 @@
 //! The upload: `POST` to [`UPLOAD_PATH`] with the signed deal in [`DEAL_HEADER`] and the file's bytes as the body.
 //!
 //! The operator answers `200` with an encoded [`UploadResponse`] once all three holders have the bytes on disk and
-//! have acknowledged the deal. Sending a deal again, to any operator and under any expiry height, is harmless. An
+//! have acknowledged the deal. Sending a deal again, to any operator and under any expiry tick, is harmless. An
 //! operator that refuses a small file reads the body first, so that the client sees the error and keeps its connection.
 
 use axum::http::HeaderMap;

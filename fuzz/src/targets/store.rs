@@ -169,7 +169,7 @@ fn build_deal(SealedFile { entry, .. }: &SealedFile) -> Deal {
         sha256: entry.sha256,
         size: entry.size,
         sequence: 0,
-        expiry_height: 1,
+        expiry_tick: 1,
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinvault_ledger::certificate::BlockRef;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 
 use super::LightClient;
@@ -37,6 +37,13 @@ impl LightClient {
         self.checkpoint.lock().block.height
     }
 
+    /// Returns the height and the tick of the checkpoint, or `None` until a node has confirmed a stored one.
+    pub fn get_final_position(&self) -> Option<(Height, Tick)> {
+        let checkpoint = self.checkpoint.lock();
+        let height = checkpoint.block.height;
+        Some((height, if height == 0 { 0 } else { (*self.final_tick.lock())? }))
+    }
+
     /// Verifies `anchor`, and adopts it if it is newer than the checkpoint.
     ///
     /// If the voters have changed too much since the checkpoint, `node` supplies proofs of the sets in between.
@@ -48,6 +55,9 @@ impl LightClient {
                 Ok(()) if intermediate_proofs.pop().is_some() => continue,
                 Ok(()) => {
                     let mut checkpoint = self.checkpoint.lock();
+                    if anchor.header.height >= checkpoint.block.height {
+                        *self.final_tick.lock() = Some(anchor.header.tick);
+                    }
                     if trusted.block.height > checkpoint.block.height {
                         *checkpoint = Arc::new(trusted);
                     }
@@ -95,7 +105,7 @@ impl LightClient {
     pub(super) async fn fetch_finality(&self, node: &Node, finalized_height: Height) -> Result<(), CallError> {
         // The timeout keeps a frozen node, which holds the lock, from delaying the others.
         let _guard = tokio::time::timeout(self.network.time_unit() / 10, self.finality_fetch_lock.lock()).await;
-        if self.get_finalized_height() < finalized_height {
+        if self.get_final_position().is_none_or(|(height, _)| height < finalized_height) {
             self.verify_anchor(node, &node.send_request(&FinalityRequest { set_id: None }).await?).await?;
         }
         Ok(())

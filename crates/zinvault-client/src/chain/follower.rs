@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, Tick};
 
 use super::LightClient;
 use crate::ClientError;
@@ -26,6 +26,8 @@ pub(crate) struct ChainStatus {
     pub tip_height: Height,
     /// Verified.
     pub finalized_height: Height,
+    /// The tick of the block at `finalized_height`.
+    pub finalized_tick: Tick,
     /// The node that reported the tip. `None` until one has.
     pub source: Option<Arc<Node>>,
 }
@@ -78,7 +80,7 @@ impl Poller {
                 return Err(CallError::Refused(WireError::new(ErrorCode::Syncing, "the node is catching up")));
             }
             let finalized_height = self.light_client.get_finalized_height();
-            if response.finalized_height > finalized_height {
+            if response.finalized_height > finalized_height || self.light_client.get_final_position().is_none() {
                 // Receipts wait for the tip, so it is published first unless the old checkpoint would cap it.
                 if response.tip.height <= finalized_height + self.light_client.network.confirmation_depth() {
                     self.publish_tip(node, response.tip.height);
@@ -105,13 +107,15 @@ impl Poller {
         let (source, best_height) = (reports.iter().flatten())
             .filter_map(|(node, height)| Some((node, (*height)?)))
             .fold((node, reported_height), |best, report| if report.1 > best.1 { report } else { best });
-        let finalized_height = self.light_client.get_finalized_height();
+        let Some((finalized_height, finalized_tick)) = self.light_client.get_final_position() else {
+            return self.light_client.get_finalized_height();
+        };
         let max_height = finalized_height + self.light_client.network.confirmation_depth();
         let tip_height = best_height.clamp(finalized_height, max_height);
         self.light_client.status.send_if_modified(|status| {
             let is_modified = status.source.is_none()
                 || (status.tip_height, status.finalized_height) != (tip_height, finalized_height);
-            *status = ChainStatus { tip_height, finalized_height, source: Some(source.clone()) };
+            *status = ChainStatus { tip_height, finalized_height, finalized_tick, source: Some(source.clone()) };
             is_modified
         });
         tip_height

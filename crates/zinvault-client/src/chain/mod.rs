@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use zinvault_ledger::ids::Tick;
 use zinvault_ledger::light::TrustedVoters;
 
 pub use checkpoint::read_checkpoint;
@@ -32,6 +33,8 @@ pub(crate) struct LightClient {
     pub status: watch::Sender<ChainStatus>,
     data_directory: Option<PathBuf>,
     checkpoint: Mutex<Arc<TrustedVoters>>,
+    /// `None` until a header of at least the height of the stored checkpoint has been verified.
+    final_tick: Mutex<Option<Tick>>,
     first_checkpoint_update: tokio::sync::OnceCell<()>,
     /// Held while a finality proof is fetched, so that the tip pollers do not all fetch the same one.
     finality_fetch_lock: tokio::sync::Mutex<()>,
@@ -48,6 +51,7 @@ impl LightClient {
             status: watch::Sender::default(),
             data_directory,
             checkpoint: Mutex::new(Arc::new(network.founders().clone())),
+            final_tick: Mutex::default(),
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),

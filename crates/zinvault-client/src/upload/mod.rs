@@ -11,7 +11,7 @@ mod tracker;
 
 use std::sync::Arc;
 
-use zinvault_ledger::ids::{DealId, Height};
+use zinvault_ledger::ids::{DealId, Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 
 pub use content::{Content, FileDigest, FileHasher};
@@ -21,6 +21,7 @@ use table::{DealPosition, SavedEvent, TrackedDeal, Wakeup};
 use tracker::Registration;
 pub(crate) use tracker::Tracker;
 
+use crate::chain::ChainStatus;
 use crate::lookup::{DealState, FoundDeal, MAX_LAG_BLOCKS, UnverifiedReceipt};
 use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
@@ -31,21 +32,26 @@ use crate::{AccountKey, Client, ClientError};
 const RECORD_DEADLINE_BLOCKS: u64 = 2;
 /// How long an upload waits for the holders of a volume that may contain the account's earlier deal. After that it
 /// stores the file anew, since the earlier copies may be lost.
-const UNREACHABLE_HOLDERS_TIMEOUT_BLOCKS: u64 = 90;
+const UNREACHABLE_HOLDERS_TIMEOUT_TICKS: u64 = 90;
+/// Counts from the last final block, which on an idle chain is several ticks behind the tip.
+const SHORT_DEAL_LIFETIME_TICKS: u64 = 30;
 
 /// Returns how many blocks a recorded deal may wait for its final outcome before its holders are asked about it.
 fn get_save_deadline_blocks(confirmation_depth: u64) -> u64 {
     confirmation_depth + 1
 }
 
-/// Computes the lifetime of a deal that this client signs, in blocks.
+/// Computes the lifetime of a deal that this client signs, in ticks.
 ///
-/// A failure after an unanswered send is certain only once the deal has expired, and idle blocks are slow. So a file
-/// that needs no extra blocks for its transfer gets less than the ledger allows.
+/// A failure after an unanswered send is certain only once the deal has expired. So a file that needs no extra time
+/// for its transfer gets less than the ledger allows.
 fn compute_deal_lifetime(parameters: &Parameters, size: u64) -> u64 {
     let max_lifetime = parameters.compute_deal_lifetime(size);
-    let short_lifetime = 2 * (parameters.confirmation_depth + 2 * RECORD_DEADLINE_BLOCKS);
-    if max_lifetime > parameters.deal_lifetime_blocks { max_lifetime } else { max_lifetime.min(short_lifetime) }
+    if max_lifetime > parameters.compute_deal_lifetime(0) {
+        max_lifetime
+    } else {
+        max_lifetime.min(SHORT_DEAL_LIFETIME_TICKS)
+    }
 }
 
 /// A file to store, and the account that pays.
@@ -93,8 +99,9 @@ impl Client {
             sequence: request.min_sequence,
             send_count: 0,
             retry_count: 0,
-            live_expiry_height: None,
-            holders_deadline_height: None,
+            live_expiry_tick: None,
+            expired_height: None,
+            holders_deadline_tick: None,
         };
         // The steps are boxed so that an upload occupies little memory while it waits for blocks.
         let mut step = Step::LookUp;
@@ -127,31 +134,33 @@ struct Upload<'a> {
     sequence: u32,
     send_count: u32,
     retry_count: u32,
-    /// The last height at which a deal that an operator may hold can still be recorded.
-    live_expiry_height: Option<Height>,
-    /// See [`UNREACHABLE_HOLDERS_TIMEOUT_BLOCKS`].
-    holders_deadline_height: Option<Height>,
+    /// The last tick at which a deal that an operator may hold can still be recorded.
+    live_expiry_tick: Option<Tick>,
+    /// The height of the first final block that was seen to be past that tick.
+    expired_height: Option<Height>,
+    /// See [`UNREACHABLE_HOLDERS_TIMEOUT_TICKS`].
+    holders_deadline_tick: Option<Tick>,
 }
 
 impl Upload<'_> {
     async fn look_up_or_send(&mut self) -> Result<Step, ClientError> {
         let (client, request) = (self.client, self.request);
-        let finalized_height = client.light_client.wait_for_status(|_| true).await.finalized_height;
-        if request.is_resumed && self.live_expiry_height.is_none() {
+        let ChainStatus { finalized_height, finalized_tick, .. } = client.light_client.wait_for_status(|_| true).await;
+        if request.is_resumed && self.live_expiry_tick.is_none() {
             let lifetime = compute_deal_lifetime(client.network().parameters(), request.digest.size);
-            self.live_expiry_height = Some(finalized_height + lifetime);
+            self.live_expiry_tick = Some(finalized_tick + lifetime);
         }
         let search = client.lookup.find_deals(request.digest.file_id, Some(request.account.id)).await;
         if let Some(step) = self.adopt_deal(search.deals) {
-            self.holders_deadline_height = None;
+            self.holders_deadline_tick = None;
             return Ok(step);
         }
         if let Some(error) = search.index_error {
             return Ok(self.back_off(error).await);
         }
         if let Some(error) = search.holder_error {
-            let deadline_height = finalized_height + UNREACHABLE_HOLDERS_TIMEOUT_BLOCKS;
-            if finalized_height < *self.holders_deadline_height.get_or_insert(deadline_height) {
+            let deadline_tick = finalized_tick + UNREACHABLE_HOLDERS_TIMEOUT_TICKS;
+            if finalized_tick < *self.holders_deadline_tick.get_or_insert(deadline_tick) {
                 return Ok(self.back_off(error).await);
             }
         }
@@ -162,8 +171,13 @@ impl Upload<'_> {
                 (deal.deal_id, deal.position) = (deal_id, None);
             }
         });
-        let report = Box::pin(client.sender.send_deal(request, self.sequence, finalized_height)).await;
-        self.live_expiry_height = self.live_expiry_height.max(report.live_expiry_height);
+        let report = Box::pin(client.sender.send_deal(request, self.sequence, finalized_tick)).await;
+        self.live_expiry_tick = self.live_expiry_tick.max(report.live_expiry_tick);
+        let has_expired = self.live_expiry_tick < Some(finalized_tick);
+        self.expired_height = has_expired.then(|| self.expired_height.unwrap_or(finalized_height));
+        // A failure is certain only if the look-up above covered every block that could record the deal.
+        let is_failure_certain = self.live_expiry_tick.is_none()
+            || self.expired_height.is_some_and(|height| height + MAX_LAG_BLOCKS <= finalized_height + 1);
         match report.result {
             Ok(()) => {
                 self.registration.update_deal(|deal| {
@@ -176,10 +190,7 @@ impl Upload<'_> {
                 Ok(Step::Wait { block_count })
             }
             Err(error @ ClientError::Unavailable(_)) => Ok(self.back_off(error).await),
-            // The failure is certain only if the look-up above covered every block that could record the deal.
-            Err(error) if self.live_expiry_height.is_none_or(|height| height + MAX_LAG_BLOCKS <= finalized_height) => {
-                Err(error)
-            }
+            Err(error) if is_failure_certain => Err(error),
             Err(_) => Ok(Step::Wait { block_count: client.network().confirmation_depth() }),
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use zinvault_ledger::deal::{Deal, SignedDeal};
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::Tick;
 
 use super::{Content, UploadRequest, compute_deal_lifetime};
 use crate::ClientError;
@@ -32,8 +32,8 @@ const MIN_REPLICATION_RATE: f64 = 4e6;
 pub(super) struct SendReport {
     /// `Unavailable` is worth another pass. Any other error is permanent.
     pub result: Result<(), ClientError>,
-    /// The deal's expiry height, if some operator may have accepted it.
-    pub live_expiry_height: Option<Height>,
+    /// The deal's expiry tick, if some operator may have accepted it.
+    pub live_expiry_tick: Option<Tick>,
 }
 
 /// Bounds concurrent transfers. Each size class has its own queue, so small files never wait behind large ones.
@@ -62,8 +62,8 @@ impl Sender {
 
     /// Signs deal number `sequence` for `request` and tries each operator at most once.
     ///
-    /// A look-up found no such deal when the final block was at `lookup_height`.
-    pub(super) async fn send_deal(&self, request: &UploadRequest, sequence: u32, lookup_height: Height) -> SendReport {
+    /// A look-up found no such deal when the final block was at `lookup_tick`.
+    pub(super) async fn send_deal(&self, request: &UploadRequest, sequence: u32, lookup_tick: Tick) -> SendReport {
         let size = request.digest.size;
         let _permit = if size <= MAX_SMALL_FILE_SIZE {
             self.small_file_permits.acquire_many(size.div_ceil(SMALL_FILE_PERMIT_SIZE).max(1) as u32).await
@@ -75,13 +75,15 @@ impl Sender {
         let network = &self.light_client.network;
         // The deal expires before the ledger can forget the id of a duplicate that the look-up did not cover.
         let lifetime = compute_deal_lifetime(network.parameters(), size);
-        let expiry_height = lookup_height.saturating_sub(MAX_LAG_BLOCKS) + lifetime;
-        if self.light_client.get_finalized_height() + lifetime / 2 > expiry_height {
-            let message = format!("the upload has been queued since height {lookup_height}");
-            return SendReport { result: Err(ClientError::Unavailable(message)), live_expiry_height: None };
+        let max_lag_ticks = MAX_LAG_BLOCKS * network.parameters().max_ticks_per_block();
+        let expiry_tick =
+            (lookup_tick + lifetime).saturating_sub(max_lag_ticks.saturating_sub(lifetime).max(MAX_LAG_BLOCKS));
+        if self.light_client.status.borrow().finalized_tick + lifetime / 2 > expiry_tick {
+            let message = format!("the upload has been queued since tick {lookup_tick}");
+            return SendReport { result: Err(ClientError::Unavailable(message)), live_expiry_tick: None };
         }
         let (account_id, file_id, sha256) = (request.account.id, request.digest.file_id, request.digest.sha256);
-        let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_height };
+        let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick };
         let transfer = Transfer {
             deal: deal.sign(&network.id(), &request.account.keyring),
             content: &request.content,
@@ -90,7 +92,7 @@ impl Sender {
             content_error: Arc::default(),
         };
         let result = Box::pin(self.try_operators(&transfer)).await;
-        SendReport { result, live_expiry_height: (transfer.unrefused_count.into_inner() > 0).then_some(expiry_height) }
+        SendReport { result, live_expiry_tick: (transfer.unrefused_count.into_inner() > 0).then_some(expiry_tick) }
     }
 
     async fn try_operators(&self, transfer: &Transfer<'_>) -> Result<(), ClientError> {

@@ -92,6 +92,7 @@ impl Chain {
         let voters = self.build_voters(set_id);
         let header = Header {
             height,
+            tick: height,
             parent_hash,
             timestamp_ms: get_current_time_ms(),
             producer_id: voters.voters[0].operator_id,

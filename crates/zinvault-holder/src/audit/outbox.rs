@@ -84,7 +84,7 @@ impl AuditOutbox {
             if let Some(is_final) = record.signed.as_ref().and_then(|(batch, _)| recorded_batches.get(&batch.hash())) {
                 return !is_final;
             }
-            if state.height() >= first_height + state.parameters().challenge_lifetime_blocks {
+            if state.has_challenge_expired(first_height) {
                 return false;
             }
             record.signed.take_if(|(_, challenge)| state.find_challenge_height(challenge).is_none());

@@ -1,6 +1,7 @@
 //! The ids of recent deals, which stop replays.
 //!
-//! Each block adds immutable sorted segments, so states share all earlier ids and no id is hashed twice.
+//! Each block adds immutable sorted segments, so states share all earlier ids. The segments of one tick are
+//! merged when it ends, so their number does not depend on the block rate.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
-use crate::ids::{DealId, Height};
+use crate::ids::{DealId, Tick};
 
 /// Gives 16 filter bits per id.
 const IDS_PER_FILTER_WORD: usize = 4;
@@ -17,8 +18,8 @@ const IDS_PER_FILTER_WORD: usize = 4;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = compute_derived_fields)]
 struct Segment {
-    /// The last height at which these ids are replays.
-    last_height: Height,
+    /// The last tick at which these ids are replays.
+    last_tick: Tick,
     sorted_ids: Vec<DealId>,
     #[borsh(skip)]
     hash: Hash,
@@ -34,6 +35,14 @@ fn split_filter_key(id: &DealId) -> (usize, u64) {
 }
 
 impl Segment {
+    fn new(last_tick: Tick, mut ids: Vec<DealId>) -> Arc<Self> {
+        ids.sort();
+        ids.shrink_to_fit();
+        let mut segment = Self { last_tick, sorted_ids: ids, hash: Hash::ZERO, filter: Vec::new() };
+        segment.compute_derived_fields();
+        Arc::new(segment)
+    }
+
     fn compute_derived_fields(&mut self) {
         self.hash = hash_value("deal-window-segment", self);
         let word_count = (self.sorted_ids.len() / IDS_PER_FILTER_WORD).next_power_of_two();
@@ -59,20 +68,26 @@ impl DealWindow {
         })
     }
 
-    /// Drops the ids whose last height is `height`, and adds `new_ids` with their last heights.
-    pub(crate) fn advance(&mut self, height: Height, new_ids: BTreeMap<DealId, Height>) {
-        let mut ids_by_last_height = BTreeMap::<Height, Vec<DealId>>::new();
-        for (id, last_height) in new_ids {
-            ids_by_last_height.entry(last_height).or_default().push(id);
+    /// Drops the ids whose last tick is below `min_tick`, and adds `new_ids` with their last ticks.
+    pub(crate) fn advance(&mut self, min_tick: Tick, new_ids: BTreeMap<DealId, Tick>) {
+        let mut ids_by_last_tick = BTreeMap::<Tick, Vec<DealId>>::new();
+        for (id, last_tick) in new_ids {
+            ids_by_last_tick.entry(last_tick).or_default().push(id);
         }
         let segments = Arc::make_mut(&mut self.segments);
-        segments.retain(|segment| segment.last_height > height);
-        for (last_height, sorted_ids) in ids_by_last_height {
-            let mut segment = Segment { last_height, sorted_ids, hash: Hash::ZERO, filter: Vec::new() };
-            segment.sorted_ids.shrink_to_fit();
-            segment.compute_derived_fields();
-            segments.push(Arc::new(segment));
-        }
+        segments.retain(|segment| segment.last_tick >= min_tick);
+        segments.extend(ids_by_last_tick.into_iter().map(|(last_tick, ids)| Segment::new(last_tick, ids)));
+    }
+
+    /// Merges the segments that have the same last tick.
+    pub(crate) fn merge_segments(&mut self) {
+        Arc::make_mut(&mut self.segments).sort_by_key(|segment| segment.last_tick);
+        let merge_run = |run: &[Arc<Segment>]| match run {
+            [segment] => segment.clone(),
+            _ => Segment::new(run[0].last_tick, run.iter().flat_map(|segment| &segment.sorted_ids).copied().collect()),
+        };
+        let runs = self.segments.chunk_by(|left, right| left.last_tick == right.last_tick);
+        self.segments = Arc::new(runs.map(merge_run).collect());
     }
 
     pub(crate) fn compute_hash(&self) -> Hash {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Constants, Globals, State};
+use super::{Clock, Constants, Globals, State};
 use crate::account::Account;
 use crate::genesis::{Genesis, GenesisAccount, GenesisError};
 use crate::ids::AccountId;
@@ -29,7 +29,8 @@ impl State {
             protocol_version: genesis.version,
             parameters: Arc::new(genesis.parameters.clone()),
             timestamp_ms: genesis.timestamp_ms,
-            recent_challenges: [(constants.network_id, 0)].into(),
+            recent_challenges: Arc::new([(constants.network_id, 0)].into()),
+            clock: Clock { refresh_offsets: 0..genesis.parameters.refresh_window_chunks, ..Clock::default() },
             voters: Arc::new(genesis.build_voter_set()),
             volume_count: founder_count,
             registration_count: founder_count,

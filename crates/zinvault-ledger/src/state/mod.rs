@@ -1,5 +1,6 @@
 //! The state after one block. Clones share all that they have in common.
 
+mod clock;
 mod commitment;
 mod deal_window;
 mod founding;
@@ -14,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::Accumulator;
 
+pub(crate) use self::clock::Clock;
 pub use self::commitment::{
     AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
 };
@@ -26,13 +28,13 @@ use crate::account::Account;
 use crate::deal::Deal;
 use crate::error::{DealError, ensure};
 use crate::genesis::Treasury;
-use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, VolumeId};
+use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, Tick, VolumeId};
 use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::version::ProtocolVersion;
 use crate::volume::Volume;
-use crate::voters::{VoterSet, get_set_id};
+use crate::voters::VoterSet;
 
 /// What the genesis document fixes.
 pub(crate) struct Constants {
@@ -48,12 +50,14 @@ pub(crate) struct Globals {
     pub(crate) height: Height,
     pub(crate) timestamp_ms: u64,
     pub(crate) ledger_time_ms: u64,
+    pub(crate) clock: Clock,
     /// The challenges that recent headers commit to, with those headers' heights, newest first.
-    pub(crate) recent_challenges: VecDeque<(Hash, Height)>,
+    pub(crate) recent_challenges: Arc<VecDeque<(Hash, Height)>>,
     /// The hashes of the blocks below the tip.
     pub(crate) history: Accumulator,
     pub(crate) voters: Arc<VoterSet>,
     pub(crate) next_voters: Option<Arc<VoterSet>>,
+    pub(crate) handover_height: Option<Height>,
     /// The last block that must be buried before the chain can be idle.
     pub(crate) last_work_height: Height,
     pub(crate) volume_count: u32,
@@ -113,11 +117,6 @@ impl State {
         self.globals.timestamp_ms
     }
 
-    /// Returns the time in which deadlines run. It starts at zero and advances at most one idle interval per block.
-    pub fn ledger_time_ms(&self) -> u64 {
-        self.globals.ledger_time_ms
-    }
-
     /// Returns the challenge that the tip's header commits to, which new records should name.
     pub fn latest_challenge(&self) -> Hash {
         self.globals.recent_challenges.front().map_or(*self.network_id(), |(challenge, _)| *challenge)
@@ -130,6 +129,11 @@ impl State {
             .iter()
             .rev()
             .find_map(|(recent, height)| (recent == challenge).then_some(*height))
+    }
+
+    /// Returns whether no later block can contain a record that was signed at a tip of `height`.
+    pub fn has_challenge_expired(&self, height: Height) -> bool {
+        self.globals.recent_challenges.back().is_some_and(|(_, oldest_height)| *oldest_height > height)
     }
 
     /// Returns the accumulator over the hashes of the blocks below the tip.
@@ -149,8 +153,20 @@ impl State {
 
     /// Returns the voter set that is responsible for the tip's children.
     pub fn child_voters(&self) -> &Arc<VoterSet> {
-        let set_id = get_set_id(self.height() + 1, self.parameters().epoch_length);
-        self.next_voters().filter(|voters| voters.set_id == set_id).unwrap_or(self.voters())
+        self.next_voters().filter(|_| self.is_handover()).unwrap_or(self.voters())
+    }
+
+    /// Returns the last height of [`State::voters`], which is known together with [`State::next_voters`].
+    pub fn handover_height(&self) -> Option<Height> {
+        match &self.parameters().version1 {
+            Some(old) => old.find_handover_height(self.height()),
+            None => self.globals.handover_height,
+        }
+    }
+
+    /// Returns whether the tip is the last block of its voter set.
+    pub fn is_handover(&self) -> bool {
+        self.handover_height() == Some(self.height())
     }
 
     /// Returns whether there is nothing to seal, repair or bury.
@@ -292,22 +308,22 @@ impl State {
     ///
     /// The signature, the account's key and the volume are not checked.
     pub fn check_deal(&self, deal: &Deal) -> Result<Credits, DealError> {
-        self.check_deal_at(deal, &deal.compute_id(), self.height() + 1).map(|(price, _)| price)
+        self.check_deal_at(deal, &deal.compute_id(), self.min_child_tick()).map(|(price, _)| price)
     }
 
     pub(crate) fn check_deal_at(
         &self,
         deal: &Deal,
         deal_id: &DealId,
-        height: Height,
+        tick: Tick,
     ) -> Result<(Credits, &Account), DealError> {
-        let Deal { account_id, size, expiry_height, .. } = *deal;
+        let Deal { account_id, size, expiry_tick, .. } = *deal;
         let max_file_bytes = self.parameters().max_file_bytes;
         ensure!(size <= max_file_bytes, DealError::TooLarge { size, max_file_bytes });
         ensure!(!self.has_recent_deal(deal_id), DealError::Replay);
-        ensure!(height <= expiry_height, DealError::Expired { expiry_height, height });
-        let max_expiry_height = height + self.parameters().compute_deal_lifetime(size);
-        ensure!(expiry_height <= max_expiry_height, DealError::ExpiryTooFar { expiry_height, max_expiry_height });
+        ensure!(tick <= expiry_tick, DealError::Expired { expiry_tick, tick });
+        let max_expiry_tick = tick + self.parameters().compute_deal_lifetime(size);
+        ensure!(expiry_tick <= max_expiry_tick, DealError::ExpiryTooFar { expiry_tick, max_expiry_tick });
         let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
         let (balance, price) = (account.balance, self.parameters().compute_price(size));
         ensure!(price <= balance, DealError::InsufficientBalance { balance, price });

@@ -28,7 +28,9 @@ fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Paramete
 }
 
 impl State {
-    pub(crate) fn put_volume(&mut self, volume: Volume) {
+    pub(crate) fn put_volume(&mut self, mut volume: Volume) {
+        volume.closed_tick =
+            volume.closed_height.map(|height| volume.closed_tick.unwrap_or_else(|| self.get_tick_at(height)));
         let new = Arc::new(volume);
         let old = self.volumes.insert(new.id, new.clone());
         self.account_for_change(old.as_deref(), Some(&new));

@@ -148,7 +148,7 @@ impl TestChain {
     /// Calls [`TestChain::run_block`] until `predicate` holds, and returns the blocks.
     #[track_caller]
     pub fn run_until(&mut self, predicate: impl Fn(&State) -> bool) -> Vec<BuiltBlock> {
-        const MAX_BLOCK_COUNT: usize = 1_000;
+        const MAX_BLOCK_COUNT: usize = 5_000;
 
         let mut blocks = Vec::new();
         while !predicate(&self.state) {

@@ -33,8 +33,8 @@ impl TestChain {
     pub fn build_deal(&mut self, account_id: AccountId, content: &[u8]) -> Deal {
         self.holdings.add_file(content);
         let ContentDigest { file_id, sha256, size, .. } = hash_content(content);
-        let expiry_height = self.state.height() + self.state.parameters().compute_deal_lifetime(size);
-        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_height }
+        let expiry_tick = self.state.tick() + self.state.parameters().compute_deal_lifetime(size);
+        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick }
     }
 
     /// Signs `deal` with its account's current key.

@@ -1,6 +1,7 @@
 //! A block in the middle of being applied. The sibling modules add the rules as methods.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use zinvault_seal::{Hash, merkle};
 
@@ -10,7 +11,7 @@ use crate::block::{MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof, compute_proo
 use crate::crypto::PublicKey;
 use crate::error::{BatchError, ensure};
 use crate::header::Header;
-use crate::ids::{DealId, Height, OperatorId, VolumeId};
+use crate::ids::{DealId, Height, OperatorId, Tick, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::{AppendedDeals, Outcome};
 use crate::parameters::Parameters;
@@ -31,8 +32,8 @@ pub(crate) struct Transition<'a> {
     pub(crate) state: State,
     pub(crate) outcomes: Vec<Outcome>,
     pub(crate) appended: BTreeMap<VolumeId, AppendedDeals>,
-    /// This block's deals, each with the last height at which its id counts as a replay.
-    pub(crate) new_deal_ids: BTreeMap<DealId, Height>,
+    /// This block's deals, each with the last tick at which its id counts as a replay.
+    pub(crate) new_deal_ids: BTreeMap<DealId, Tick>,
     /// The volumes to reconcile at the end of the block.
     pub(crate) dirty_volume_ids: BTreeSet<VolumeId>,
     /// The silent operators of a mass failure, which assignment avoids.
@@ -50,19 +51,18 @@ impl<'a> Transition<'a> {
     /// Advances to the block of `header`, whose commitments are not read.
     pub(crate) fn begin_block(parent: &'a State, header: &Header) -> Self {
         let mut transition = Self::new(parent);
-        let (globals, parameters) = (&mut transition.state.globals, parent.parameters());
-        let elapsed_ms = header.timestamp_ms.saturating_sub(globals.timestamp_ms);
-        globals.height = header.height;
-        globals.timestamp_ms = header.timestamp_ms;
-        // The slow blocks of a partition without a quorum must not use up the other side's deadlines.
-        globals.ledger_time_ms +=
-            elapsed_ms.min(parent.min_delay_ms() + parameters.block_interval_ms()).min(parameters.idle_interval_ms());
+        let globals = &mut transition.state.globals;
         globals.history.push(parent.tip_hash());
-        globals.recent_challenges.push_front((header.compute_challenge(), header.height));
-        if parent.child_voters().set_id != parent.voters().set_id {
-            (globals.voters, globals.next_voters) = (parent.child_voters().clone(), None);
+        Arc::make_mut(&mut globals.recent_challenges).push_front((header.compute_challenge(), header.height));
+        if parent.is_handover() {
+            (globals.voters, globals.next_voters, globals.handover_height) =
+                (parent.child_voters().clone(), None, None);
         }
         transition.pay_producer(&header.producer_id);
+        transition.state.advance_clock(header);
+        if parent.get_operator(&header.producer_id).is_some() {
+            transition.record_activity(&header.producer_id);
+        }
         transition
     }
 
@@ -100,11 +100,14 @@ impl<'a> Transition<'a> {
         self.assign_copies(short_volume_ids);
         self.advance_operators();
         self.prepare_next_epoch();
+        self.expire_challenges();
 
         debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));
-        let Self { mut state, outcomes, appended, new_deal_ids, parameters, .. } = self;
-        state.deal_window.advance(header.height, new_deal_ids);
-        state.globals.recent_challenges.truncate(parameters.challenge_lifetime_blocks as usize);
+        let Self { mut state, outcomes, appended, new_deal_ids, .. } = self;
+        state.deal_window.advance(state.min_child_tick(), new_deal_ids);
+        if state.protocol_version() > 1 && state.tick() > state.get_tick_at(state.height() - 1) {
+            state.deal_window.merge_segments();
+        }
         let record_leaves = batches.iter().map(VerifiedBatch::record_leaf);
         let header = Header {
             records_root: merkle::compute_root([ticket.compute_record_leaf()].into_iter().chain(record_leaves)),
@@ -115,10 +118,22 @@ impl<'a> Transition<'a> {
             voter_set_hash: state.voters().compute_hash(),
             next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
             history_root: state.history().compute_root(),
+            tick: state.tick(),
+            set_id: if state.protocol_version() == 1 { 0 } else { state.voters().set_id },
+            handover_height: state.globals.handover_height,
             ..header
         };
         state.tip_hash = header.compute_hash();
         (header, AppliedBlock { state, outcomes, appended: appended.into_values().collect() })
+    }
+
+    /// However slow blocks are, a record must survive the deepest reorg and then still have time to enter a block.
+    fn expire_challenges(&mut self) {
+        let min_count = if self.is_version1() { 0 } else { 2 * self.parameters.confirmation_depth as usize };
+        let (state, lifetime) = (&self.state, self.parameters.to_ticks(self.parameters.challenge_lifetime_ms));
+        let is_live = |(_, height): &(Hash, Height)| state.get_tick_at(*height) + lifetime > state.tick();
+        let live_count = state.globals.recent_challenges.partition_point(is_live);
+        Arc::make_mut(&mut self.state.globals.recent_challenges).truncate(live_count.max(min_count));
     }
 
     /// Returns whether the block follows the rules in [`crate::version1`].

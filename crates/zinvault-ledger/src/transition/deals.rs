@@ -50,15 +50,15 @@ impl Transition<'_> {
 
     fn charge_deal(&mut self, keyed: &KeyedDeal, volume: &Volume, first_chunk: u64) -> Result<DealEntry, DealError> {
         let Deal { account_id, file_id, sha256, size, sequence, .. } = keyed.deal;
-        let (deal_id, height) = (keyed.deal.compute_id(), self.height());
+        let (deal_id, height, tick) = (keyed.deal.compute_id(), self.height(), self.state.tick());
         ensure!(!self.new_deal_ids.contains_key(&deal_id), DealError::Replay);
-        let (price, account) = self.state.check_deal_at(&keyed.deal, &deal_id, height)?;
+        let (price, account) = self.state.check_deal_at(&keyed.deal, &deal_id, tick)?;
         ensure!(account.key == keyed.signer.key, DealError::WrongKey { key: keyed.signer.key });
-        ensure!(volume.can_append(size, height, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
+        ensure!(volume.can_append(size, tick, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
 
         self.get_account_mut(&account_id).balance -= price;
         let window_length = REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size);
-        self.new_deal_ids.insert(deal_id, height + window_length);
+        self.new_deal_ids.insert(deal_id, tick + window_length);
         let recorded_at_ms = self.state.timestamp_ms();
         let expires_at_ms = recorded_at_ms.saturating_add(self.parameters.retention_ms);
         Ok(DealEntry {

@@ -32,6 +32,9 @@ impl Transition<'_> {
         if !(self.height() + self.parameters.confirmation_depth).is_multiple_of(self.parameters.epoch_length) {
             return;
         }
+        if !self.is_version1() {
+            self.state.globals.handover_height = Some(self.height() + self.parameters.confirmation_depth);
+        }
         self.activate_capacity();
         let lapsing_ids = self.select_lapsing_founders();
         let mut voters = self.compute_next_voters(&lapsing_ids);

@@ -20,11 +20,11 @@ fn is_unproven(operator: &Operator) -> bool {
 }
 
 impl Transition<'_> {
-    /// Ends a retention after a report on the disk, which resets the `status_height` from which the retention counts. The
+    /// Ends a retention after a report on the disk, which resets the `status_tick` from which the retention counts. The
     /// weight then falls within the step bound.
     pub(crate) fn end_weight_retention(&mut self, operator_id: &OperatorId) {
         let operator = self.get_operator(operator_id);
-        if self.parameters.founder_retention_blocks() > 0
+        if self.parameters.founder_retention_ticks() > 0
             && operator.usage.founding_copy_count == 0
             && is_unproven(operator)
         {
@@ -57,9 +57,9 @@ impl Transition<'_> {
     /// Returns whether a founder lost its founding copies only by missed deadlines, and has not been suspended
     /// or without a copy for long.
     fn may_retain_weight(&self, founder: &Operator) -> bool {
-        let silent_block_count = if is_unproven(founder) { self.height() - founder.status_height } else { 0 };
+        let silent_tick_count = if is_unproven(founder) { self.state.tick() - founder.status_tick } else { 0 };
         let is_founding_file_paid = self.state.get_volume(founder.registration_index).is_some();
-        silent_block_count < self.parameters.founder_retention_blocks()
+        silent_tick_count < self.parameters.founder_retention_ticks()
             && is_founding_file_paid
             && founder.membership == Membership::Active
     }

@@ -99,6 +99,14 @@ fn check_commitments(header: &Header, expected: &Header) -> Result<(), BlockErro
     ] {
         ensure!(found == expected, BlockError::WrongCommitment { field, found, expected });
     }
+    for (field, found, expected) in [
+        ("tick", header.tick, expected.tick),
+        ("set_id", header.set_id, expected.set_id),
+        ("handover_height", header.handover_height.unwrap_or(0), expected.handover_height.unwrap_or(0)),
+        ("handover flag", header.handover_height.is_some().into(), expected.handover_height.is_some().into()),
+    ] {
+        ensure!(found == expected, BlockError::WrongPosition { field, found, expected });
+    }
     let (found, expected) = (header.outcome_count, expected.outcome_count);
     ensure!(found == expected, BlockError::WrongOutcomeCount { found, expected });
     Ok(())

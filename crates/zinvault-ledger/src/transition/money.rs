@@ -5,7 +5,7 @@ use crate::account::Account;
 use crate::error::BatchError;
 use crate::ids::{AccountId, Credits, OperatorId, REPLICA_COUNT};
 use crate::obligation::{Demander, Obligation};
-use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+use crate::parameters::{PARTS_PER_MILLION, Parameters, multiply_divide};
 use crate::volume::{Append, Replica, Volume};
 
 fn subtract_credits(source: &mut Credits, required: Credits) -> Result<(), BatchError> {
@@ -28,15 +28,16 @@ impl Transition<'_> {
         self.get_account_mut(&owner_id).balance += amount;
     }
 
-    /// Pays from the pool as it stands before the block, so no record can raise its own block's reward.
+    /// Pays from the parent's pool for the parent's duration, so no record or timestamp raises its own block's reward.
     pub(crate) fn pay_producer(&mut self, producer_id: &OperatorId) {
-        let reward =
-            multiply_divide(self.state.producer_pool(), self.parameters.producer_payout_ppm, PARTS_PER_MILLION);
+        let Parameters { producer_payout_ppm, time_unit_ms, .. } = *self.parameters;
+        let duration_ms = if self.is_version1() { time_unit_ms } else { self.state.globals.clock.last_step_ms };
+        let unit_reward = multiply_divide(self.state.producer_pool(), producer_payout_ppm, PARTS_PER_MILLION);
+        let reward = multiply_divide(unit_reward, duration_ms, time_unit_ms).min(self.state.producer_pool());
         if let Some(producer) = self.state.operators.get_mut(*producer_id) {
             producer.block_earnings = producer.block_earnings.saturating_add(reward);
             self.state.globals.producer_pool -= reward;
             self.credit_owner(producer_id, reward);
-            self.record_activity(producer_id);
         }
     }
 

@@ -56,9 +56,9 @@ impl Transition<'_> {
     /// Returns the operator for a change that affects all its copies.
     fn change_status(&mut self, operator_id: &OperatorId) -> &mut Operator {
         self.mark_operator_volumes_dirty(operator_id);
-        let height = self.height();
+        let (height, tick) = (self.height(), self.state.tick());
         let operator = self.get_operator_mut(operator_id);
-        operator.status_height = height;
+        (operator.status_height, operator.status_tick) = (height, tick);
         operator
     }
 
@@ -120,7 +120,7 @@ impl Transition<'_> {
     }
 
     fn has_running_refresh(&self, operator: &Operator) -> bool {
-        let job = operator.refresh.filter(|job| self.height() < job.end_height);
+        let job = operator.refresh.filter(|job| !job.is_finished(&self.state));
         let volume = job.and_then(|job| self.state.get_volume(job.volume_id));
         volume.is_some_and(|volume| volume.holder_ids().contains(&operator.id))
     }
@@ -136,11 +136,18 @@ impl Transition<'_> {
         let mut random = RandomStream::new("refresh", &seed);
         let volume = random.draw_item(&volumes)?;
         let prefix = get_prefix(volume);
-        let min_blocks = self.parameters.refresh_min_blocks;
+        let min_ticks = self.parameters.to_ticks(self.parameters.refresh_min_ms);
         // The random part keeps jobs that start together from ending together.
-        let block_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_blocks)
-            + random.draw_below(min_blocks / 4);
-        Some(RefreshJob { volume_id: volume.id, prefix, start_height, end_height: start_height + block_count })
+        let tick_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_ticks)
+            + random.draw_below(min_ticks / 4);
+        let start_offset = self.state.globals.clock.refresh_offsets.start;
+        Some(RefreshJob {
+            volume_id: volume.id,
+            prefix,
+            start_height,
+            end_tick: self.state.tick() + tick_count,
+            start_offset,
+        })
     }
 
     /// Returns whether the operator is leaving and has at most the copy that it keeps for its tickets, which gives no

@@ -40,7 +40,8 @@ impl<T: Version1Encoding> BorshSerialize for AsVersion1<'_, T> {
     }
 }
 
-/// Each row lists the fields of version 1 in their order, and then each later field with its value in version 1.
+/// Each row lists the fields of version 1 in their order, and then each later field with its value in version 1,
+/// which may depend on the former.
 macro_rules! define_layouts {
     ($($type:ident { $($field:ident),* } added { $($added:ident: $value:expr),* $(,)? };)*) => {$(
         impl Version1Encoding for $type {
@@ -50,7 +51,8 @@ macro_rules! define_layouts {
             }
 
             fn read_version1(reader: &mut impl Read) -> Result<Self> {
-                Ok(Self { $($field: Version1Encoding::read_version1(reader)?,)* $($added: $value,)* })
+                $(let $field = Version1Encoding::read_version1(reader)?;)*
+                Ok(Self { $($added: $value,)* $($field,)* })
             }
         }
     )*};
@@ -61,6 +63,9 @@ define_layouts! {
         height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, records_root, proofs_root,
         outcomes_root, outcome_count, state_root, voter_set_hash, next_voter_set_hash, history_root
     } added {
+        tick: height,
+        set_id: 0,
+        handover_height: None,
         protocol_version: 1,
     };
 
@@ -69,6 +74,8 @@ define_layouts! {
         volume_count, registration_count, obligation_count, assignment_count, deposit_count, supply, producer_pool,
         lost_operator_ids
     } added {
+        clock: Default::default(),
+        handover_height: None,
         protocol_version: 1,
         parameters: Arc::default(),
     };
@@ -88,6 +95,7 @@ define_layouts! {
         demand_refill_ms: 0,
         demand_close_height: 0,
         stalled_repair_count: 0,
+        status_tick: status_height,
     };
 
     Usage {
@@ -96,14 +104,16 @@ define_layouts! {
     };
 
     RefreshJob {
-        volume_id, prefix, start_height, end_height
+        volume_id, prefix, start_height, end_tick
     } added {
+        start_offset: 0,
     };
 
     Volume {
         id, prefix, accumulator, saved_prefix, appends, replicas, opened_ms, closed_height, is_truncated,
         void_deadline_ms, expires_at_ms
     } added {
+        closed_tick: closed_height,
     };
 
     Append {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::state::State;
+use crate::state::{Clock, State};
 
 impl State {
     /// Returns the same ledger under version 2. It no longer matches the tip's `state_root`.
@@ -11,10 +11,31 @@ impl State {
     pub fn migrate(&self) -> Self {
         let Some(old_parameters) = self.parameters().version1 else { return self.clone() };
         let mut state = self.clone();
+        state.globals.handover_height = self.handover_height();
         state.globals.protocol_version = 2;
         state.globals.parameters = Arc::new(old_parameters.migrate());
+        state.migrate_clock();
 
         state.rebuild_derived_data();
         state
+    }
+
+    /// Ticks continue from the height, so that signed deals and challenges keep their expiry.
+    fn migrate_clock(&mut self) {
+        let (height, window_chunks) = (self.height(), self.parameters().refresh_window_chunks);
+        let heights = height.saturating_sub(self.parameters().count_remembered_ticks())..=height;
+        self.globals.clock = Clock {
+            tick_starts: Arc::new(heights.map(|height| (height, height)).collect()),
+            // The replay window has already dropped the ids that expire with the tip.
+            tick_age_ms: self.parameters().time_unit_ms,
+            confirmed_time_ms: self.ledger_time_ms(),
+            refresh_offsets: height * window_chunks..(height + 1) * window_chunks,
+            ..Clock::default()
+        };
+        for operator_id in self.list_operators().map(|operator| operator.id).collect::<Vec<_>>() {
+            if let Some(job) = self.operators.get_mut(operator_id).and_then(|operator| operator.refresh.as_mut()) {
+                job.start_offset = job.start_height * window_chunks;
+            }
+        }
     }
 }

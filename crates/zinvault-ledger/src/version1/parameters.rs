@@ -3,6 +3,7 @@
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::Height;
 use crate::parameters::{
     CATCH_UP_VOLUMES, DEMANDER_LIMIT, EARLY_REPAIR_UNITS, FOUNDER_RETENTION_UNITS, ParameterError,
     Parameters as CurrentParameters, check_range,
@@ -79,23 +80,25 @@ pub struct Parameters {
 
 /// Defines the conversions of the parameters that both versions have.
 macro_rules! define_conversions {
-    (unchanged: $($name:ident),*; durations: $($intervals:ident => $ms:ident),*;) => {
+    (unchanged: $($name:ident),*; renamed: $($old:ident => $new:ident),*; durations: $($intervals:ident => $ms:ident),*;) => {
         impl Parameters {
             fn write_shared(&self, current: &mut CurrentParameters) {
                 $(current.$name = self.$name;)*
+                $(current.$new = self.$old;)*
                 $(current.$ms = self.$intervals.saturating_mul(self.block_interval_ms());)*
             }
 
             fn read_shared(current: &CurrentParameters) -> Self {
-                let unchanged = Self { $($name: current.$name,)* ..Self::default() };
+                let unchanged = Self { $($name: current.$name,)* $($old: current.$new,)* ..Self::default() };
                 Self { $($intervals: current.$ms / current.time_unit_ms,)* ..unchanged }
             }
 
-            /// Finds the parameter that states in milliseconds what `name` states in block intervals.
-            pub(crate) fn find_duration_name(name: &str) -> Option<&'static str> {
+            /// Returns the current name of the parameter `name`, and the factor that converts its value.
+            pub(crate) fn translate_name(name: &str, time_unit_ms: u64) -> (&str, u64) {
                 match name {
-                    $(stringify!($intervals) => Some(stringify!($ms)),)*
-                    _ => None,
+                    $(stringify!($old) => (stringify!($new), 1),)*
+                    $(stringify!($intervals) => (stringify!($ms), time_unit_ms),)*
+                    _ => (name, 1),
                 }
             }
         }
@@ -105,13 +108,18 @@ macro_rules! define_conversions {
 define_conversions! {
     unchanged:
         confirmation_depth, min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, epoch_length,
-        challenge_lifetime_blocks, seal_rounds, volume_bytes, volume_deal_limit, max_open_volumes,
-        assignment_band_volumes, max_file_bytes, deal_lifetime_blocks, deal_lifetime_bytes_per_block, max_block_deals,
-        upload_ticket_limit, refresh_window_chunks, refresh_min_blocks, audits_per_scan, audit_sample_count,
+        seal_rounds, volume_bytes, volume_deal_limit, max_open_volumes,
+        assignment_band_volumes, max_file_bytes, max_block_deals,
+        upload_ticket_limit, refresh_window_chunks, audits_per_scan, audit_sample_count,
         demand_sample_count, audit_expected_hits, audit_required_hits, max_open_demands, demand_deposit, retention_ms,
         price_per_file, price_per_byte, producer_cut_ppm, producer_payout_ppm, bond_per_gib, min_bond, min_sealing_rate,
         capacity_growth_ppm, weight_step_ppm;
+    renamed:
+        deal_lifetime_bytes_per_block => deal_lifetime_bytes_per_unit;
     durations:
+        challenge_lifetime_blocks => challenge_lifetime_ms,
+        deal_lifetime_blocks => deal_lifetime_ms,
+        refresh_min_blocks => refresh_min_ms,
         idle_intervals => idle_delay_ms,
         volume_age_intervals => volume_age_ms,
         deadline_intervals => deadline_ms,
@@ -126,6 +134,17 @@ impl Parameters {
     /// Returns the mean time between blocks while there is work.
     pub fn block_interval_ms(&self) -> u64 {
         self.min_delay_ms.saturating_add(self.lottery_mean_ms)
+    }
+
+    /// Returns the id of the voter set that finalizes the block at `height`.
+    pub fn get_set_id(&self, height: Height) -> u64 {
+        height.saturating_sub(1) / self.epoch_length
+    }
+
+    /// Returns the last height of that set, if the block at `height` names the next set.
+    pub(crate) fn find_handover_height(&self, height: Height) -> Option<Height> {
+        let handover_height = (self.get_set_id(height) + 1).saturating_mul(self.epoch_length);
+        (handover_height - height <= self.confirmation_depth).then_some(handover_height)
     }
 
     /// Returns the parameters of a network that runs version 1. Those that it lacks have their production values.

@@ -216,12 +216,14 @@ fn witness_schedule_ranks_every_voter_in_proportion_to_weight() {
 
 #[test]
 fn refresh_windows_wrap_and_a_finished_refresh_does_not_end_the_idle() {
-    let mut chain = start_chain_with(Parameters { refresh_min_blocks: 12, ..build_parameters() }, 4);
+    let mut chain =
+        start_chain_with(Parameters { refresh_min_ms: 30_000, refresh_window_chunks: 1, ..build_parameters() }, 4);
     let operator_id = derive_operator_id(0);
     let job = get_operator(&chain, operator_id).refresh.unwrap();
-    assert_eq!([0, 1, 2].map(|height| job.get_window(height, chain.state.parameters())), [0..2, 2..4, 0..2]);
-    chain.run_until(|state| state.height() == job.end_height);
-    assert_eq!(get_operator(&chain, operator_id).refresh.unwrap().start_height, job.end_height);
+    let blocks = chain.run_until(|state| job.is_finished(state));
+    let positions: Vec<_> = blocks.iter().flat_map(|built| job.get_window(&built.applied.state)).collect();
+    assert!(positions.len() > 4 && positions.windows(2).all(|pair| pair[1] == (pair[0] + 1) % 4), "{positions:?}");
+    assert_eq!(get_operator(&chain, operator_id).refresh.unwrap().start_height, chain.state.height());
 
     let (volume, salt) = (get_volume(&chain, job.volume_id).clone(), chain.state.latest_challenge());
     let chunks = (0..4).map(|position| chain.holdings.seal_chunk(&operator_id, volume.id, position, salt)).collect();

@@ -25,8 +25,8 @@ fn each_deal_rule_has_its_own_error() {
     let check = |deal| chain.state.check_deal(&deal);
     assert_eq!(check(deal), Ok(10_004));
     assert_matches!(check(Deal { size: u64::MAX, ..deal }), Err(DealError::TooLarge { .. }));
-    assert_matches!(check(Deal { expiry_height: chain.state.height(), ..deal }), Err(DealError::Expired { .. }));
-    assert_matches!(check(Deal { expiry_height: deal.expiry_height + 2, ..deal }), Err(DealError::ExpiryTooFar { .. }));
+    assert_matches!(check(Deal { expiry_tick: chain.state.tick() - 1, ..deal }), Err(DealError::Expired { .. }));
+    assert_matches!(check(Deal { expiry_tick: deal.expiry_tick + 2, ..deal }), Err(DealError::ExpiryTooFar { .. }));
     assert_matches!(check(Deal { account_id: derive_account_id(9), ..deal }), Err(DealError::UnknownAccount { .. }));
     let expected = DealError::InsufficientBalance { balance: 1, price: 10_004 };
     assert_eq!(check(Deal { account_id: derive_account_id(1), ..deal }), Err(expected));
@@ -75,7 +75,7 @@ fn bad_deal_is_skipped_and_the_rest_take_consecutive_positions() {
     let mut chain = start_chain();
     let [empty, expired, long] =
         [0, 5, 1_025].map(|size| chain.build_deal(derive_account_id(0), &generate_file(1, size)));
-    let deals = [empty, Deal { expiry_height: 0, ..expired }, empty, long].map(|deal| chain.sign_deal(deal));
+    let deals = [empty, Deal { expiry_tick: 0, ..expired }, empty, long].map(|deal| chain.sign_deal(deal));
     let appended = chain.produce_block(vec![batch_deals(&chain, &deals)]).applied.appended;
     let positions: Vec<_> = appended[0].entries.iter().map(|entry| entry.first_chunk..entry.end_chunk()).collect();
     assert_eq!(positions, [0..1, 1..3]);
@@ -84,12 +84,16 @@ fn bad_deal_is_skipped_and_the_rest_take_consecutive_positions() {
 
 #[test]
 fn retry_signed_within_a_lifetime_is_never_charged_again() {
-    let mut chain = start_chain_with(Parameters { deal_lifetime_blocks: 4, ..build_parameters() }, 4);
+    let mut chain = start_chain_with(Parameters { deal_lifetime_ms: 4_000, ..build_parameters() }, 4);
     let volume_ids: Vec<_> = chain.state.list_open_volumes().map(|volume| volume.id).collect();
-    let mut attempts = Vec::new();
-    for block_index in 0..14 {
-        attempts
-            .extend(volume_ids[..5].get(block_index).map(|&id| chain.build_upload(derive_account_id(0), id, b"file")));
+    let mut attempts = vec![chain.build_upload(derive_account_id(0), volume_ids[0], b"file")];
+    include_batch(&mut chain, attempts[0].clone());
+    let start_tick = chain.state.tick();
+    while chain.state.tick() < start_tick + 20 {
+        if chain.state.tick() <= start_tick + 4 {
+            let volume_id = volume_ids[attempts.len() % volume_ids.len()];
+            attempts.push(chain.build_upload(derive_account_id(0), volume_id, b"file"));
+        }
         let skipped = chain.run_block(attempts.clone()).skipped;
         assert!(skipped.iter().all(|(_, error)| error.classify_rejection() == Rejection::Obsolete));
     }
@@ -111,14 +115,16 @@ fn deal_verified_under_a_rotated_key_is_skipped() {
 
 #[test]
 fn full_volume_closes_and_takes_acknowledged_deals_for_one_lifetime() {
-    let mut chain = start_chain_with(Parameters { deal_lifetime_blocks: 3, ..build_parameters() }, 7);
+    let mut chain = start_chain_with(Parameters { deal_lifetime_ms: 3_000, ..build_parameters() }, 7);
     let open_count = chain.state.list_open_volumes().count();
     let (volume_id, _) = record_upload(&mut chain, 64 << 10);
     assert!(!get_volume(&chain, volume_id).is_open());
     assert_eq!(chain.state.list_open_volumes().count(), open_count);
-    for content in [b"1", b"2", b"3"] {
-        let batch = chain.build_upload(derive_account_id(0), volume_id, content);
-        include_batch(&mut chain, batch);
+    let last_tick = chain.state.tick() + 3;
+    while chain.state.tick() <= last_tick {
+        let batch = chain.build_upload(derive_account_id(0), volume_id, &chain.state.height().to_le_bytes());
+        let is_recorded = chain.produce_block(vec![batch]).skipped.is_empty();
+        assert_eq!(is_recorded, chain.state.tick() <= last_tick);
     }
     let batch = chain.build_upload(derive_account_id(0), volume_id, b"4");
     assert_eq!(chain.state.check_batch(&batch), Err(BatchError::NoDealApplies(DealError::VolumeClosed { volume_id })));

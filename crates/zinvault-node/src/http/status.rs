@@ -18,6 +18,10 @@ pub(super) struct NodeStatus {
     synced: bool,
     tip_height: Height,
     tip_hash: Hash,
+    /// The clock in which deals expire.
+    tip_tick: u64,
+    /// That of the last final block.
+    protocol_version: u8,
     finalized_height: Height,
     finalized_hash: Hash,
     peer_count: usize,
@@ -42,6 +46,8 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         synced: view.is_synced(),
         tip_height: view.tip.block.height,
         tip_hash: view.tip.block.hash,
+        tip_tick: view.tip.state.tick(),
+        protocol_version: view.finalized.state.protocol_version(),
         finalized_height: view.finalized.block.height,
         finalized_hash: view.finalized.block.hash,
         peer_count: context.network.list_peers().len(),

@@ -145,7 +145,7 @@ fn admit_deals(
 }
 
 fn reserve_deal(ingest: &Ingest, state: &State, volume: &Volume, keyed: &KeyedDeal) -> Result<Reservation, WireError> {
-    if !volume.can_append(keyed.deal.size, state.height() + 1, state.parameters()) {
+    if !volume.can_append(keyed.deal.size, state.min_child_tick(), state.parameters()) {
         return Err(convert_deal_error(DealError::VolumeClosed { volume_id: volume.id }));
     }
     if state.get_account(&keyed.deal.account_id).is_some_and(|account| account.key != keyed.signer.key) {

@@ -127,7 +127,7 @@ impl Catalog {
     pub(super) fn search_unindexed_deals(&self, final_state: &State, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
         let parameters = final_state.parameters();
         let may_have_unindexed_deals = |volume: &Volume| {
-            volume.can_append(parameters.max_file_bytes, final_state.height(), parameters) || self.has_gaps(volume)
+            volume.can_append(parameters.max_file_bytes, final_state.tick(), parameters) || self.has_gaps(volume)
         };
         let mut entries = BTreeSet::new();
         for volume_id in self.replicas.list_volumes() {

@@ -187,7 +187,7 @@ impl Coordinator {
         let find_recorded =
             |state: &State, volume_id| Some(state.get_volume(volume_id)?.find_replica(operator_id)?.version);
         if let Some(job) = previous_view.tip.state.get_operator(operator_id).and_then(|operator| operator.refresh)
-            && job.end_height <= tip.height()
+            && job.is_finished(tip)
             && !self.refresh_copies.contains_key(&job.volume_id)
             && let Some(recorded) = find_recorded(tip, job.volume_id)
         {

@@ -8,8 +8,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use zinvault_ledger::deal::{Deal, DealEntry};
-use zinvault_ledger::ids::{DealId, Height};
-use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::ids::{DealId, Height, Tick};
+use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_store::StoreResult;
 use zinvault_store::replica::StoredVersion;
@@ -21,10 +21,10 @@ use super::Sealer;
 const RESTORE_BATCH_BYTES: u64 = 8 << 20;
 
 /// Returns the deal of a small file's `entry`, with the latest expiry that its block could have accepted.
-fn rebuild_small_deal(parameters: &Parameters, entry: &DealEntry) -> Option<Deal> {
+fn rebuild_small_deal(tip: &State, entry: &DealEntry) -> Option<Deal> {
     let DealEntry { account_id, file_id, sha256, size, sequence, height, .. } = *entry;
-    let expiry_height = height + parameters.compute_deal_lifetime(size);
-    (size <= MAX_SMALL_FILE_SIZE).then_some(Deal { account_id, file_id, sha256, size, sequence, expiry_height })
+    let expiry_tick = tip.compute_max_tick_at(height) + tip.parameters().compute_deal_lifetime(size);
+    (size <= MAX_SMALL_FILE_SIZE).then_some(Deal { account_id, file_id, sha256, size, sequence, expiry_tick })
 }
 
 /// Lists the deals that `version` has sealed completely, the last first.
@@ -35,25 +35,28 @@ pub(super) fn list_sealed_deals(version: &StoredVersion) -> impl Iterator<Item =
 /// Removes the staged small files that the durable `version` contains after position `previous_chunk_count`.
 pub(super) fn release_sealed_files(sealer: &Sealer, version: &StoredVersion, previous_chunk_count: u64) {
     let entries = list_sealed_deals(version).take_while(|(_, entry)| entry.end_chunk() > previous_chunk_count);
-    let deals = entries.filter_map(|(_, entry)| rebuild_small_deal(sealer.parameters(), entry));
-    sealer.context.staging.release_files(deals.map(|deal| (deal.compute_id(), deal.expiry_height)).collect());
+    let view = sealer.context.chain.get_view();
+    let deals = entries.filter_map(|(_, entry)| rebuild_small_deal(&view.tip.state, entry));
+    sealer.context.staging.release_files(deals.map(|deal| (deal.compute_id(), deal.expiry_tick)).collect());
 }
 
 /// Durably stages the small files that `versions` contain only outside `tip_volume`, unless their deals expire before
-/// `min_expiry_height`.
+/// `min_expiry_tick`.
 pub(super) fn restore_orphaned_files(
     sealer: &Sealer,
     versions: &[Arc<StoredVersion>],
     tip_volume: Option<&Volume>,
-    min_expiry_height: Height,
+    min_expiry_tick: Tick,
 ) -> StoreResult<()> {
-    let (staging, parameters) = (&sealer.context.staging, sealer.parameters());
-    let min_height = min_expiry_height.saturating_sub(parameters.compute_deal_lifetime(MAX_SMALL_FILE_SIZE));
+    let view = sealer.context.chain.get_view();
+    let (staging, tip) = (&sealer.context.staging, &view.tip.state);
+    let min_tick = min_expiry_tick.saturating_sub(tip.parameters().compute_deal_lifetime(MAX_SMALL_FILE_SIZE));
+    let is_recent = |height| tip.compute_max_tick_at(height) >= min_tick;
     let (mut files, mut batch_bytes) = (Vec::new(), 0);
-    for (version, deal_index, entry) in list_orphaned_deals(versions, tip_volume, min_height) {
-        let Some(deal) = rebuild_small_deal(parameters, entry) else { continue };
-        let staged_expiry = staging.get_file(&deal.compute_id()).map(|file| file.expiry_height());
-        if deal.expiry_height < min_expiry_height || staged_expiry >= Some(deal.expiry_height) {
+    for (version, deal_index, entry) in list_orphaned_deals(versions, tip_volume, is_recent) {
+        let Some(deal) = rebuild_small_deal(tip, entry) else { continue };
+        let staged_expiry = staging.get_file(&deal.compute_id()).map(|file| file.expiry_tick());
+        if deal.expiry_tick < min_expiry_tick || staged_expiry >= Some(deal.expiry_tick) {
             continue;
         }
         match version.read_segment(deal_index, 0).map(|segment| VerifiedSmallFile::new(deal, segment.content.into())) {
@@ -72,11 +75,11 @@ pub(super) fn restore_orphaned_files(
     staging.add_small_files(&files)
 }
 
-/// Lists the sealed deals from `min_height` on that the longest stored prefix of `tip_volume` lacks.
+/// Lists the sealed deals of recent heights that the longest stored prefix of `tip_volume` lacks.
 fn list_orphaned_deals<'a>(
     versions: &'a [Arc<StoredVersion>],
     tip_volume: Option<&Volume>,
-    min_height: Height,
+    is_recent: impl Fn(Height) -> bool,
 ) -> Vec<(&'a StoredVersion, u32, &'a DealEntry)> {
     let count_current_chunks = |version: &'a Arc<StoredVersion>| {
         let volume = tip_volume?;
@@ -88,7 +91,7 @@ fn list_orphaned_deals<'a>(
     let is_current = |&(index, entry): &(u32, &DealEntry)| {
         current.is_some_and(|(version, end)| entry.end_chunk() <= end && version.deals().get(index) == Some(entry))
     };
-    let list_recent_deals = |version| list_sealed_deals(version).take_while(|(_, entry)| entry.height >= min_height);
+    let list_recent_deals = |version| list_sealed_deals(version).take_while(|(_, entry)| is_recent(entry.height));
     let mut orphans = Vec::new();
     for version in versions {
         let deals = list_recent_deals(version).take_while(|deal| !is_current(deal));

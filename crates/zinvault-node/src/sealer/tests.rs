@@ -93,10 +93,10 @@ async fn a_sealed_file_leaves_staging_and_returns_if_a_reorg_drops_its_deal() {
     let mut fixture = start_fixture();
     let [kept, dropped] = [1000, 20_000].map(|size| fixture.stage_upload(size));
     let (sealer, volume_id) = (&fixture.sealer, fixture.volume_id);
-    let restore_files = |uploads: &[&VerifiedBatch], min_expiry_height| {
+    let restore_files = |uploads: &[&VerifiedBatch], min_expiry_tick| {
         let view = fixture.build_view(uploads, Hash::ZERO);
         let stored = sealer.context.replicas.get_volume(volume_id).unwrap().unwrap();
-        restore_orphaned_files(sealer, stored.versions(), view.tip.state.get_volume(volume_id), min_expiry_height)
+        restore_orphaned_files(sealer, stored.versions(), view.tip.state.get_volume(volume_id), min_expiry_tick)
             .unwrap();
         sealer.context.staging.get_staged_bytes()
     };
@@ -104,9 +104,10 @@ async fn a_sealed_file_leaves_staging_and_returns_if_a_reorg_drops_its_deal() {
     assert_eq!(restore_files(&[&dropped, &kept], 0), 0);
 
     let (progress, _) = fixture.seal_fork(&[&kept], Hash([2; 32])).await;
-    let expiry_height = fixture.chain.state.height() + 1 + sealer.parameters().deal_lifetime_blocks;
-    assert_eq!(restore_files(&[&kept], expiry_height + 1), 0);
-    assert_eq!(restore_files(&[&kept], expiry_height), 20_000);
+    let expiry_tick = sealer.context.chain.get_view().tip.state.compute_max_tick_at(fixture.chain.state.height() + 1)
+        + sealer.parameters().compute_deal_lifetime(0);
+    assert_eq!(restore_files(&[&kept], expiry_tick + 1), 0);
+    assert_eq!(restore_files(&[&kept], expiry_tick), 20_000);
 
     sealer.context.replicas.retain_versions(volume_id, |version| version.root() == progress.version.root()).unwrap();
     let (progress, result) = fixture.seal_fork(&[&kept, &dropped], Hash([3; 32])).await;

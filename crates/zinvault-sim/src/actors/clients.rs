@@ -264,8 +264,8 @@ pub(crate) fn build_deal(
 ) -> KeyedDeal {
     let digest = world.content.get_file_digest(size);
     let account_id = AccountId::from_first_key(&account_key);
-    let expiry_height = state.height() + state.parameters().deal_lifetime_blocks / 2;
-    let deal = Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_height };
+    let expiry_tick = state.tick() + state.parameters().compute_deal_lifetime(0) / 2;
+    let deal = Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_tick };
     KeyedDeal { deal, signer: make_signer(account_key) }
 }
 

@@ -23,7 +23,7 @@ fn draw_small_network(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Loa
     config.parameters.epoch_length = random.random_range(7..=24);
     config.parameters.volume_bytes = 1 << random.random_range(16..=22);
     config.parameters.audit_period_ms = random.random_range(30..=120) * config.parameters.time_unit_ms;
-    config.parameters.refresh_min_blocks = random.random_range(4..=60);
+    config.parameters.refresh_min_ms = random.random_range(4..=60) * config.parameters.time_unit_ms;
     config.snapshot_interval = random.random_range(4..=16);
     config.retained_block_count = random.random_range(8..=80);
     config.account_count = 8;

@@ -107,7 +107,7 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, reorgs: Opt
     let mut config = options.build_config(seed, 1_000, 600);
     config.full_volume_count = 40_000 * config.operator_count / 600;
     // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
-    config.parameters.refresh_min_blocks = 1 << 24;
+    config.parameters.refresh_min_ms = 1 << 38;
     let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
     if options.baseline {
         let repair = (FAILURE_TIME_MS..FAILURE_TIME_MS + 540_000, BASELINE_REPAIR_RATE * config.operator_count as u64);

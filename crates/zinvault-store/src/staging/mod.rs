@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{DealId, Height};
+use zinvault_ledger::ids::{DealId, Tick};
 use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, hash_content};
 
@@ -96,8 +96,8 @@ enum Location {
 
 impl StagedFile {
     /// Returns the last height at which a block may record the file's deal.
-    pub fn expiry_height(&self) -> Height {
-        self.deal.expiry_height
+    pub fn expiry_tick(&self) -> Tick {
+        self.deal.expiry_tick
     }
 
     /// Reads and verifies one segment of [`SEGMENT_LENGTH`] bytes. The last segment may be shorter.
@@ -133,7 +133,7 @@ struct Index {
 impl Index {
     /// Keeps the copy with the later expiry, whose stored header outlasts every acknowledgement of the deal.
     fn insert(&mut self, deal_id: DealId, file: StagedFile) {
-        if self.files.get(&deal_id).is_some_and(|existing| existing.deal.expiry_height > file.deal.expiry_height) {
+        if self.files.get(&deal_id).is_some_and(|existing| existing.deal.expiry_tick > file.deal.expiry_tick) {
             return mark_removed(&file);
         }
         self.remove(&deal_id);
@@ -200,7 +200,7 @@ impl StagingStore {
         Ok(())
     }
 
-    /// If the large file of `deal` is staged, durably keeps it until `deal.expiry_height` and returns `true`.
+    /// If the large file of `deal` is staged, durably keeps it until `deal.expiry_tick` and returns `true`.
     pub fn extend_large_file(&self, deal: &Deal) -> StoreResult<bool> {
         let mut index = self.index.lock();
         let Some(StagedFile { deal: staged_deal, location: Location::OwnFile(file) }) =
@@ -211,7 +211,7 @@ impl StagingStore {
         if (staged_deal.size, staged_deal.sha256) != (deal.size, deal.sha256) {
             return Ok(false);
         }
-        if staged_deal.expiry_height < deal.expiry_height {
+        if staged_deal.expiry_tick < deal.expiry_tick {
             file.write_header(deal)?;
             *staged_deal = *deal;
         }
@@ -227,25 +227,25 @@ impl StagingStore {
 
     /// Removes the files of those `deal_ids` that are staged.
     pub fn remove_files(&self, deal_ids: &[DealId]) {
-        self.release_files(deal_ids.iter().map(|deal_id| (*deal_id, Height::MAX)).collect());
+        self.release_files(deal_ids.iter().map(|deal_id| (*deal_id, Tick::MAX)).collect());
     }
 
-    /// Removes the file of each deal in `max_expiry_heights`, unless it is staged until after the given height.
-    pub fn release_files(&self, max_expiry_heights: Vec<(DealId, Height)>) {
+    /// Removes the file of each deal in `max_expiry_ticks`, unless it is staged until after the given tick.
+    pub fn release_files(&self, max_expiry_ticks: Vec<(DealId, Tick)>) {
         // Dropping a handle may unlink a file, which must happen after the index is unlocked.
         let mut removed_files = Vec::new();
         let mut index = self.index.lock();
-        for (deal_id, max_expiry_height) in max_expiry_heights {
-            if index.files.get(&deal_id).is_some_and(|file| file.deal.expiry_height <= max_expiry_height) {
+        for (deal_id, max_expiry_tick) in max_expiry_ticks {
+            if index.files.get(&deal_id).is_some_and(|file| file.deal.expiry_tick <= max_expiry_tick) {
                 removed_files.extend(index.remove(&deal_id));
             }
         }
     }
 
-    /// Removes every file whose deal has an expiry height below `min_expiry_height`.
-    pub fn remove_expired_files(&self, min_expiry_height: Height) {
-        let expired_files = self.list_files(|file| file.deal.expiry_height < min_expiry_height);
-        self.release_files(expired_files.iter().map(|(deal_id, file)| (*deal_id, file.deal.expiry_height)).collect());
+    /// Removes every file whose deal has an expiry tick below `min_expiry_tick`.
+    pub fn remove_expired_files(&self, min_expiry_tick: Tick) {
+        let expired_files = self.list_files(|file| file.deal.expiry_tick < min_expiry_tick);
+        self.release_files(expired_files.iter().map(|(deal_id, file)| (*deal_id, file.deal.expiry_tick)).collect());
     }
 
     /// Frees the log files that a few records have retained since the previous call, by appending those again.

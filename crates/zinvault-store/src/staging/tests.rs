@@ -9,15 +9,15 @@ use super::*;
 
 const LARGE_FILE_SIZE: usize = 2 * SEGMENT_LENGTH + 5;
 
-fn generate_file(size: usize, expiry_height: Height) -> (Deal, Vec<u8>) {
+fn generate_file(size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
     let mut content = vec![0; size];
     ChaCha8Rng::seed_from_u64(size as u64).fill_bytes(&mut content);
     let ContentDigest { file_id, sha256, size, .. } = hash_content(&content);
-    (Deal { account_id: AccountId::ZERO, file_id, sha256, size, sequence: 0, expiry_height }, content)
+    (Deal { account_id: AccountId::ZERO, file_id, sha256, size, sequence: 0, expiry_tick }, content)
 }
 
-fn stage_file(store: &StagingStore, size: usize, expiry_height: Height) -> (Deal, Vec<u8>) {
-    let (deal, content) = generate_file(size, expiry_height);
+fn stage_file(store: &StagingStore, size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
+    let (deal, content) = generate_file(size, expiry_tick);
     if deal.size <= MAX_SMALL_FILE_SIZE {
         store.add_small_files(&[VerifiedSmallFile::new(deal, content.clone().into()).unwrap()]).unwrap();
     } else {
@@ -81,9 +81,9 @@ fn recovery_discards_a_torn_record_and_a_partial_file() {
 fn the_latest_expiry_of_a_deal_is_durable() {
     let directory = tempfile::tempdir().unwrap();
     let store = StagingStore::open(directory.path()).unwrap();
-    let [small_deal, _, _] = [10, 30, 20].map(|expiry_height| stage_file(&store, 100, expiry_height).0);
+    let [small_deal, _, _] = [10, 30, 20].map(|expiry_tick| stage_file(&store, 100, expiry_tick).0);
     let (large_deal, _) = stage_file(&store, LARGE_FILE_SIZE, 10);
-    assert!(store.extend_large_file(&Deal { expiry_height: 30, ..large_deal }).unwrap());
+    assert!(store.extend_large_file(&Deal { expiry_tick: 30, ..large_deal }).unwrap());
     assert!(!store.extend_large_file(&Deal { sha256: Hash::ZERO, ..large_deal }).unwrap());
     drop(store);
 
@@ -123,8 +123,8 @@ fn a_release_keeps_a_file_that_was_acknowledged_with_a_later_expiry() {
     let directory = tempfile::tempdir().unwrap();
     let store = StagingStore::open(directory.path()).unwrap();
     let (deal, _) = stage_file(&store, 100, 20);
-    for (max_expiry_height, expected_bytes) in [(19, 100), (20, 0)] {
-        store.release_files(vec![(deal.compute_id(), max_expiry_height)]);
+    for (max_expiry_tick, expected_bytes) in [(19, 100), (20, 0)] {
+        store.release_files(vec![(deal.compute_id(), max_expiry_tick)]);
         assert_eq!(store.get_staged_bytes(), expected_bytes);
     }
 }

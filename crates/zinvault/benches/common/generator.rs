@@ -56,7 +56,7 @@ impl Generator {
         parameters: Parameters,
         find_address: impl Fn(usize) -> Option<SocketAddr>,
     ) -> Self {
-        let parameters = Parameters { audit_period_ms: 1 << 38, refresh_min_blocks: 1 << 24, ..parameters };
+        let parameters = Parameters { audit_period_ms: 1 << 38, refresh_min_ms: 1 << 38, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
         // An address without a port is never resolved or dialed.

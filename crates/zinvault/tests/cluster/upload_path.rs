@@ -10,8 +10,9 @@ use crate::harness::{Devnet, generate_content, list_files, poll_until, wait_unti
 
 fn build_deal(devnet: &Devnet, content: &[u8]) -> Deal {
     let FileDigest { file_id, sha256, size } = FileDigest::from_bytes(content);
-    let (account_id, expiry_height) = (devnet.cluster.clients[0].account_id, devnet.get_tip_height(0) + 30);
-    Deal { account_id, file_id, sha256, size, sequence: 0, expiry_height }
+    let tip_tick = devnet.get_node_json(0, "/v1/status").unwrap()["tip_tick"].as_u64().unwrap();
+    let (account_id, expiry_tick) = (devnet.cluster.clients[0].account_id, tip_tick + 30);
+    Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick }
 }
 
 fn sign_deal(devnet: &Devnet, client_index: usize, deal: Deal) -> SignedDeal {
@@ -46,8 +47,8 @@ fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
         (0, deal, &content[1..], ErrorCode::DigestMismatch),
         (0, Deal { file_id: Hash::ZERO, ..deal }, &content, ErrorCode::DigestMismatch),
         (0, Deal { sha256: Hash::ZERO, ..large_deal }, &large_content, ErrorCode::DigestMismatch),
-        (0, Deal { expiry_height: 0, ..deal }, &content, ErrorCode::BadExpiry),
-        (0, Deal { expiry_height: 10_000, ..deal }, &content, ErrorCode::BadExpiry),
+        (0, Deal { expiry_tick: 0, ..deal }, &content, ErrorCode::BadExpiry),
+        (0, Deal { expiry_tick: 10_000, ..deal }, &content, ErrorCode::BadExpiry),
         (0, Deal { size: u64::MAX, ..deal }, &content, ErrorCode::FileTooLarge),
         (0, Deal { account_id: Default::default(), ..deal }, &content, ErrorCode::InsufficientBalance),
     ] {

@@ -42,7 +42,7 @@ impl Auditor {
         }
         // A record signed before the start can enter the chain for as long as its challenge is valid.
         let start_height = *self.inventory_height.get_or_insert(state.height());
-        if state.height() <= start_height + 2 * state.parameters().challenge_lifetime_blocks {
+        if !state.has_challenge_expired(start_height + 32) {
             actions.extend(state.list_operator_volumes(&operator_id).filter_map(|volume| {
                 let version = volume.find_replica(&operator_id)?.version;
                 let is_lost = version.sealed_chunk_count > 0 && !sealed_prefixes.contains(&version.prefix.deal_root);
