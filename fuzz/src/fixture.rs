@@ -75,7 +75,7 @@ impl Fixture {
     }
 
     pub fn trust_founders(&self) -> TrustedVoters {
-        TrustedVoters::from_genesis(*self.genesis_state.network_id(), self.genesis_state.voters().as_ref().clone())
+        TrustedVoters::from_genesis(*self.genesis_state.network_id(), self.genesis_state.voters().as_ref().into())
     }
 
     /// Lists the writes that give a store all blocks and one snapshot.
@@ -108,12 +108,12 @@ fn build_batches(chain: &mut TestChain) -> Vec<VerifiedBatch> {
 }
 
 fn prove_finality(chain: &TestChain, block: &ChainBlock) -> Arc<FinalityProof> {
-    let (target, voters) = (block.to_ref(), block.state().voters().as_ref().clone());
+    let (target, voters) = (block.to_ref(), block.state().voters().as_ref());
     let round = (target.height - 1) % EPOCH_LENGTH + 1;
     let digest =
         compute_vote_digest(chain.state.network_id(), &voters.compute_hash(), round, VoteKind::Precommit, &target);
     let signatures = voters.voters.iter().map(|voter| chain.get_keyring(&voter.signing_key).sign(&digest));
     let groups = vec![PrecommitGroup { target, signatures: (0..).zip(signatures).collect() }];
     let certificate = Certificate { set_id: voters.set_id, round, target, groups, ancestry: Vec::new() };
-    Arc::new(FinalityProof { header: block.header().clone(), voters, certificate })
+    Arc::new(FinalityProof { header: block.header().clone(), voters: voters.into(), certificate })
 }

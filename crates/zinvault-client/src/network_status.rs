@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
-use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::light::TrustedVoters;
-use zinvault_ledger::voters::sum_weights;
+use zinvault_ledger::signers::{Signer, SignerSet};
 
 use crate::chain::ChainStatus;
 use crate::transport::Node;
@@ -76,6 +76,18 @@ impl Client {
         Ok(TrustedVoters::clone(&self.light_client.get_checkpoint()))
     }
 
+    /// Finds an operator in `voters`. Its id derives from its first key, so only a rotated key needs a request.
+    async fn find_signer<'a>(&self, voters: &'a SignerSet, operator_id: OperatorId) -> Option<&'a Signer> {
+        let get_id =
+            |voter: &Signer| voter.operator_id.unwrap_or_else(|| OperatorId::from_first_key(&voter.signing_key));
+        if let Some(voter) = voters.voters.iter().find(|voter| get_id(voter) == operator_id) {
+            return Some(voter);
+        }
+        let request = Box::pin(self.light_client.fetch_operator(operator_id));
+        let operator = tokio::time::timeout(SURVEY_TIMEOUT, request).await.ok()?.ok()??;
+        voters.voters.iter().find(|voter| voter.signing_key == operator.keys.signing_key)
+    }
+
     /// Asks every operator for its position, and explains a pause of receipts.
     pub async fn get_network_status(&self) -> Result<NetworkStatus, ClientError> {
         self.check_reachable().await?;
@@ -96,9 +108,9 @@ impl Client {
         let max_height = finalized_height + confirmation_depth;
         let tip_height =
             tips.iter().fold(finalized_height, |height, (_, tip)| height.max(tip.tip.height)).min(max_height);
-        let synced_voters: Vec<_> =
-            tips.iter().filter(|(_, tip)| tip.is_synced).filter_map(|(id, _)| Some(voters.find_voter(id)?.1)).collect();
-        let synced_weight = sum_weights(synced_voters.iter().copied());
+        let lookups = tips.iter().filter(|(_, tip)| tip.is_synced).map(|(id, _)| self.find_signer(voters, *id));
+        let synced_voters: Vec<_> = futures::future::join_all(lookups).await.into_iter().flatten().collect();
+        let synced_weight: u64 = synced_voters.iter().map(|voter| voter.weight).sum();
         let pause_reason = if synced_weight < voters.compute_quorum_weight() {
             let percent = 100.0 * synced_weight as f64 / voters.compute_total_weight() as f64;
             Some(format!(

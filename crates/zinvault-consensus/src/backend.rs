@@ -33,7 +33,7 @@ pub trait Backend {
 
     /// See [`Certificate::verify`].
     fn verify_certificate(&self, network_id: &NetworkId, certificate: &Certificate, voters: &VoterSet) -> bool {
-        certificate.verify_structure(network_id, voters).is_ok_and(|checks| self.verify_votes(&checks))
+        certificate.verify_structure(network_id, &voters.into()).is_ok_and(|checks| self.verify_votes(&checks))
     }
 
     /// See [`TrustedVoters::verify_finality`].

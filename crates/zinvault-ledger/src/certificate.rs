@@ -9,10 +9,13 @@ use zinvault_seal::Hash;
 use crate::crypto::{Signature, SignatureCheck, SigningDigest, verify_signatures};
 use crate::header::Header;
 use crate::ids::{Height, NetworkId};
-use crate::voters::{Voter, VoterSet, sum_weights};
+use crate::signers::{Signer, SignerSet};
+use crate::voters::{compute_lock_quorum_weight, compute_quorum_weight};
 
 /// The most headers in a certificate. One faulty voter could otherwise pad a valid one with a fabricated chain.
 pub const MAX_ANCESTRY_LENGTH: usize = 32;
+/// The `round` of lock votes, which belong to no round.
+pub const LOCK_ROUND: u64 = u64::MAX;
 
 /// Names one block.
 #[derive(
@@ -47,6 +50,8 @@ pub enum VoteKind {
     PrimaryProposal,
     Prevote,
     Precommit,
+    /// The voter has verified a certificate for the target, and never locks on a conflicting block. Since version 2.
+    Lock,
 }
 
 /// Computes what a voter signs. It covers the set's hash, so one honest signer vouches for the whole set.
@@ -60,7 +65,7 @@ pub fn compute_vote_digest(
     SigningDigest::new("vote", network_id, &(voter_set_hash, round, kind, target))
 }
 
-/// The precommits for one block.
+/// The precommits or the lock votes for one block.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PrecommitGroup {
     /// The certificate's target or a descendant of it.
@@ -70,6 +75,8 @@ pub struct PrecommitGroup {
 }
 
 /// Precommits of one round, from a quorum, for `target` or its descendants.
+///
+/// With [`LOCK_ROUND`] it is a *lock quorum*: the lock votes of three quarters of the weight.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
     pub set_id: u64,
@@ -97,13 +104,39 @@ pub enum CertificateError {
     AncestryTooLong { found: usize },
     #[error("signers have weight {weight}, below the quorum of {quorum_weight}")]
     NoQuorum { weight: u64, quorum_weight: u64 },
-    #[error("a precommit signature is invalid")]
+    #[error("a vote signature is invalid")]
     BadSignature,
 }
 
 impl Certificate {
+    /// Returns whether the signatures are lock votes.
+    pub fn is_lock_quorum(&self) -> bool {
+        self.round == LOCK_ROUND
+    }
+
+    /// Returns the kind of the signatures.
+    pub fn get_vote_kind(&self) -> VoteKind {
+        if self.is_lock_quorum() { VoteKind::Lock } else { VoteKind::Precommit }
+    }
+
+    /// Builds the certificate that the same votes make for the ancestor of `target` at `height`, which must belong to
+    /// the same voter set. Returns `None` if `find_header` lacks a block above `height`, or if there are too many.
+    pub fn lower_target<'a>(
+        &self,
+        height: Height,
+        find_header: impl Fn(&BlockRef) -> Option<&'a Header>,
+    ) -> Option<Self> {
+        let mut lowered = self.clone();
+        while lowered.target.height > height {
+            let header = find_header(&lowered.target).filter(|_| lowered.ancestry.len() < MAX_ANCESTRY_LENGTH)?;
+            lowered.target = BlockRef { height: lowered.target.height - 1, hash: header.parent_hash };
+            lowered.ancestry.push(header.clone());
+        }
+        Some(lowered)
+    }
+
     /// Checks that a quorum of `voters` finalized `target`.
-    pub fn verify(&self, network_id: &NetworkId, voters: &VoterSet) -> Result<(), CertificateError> {
+    pub fn verify(&self, network_id: &NetworkId, voters: &SignerSet) -> Result<(), CertificateError> {
         let checks = self.verify_structure(network_id, voters)?;
         verify_signatures(&checks).then_some(()).ok_or(CertificateError::BadSignature)
     }
@@ -112,13 +145,15 @@ impl Certificate {
     pub fn verify_structure(
         &self,
         network_id: &NetworkId,
-        voters: &VoterSet,
+        voters: &SignerSet,
     ) -> Result<Vec<SignatureCheck>, CertificateError> {
         if self.set_id != voters.set_id {
             return Err(CertificateError::WrongSet { found: self.set_id, expected: voters.set_id });
         }
         let signers = self.list_signers(voters)?;
-        let (weight, quorum_weight) = (sum_weights(signers.iter().copied()), voters.compute_quorum_weight());
+        let weight = signers.iter().map(|signer| signer.weight).fold(0, u64::saturating_add);
+        let compute_threshold = if self.is_lock_quorum() { compute_lock_quorum_weight } else { compute_quorum_weight };
+        let quorum_weight = compute_threshold(voters.compute_total_weight());
         if weight < quorum_weight {
             return Err(CertificateError::NoQuorum { weight, quorum_weight });
         }
@@ -126,7 +161,7 @@ impl Certificate {
         let voter_set_hash = voters.compute_hash();
         let signed_digests = self.groups.iter().flat_map(|group| {
             let digest =
-                compute_vote_digest(network_id, &voter_set_hash, self.round, VoteKind::Precommit, &group.target);
+                compute_vote_digest(network_id, &voter_set_hash, self.round, self.get_vote_kind(), &group.target);
             group.signatures.iter().map(move |(_, signature)| (digest, *signature))
         });
         Ok(signed_digests
@@ -136,7 +171,7 @@ impl Certificate {
     }
 
     /// Lists the voter behind each signature, in the order of the signatures.
-    pub fn list_signers<'a>(&self, voters: &'a VoterSet) -> Result<Vec<&'a Voter>, CertificateError> {
+    pub fn list_signers<'a>(&self, voters: &'a SignerSet) -> Result<Vec<&'a Signer>, CertificateError> {
         let mut seen_indices = BTreeSet::new();
         let signatures = self.groups.iter().flat_map(|group| &group.signatures);
         signatures

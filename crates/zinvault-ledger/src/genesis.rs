@@ -207,12 +207,16 @@ impl Genesis {
             vrf_key: founder.keys.vrf_key,
             weight,
         };
-        VoterSet { set_id: 0, voters: self.founders.iter().map(to_voter).collect() }
+        VoterSet {
+            set_id: 0,
+            protocol_version: self.parameters.protocol_version(),
+            voters: self.founders.iter().map(to_voter).collect(),
+        }
     }
 
     /// Builds a light client's initial trust.
     pub fn build_trusted_voters(&self) -> TrustedVoters {
-        TrustedVoters::from_genesis(self.compute_network_id(), self.build_voter_set())
+        TrustedVoters::from_genesis(self.compute_network_id(), (&self.build_voter_set()).into())
     }
 
     /// Lists the deals of block 0. Volume `i` has one deal for the founding file and founders `i` to `i + 2`.

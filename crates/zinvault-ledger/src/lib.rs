@@ -22,6 +22,7 @@ pub mod parameters;
 mod random;
 pub mod records;
 pub mod saved;
+pub mod signers;
 pub mod state;
 pub mod storage_estimate;
 #[cfg(feature = "test-utils")]

@@ -10,7 +10,7 @@ use crate::certificate::{BlockRef, Certificate, CertificateError};
 use crate::crypto::{SignatureCheck, verify_signatures};
 use crate::header::{Header, SignedHeader};
 use crate::ids::{Height, NetworkId};
-use crate::voters::{VoterSet, sum_weights};
+use crate::signers::SignerSet;
 
 /// Why a proof about the chain is not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -36,20 +36,20 @@ pub enum ChainProofError {
     BadHeaderSignature,
 }
 
-/// A header with the certificate that finalized it and the set that signed.
+/// A header with the lock quorum or the certificate that finalized it, and the set that signed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FinalityProof {
     pub header: Header,
-    pub voters: VoterSet,
+    pub voters: SignerSet,
     pub certificate: Certificate,
 }
 
 impl FinalityProof {
     /// Sums the weights that the certificate's signers have in `other_set`. It does not check their signatures.
-    pub fn sum_signer_weights(&self, other_set: &VoterSet) -> Result<u64, CertificateError> {
+    pub fn sum_signer_weights(&self, other_set: &SignerSet) -> Result<u64, CertificateError> {
         let signer_keys: BTreeSet<_> =
             self.certificate.list_signers(&self.voters)?.iter().map(|voter| voter.signing_key).collect();
-        Ok(sum_weights(other_set.voters.iter().filter(|voter| signer_keys.contains(&voter.signing_key))))
+        Ok(other_set.sum_weights(|key| signer_keys.contains(key)))
     }
 
     /// Checks that a quorum of `voters` finalized `header`, but not that `voters` is a real set of this network.
@@ -75,14 +75,14 @@ pub struct TrustedVoters {
     pub network_id: NetworkId,
     /// A final block that `voters` is responsible for.
     pub block: BlockRef,
-    pub voters: VoterSet,
+    pub voters: SignerSet,
     /// The `next_voter_set_hash` of that block.
     pub next_voter_set_hash: Hash,
 }
 
 impl TrustedVoters {
     /// Trusts the founders, which are set 0.
-    pub fn from_genesis(network_id: NetworkId, voters: VoterSet) -> Self {
+    pub fn from_genesis(network_id: NetworkId, voters: SignerSet) -> Self {
         Self { network_id, block: BlockRef { height: 0, hash: network_id }, voters, next_voter_set_hash: Hash::ZERO }
     }
 
@@ -150,7 +150,7 @@ pub struct ChainProof {
     /// Any final block at or above the block of the `Saved` outcome.
     pub anchor: FinalityProof,
     /// The anchor's next voter set, if some of `headers` lie past the anchor's handover.
-    pub next_voters: Option<VoterSet>,
+    pub next_voters: Option<SignerSet>,
     /// The block that records the last copy, and exactly `confirmation_depth` blocks on top of it.
     pub headers: Vec<SignedHeader>,
     /// The path of the last of `headers` if the anchor is above it, otherwise empty.
@@ -213,8 +213,9 @@ impl ChainProof {
         for header in headers {
             let is_anchor_set = header.voter_set_hash == anchor.voter_set_hash;
             let voters = if is_anchor_set { Some(&self.anchor.voters) } else { self.next_voters.as_ref() };
-            let producer = voters.and_then(|voters| voters.find_voter(&header.producer_id));
-            if producer.is_none_or(|(_, voter)| voter.signing_key != header.producer_key) {
+            let producer = voters
+                .and_then(|voters| voters.voters.iter().find(|voter| voter.operator_id == Some(header.producer_id)));
+            if producer.is_none_or(|voter| voter.signing_key != header.producer_key) {
                 return Err(ChainProofError::UnknownProducer { height: header.height });
             }
         }

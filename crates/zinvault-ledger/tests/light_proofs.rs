@@ -11,6 +11,7 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::header::{Header, SignedHeader};
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::light::{ChainProof, ChainProofError, FinalityProof, TrustedVoters};
+use zinvault_ledger::signers::SignerSet;
 use zinvault_ledger::voters::{Voter, VoterSet, get_set_id};
 use zinvault_seal::merkle::MerkleTree;
 
@@ -23,14 +24,14 @@ fn make_keyring(set_id: u64, voter_index: u16) -> Keyring {
     Keyring::from_seed(&[set_id as u8 + voter_index as u8; 32])
 }
 
-fn make_voters(set_id: u64) -> VoterSet {
+fn make_voters(set_id: u64) -> SignerSet {
     let voters = (0..4).map(|index| make_keyring(set_id, index)).map(|keyring| Voter {
         operator_id: OperatorId::from_first_key(&keyring.public_key()),
         signing_key: keyring.public_key(),
         vrf_key: keyring.vrf_public_key(),
         weight: 1,
     });
-    VoterSet { set_id, voters: voters.collect() }
+    SignerSet::from(&VoterSet { set_id, protocol_version: 1, voters: voters.collect() })
 }
 
 fn trust_founders() -> TrustedVoters {

@@ -13,10 +13,11 @@ use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKi
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
 use zinvault_ledger::header::{Header, SignedHeader};
-use zinvault_ledger::ids::{FileId, Height};
+use zinvault_ledger::ids::{FileId, Height, OperatorId};
 use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
-use zinvault_ledger::voters::{Voter, VoterSet, get_handover_height, get_set_id};
+use zinvault_ledger::signers::{Signer, SignerSet};
+use zinvault_ledger::voters::{get_handover_height, get_set_id};
 use zinvault_seal::merkle::MerkleTree;
 
 const CONFIRMATION_DEPTH: u64 = 6;
@@ -72,11 +73,15 @@ impl Chain {
         make_keyring(if self.rotates_keys { set_id } else { 0 }, operator_index)
     }
 
-    fn build_voters(&self, set_id: u64) -> VoterSet {
+    fn get_operator_id(&self, operator_index: usize) -> OperatorId {
+        OperatorId::from_first_key(&self.founders.voters.voters[operator_index].signing_key)
+    }
+
+    fn build_voters(&self, set_id: u64) -> SignerSet {
         let voters = self.founders.voters.voters.iter().enumerate();
         let voters =
-            voters.map(|(index, voter)| Voter { signing_key: self.get_keyring(set_id, index).public_key(), ..*voter });
-        VoterSet { set_id, voters: voters.collect() }
+            voters.map(|(index, voter)| Signer { signing_key: self.get_keyring(set_id, index).public_key(), ..*voter });
+        SignerSet { set_id, voters: voters.collect(), ..self.founders.voters }
     }
 
     pub fn add_block(&mut self) {
@@ -95,7 +100,7 @@ impl Chain {
             tick: height,
             parent_hash,
             timestamp_ms: get_current_time_ms(),
-            producer_id: voters.voters[0].operator_id,
+            producer_id: self.get_operator_id(0),
             producer_key: voters.voters[0].signing_key,
             outcomes_root: saved.map_or(Hash::ZERO, |saved| saved.compute_leaf()),
             outcome_count: saved.is_some().into(),
@@ -148,7 +153,7 @@ impl Chain {
                 chunk_count,
             };
             let seals = std::array::from_fn(|index| RecordedSeal {
-                operator_id: self.founders.voters.voters[index].operator_id,
+                operator_id: self.get_operator_id(index),
                 replica_root: Hash([index as u8; 32]),
                 sealed_chunk_count: chunk_count,
                 height: height + 1,

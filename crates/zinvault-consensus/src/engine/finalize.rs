@@ -20,7 +20,7 @@ use crate::storage::{JournalRecord, Snapshot, StoreWrite};
 const MAX_REPLAY_BYTES: usize = 96 << 20;
 
 pub(super) fn build_finality_proof(block: &ChainBlock, certificate: &Certificate) -> Arc<FinalityProof> {
-    let voters = block.state().voters().as_ref().clone();
+    let voters = block.state().voters().as_ref().into();
     Arc::new(FinalityProof { header: block.header().clone(), voters, certificate: certificate.clone() })
 }
 

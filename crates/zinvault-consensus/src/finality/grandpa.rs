@@ -307,6 +307,7 @@ impl GrandpaVoter {
     fn send_votes(&mut self, batch: &VoteBatch, first_index: usize, target: (BlockIndex, Depth), ordinal: VoteOrdinal) {
         let message = match batch.kind {
             VoteKind::PrimaryProposal => Message::PrimaryPropose(PrimaryPropose::new(target.0, target.1)),
+            VoteKind::Lock => return,
             VoteKind::Prevote => Message::Prevote(Prevote::new(target.0, target.1)),
             VoteKind::Precommit => Message::Precommit(Precommit::new(target.0, target.1)),
         };

@@ -71,6 +71,9 @@ impl Rounds {
         if batch.target.height > self.handover_height || batch.round == 0 || batch.signatures.len() > voters.len() {
             return Err(Verdict::Reject);
         }
+        if batch.kind == VoteKind::Lock {
+            return Err(Verdict::Reject);
+        }
         let step = self.logs.get(&batch.round).map(|log| log.get_step(batch.kind));
         let mut new_votes = batch.clone();
         new_votes.signatures.retain(|&(index, _)| step.is_none_or(|step| step.is_new_vote(index, &batch.target)));

@@ -72,9 +72,9 @@ macro_rules! define_variant {
                 };
                 let voters = anchor.voters.voters.iter().zip(&keys);
                 let voters: Vec<_> = voters
-                    .map(|(voter, key)| (voter.operator_id, key.compress(), voter.vrf_key, voter.weight))
+                    .map(|(voter, key)| (key.compress(), voter.weight))
                     .collect();
-                let decoded_keys = voters[..SIGNER_COUNT].iter().map(|voter| PublicKey::from_bytes(&voter.1).unwrap());
+                let decoded_keys = voters[..SIGNER_COUNT].iter().map(|voter| PublicKey::from_bytes(&voter.0).unwrap());
 
                 let mut certificate = anchor.certificate.clone();
                 certificate.groups[0].signatures.clear();

@@ -47,7 +47,7 @@ impl Round {
         let certificate = build_certificate(target, &sign_votes(chain, digest, digest));
         let proof = ChainProof {
             trust_steps: Vec::new(),
-            anchor: FinalityProof { header, voters, certificate },
+            anchor: FinalityProof { header, voters: (&voters).into(), certificate },
             next_voters: None,
             headers,
             history_path: Vec::new(),

@@ -41,7 +41,11 @@ impl Transition<'_> {
         if voters.is_empty() {
             voters.clone_from(&self.state.voters().voters);
         }
-        self.state.globals.next_voters = Some(Arc::new(VoterSet { set_id: self.state.voters().set_id + 1, voters }));
+        self.state.globals.next_voters = Some(Arc::new(VoterSet {
+            set_id: self.state.voters().set_id + 1,
+            protocol_version: self.state.protocol_version(),
+            voters,
+        }));
         for operator_id in lapsing_ids {
             self.get_operator_mut(&operator_id).has_founder_weight = false;
         }

@@ -106,7 +106,7 @@ impl<'a> Prover<'a> {
         Ok(ChainProof {
             trust_steps,
             anchor: self.clone_anchor(),
-            next_voters: state.next_voters().filter(|_| passes_handover).map(|voters| (**voters).clone()),
+            next_voters: state.next_voters().filter(|_| passes_handover).map(|voters| voters.as_ref().into()),
             headers,
             history_path: self.build_history_path(last_height)?,
             outcome_block: (outcome_height > last_height).then(|| self.prove_header(outcome_height)).transpose()?,

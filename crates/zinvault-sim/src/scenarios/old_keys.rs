@@ -37,7 +37,7 @@ fn build_checkpoint(state: &State) -> TrustedVoters {
     TrustedVoters {
         network_id: *state.network_id(),
         block: BlockRef { height: state.height(), hash: state.tip_hash() },
-        voters: state.voters().as_ref().clone(),
+        voters: state.voters().as_ref().into(),
         next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
     }
 }

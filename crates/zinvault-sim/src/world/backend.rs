@@ -115,7 +115,7 @@ impl Backend for SimBackend {
 
     fn verify_certificate(&self, network_id: &NetworkId, certificate: &Certificate, voters: &VoterSet) -> bool {
         self.0.certificates.get_or_compute(certificate.target.height, get_set_key(voters), certificate, || {
-            certificate.verify_structure(network_id, voters).is_ok_and(|checks| self.verify_votes(&checks))
+            certificate.verify_structure(network_id, &voters.into()).is_ok_and(|checks| self.verify_votes(&checks))
         })
     }
 

@@ -32,10 +32,10 @@ impl Fixture {
 
     fn build_snapshot(&self, height: usize) -> Arc<Snapshot> {
         let (block, witness) = &self.blocks[height - 1];
-        let voters = block.state().voters().as_ref().clone();
+        let voters = block.state().voters().as_ref();
         let certificate =
             Certificate { set_id: voters.set_id, round: 1, target: block.to_ref(), groups: vec![], ancestry: vec![] };
-        let proof = Arc::new(FinalityProof { header: block.header().clone(), voters, certificate });
+        let proof = Arc::new(FinalityProof { header: block.header().clone(), voters: voters.into(), certificate });
         let anchor = SnapshotAnchor { signed_header: block.block.signed_header.clone(), witness: *witness, proof };
         Arc::new(Snapshot { anchor, state: block.state().clone() })
     }

@@ -233,7 +233,7 @@ impl Generator {
         let certificate = Certificate { set_id, round, target, groups, ancestry: Vec::new() };
         Arc::new(FinalityProof {
             header: block.header().clone(),
-            voters: (**block.state().voters()).clone(),
+            voters: block.state().voters().as_ref().into(),
             certificate,
         })
     }

@@ -62,7 +62,7 @@ impl<B: Backend> Engine<B> {
             return self.receive_finality_message(peer, Delivery::Direct, &message).map(drop);
         }
         // Skipping sets trusts a third of the weight, but a synced node tolerates a dishonest share of up to half.
-        let is_known_set = self.chain.find_voter_set(set_id).is_some_and(|known| **known == proof.voters);
+        let is_known_set = self.chain.find_voter_set(set_id).is_some_and(|known| proof.voters == known.as_ref().into());
         if self.chain.is_synced && !is_known_set && !self.has_majority_of_signers(proof) {
             return Ok(());
         }
@@ -91,7 +91,7 @@ impl<B: Backend> Engine<B> {
     /// Returns whether the signers that `proof` lists hold more than half of the weight of the node's voter set.
     fn has_majority_of_signers(&self, proof: &FinalityProof) -> bool {
         let voters = self.chain.tree.root().state().child_voters();
-        proof.sum_signer_weights(voters).is_ok_and(|weight| weight > voters.compute_total_weight() / 2)
+        proof.sum_signer_weights(&voters.as_ref().into()).is_ok_and(|weight| weight > voters.compute_total_weight() / 2)
     }
 
     /// Returns whether a third of the node's voter set has left by the checkpoint. Those keys can certify another chain
@@ -137,7 +137,7 @@ impl<B: Backend> Engine<B> {
         TrustedVoters {
             network_id: *self.chain.network_id(),
             block: self.finalized.block,
-            voters: state.voters().as_ref().clone(),
+            voters: state.voters().as_ref().into(),
             next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
         }
     }

@@ -44,7 +44,7 @@ impl<B: Backend> Engine<B> {
         peer: PeerId,
         info: &SnapshotInfo,
     ) -> Result<Progress, MessageError> {
-        let SnapshotAnchor { signed_header, witness, proof } = &info.anchor;
+        let SnapshotAnchor { signed_header, proof, .. } = &info.anchor;
         let target = proof.certificate.target;
         if target.height <= self.finalized_height() || !(1..=MAX_SNAPSHOT_LENGTH).contains(&info.length) {
             return Ok(Progress::Failed);
@@ -58,7 +58,6 @@ impl<B: Backend> Engine<B> {
         if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
             return Err(BlockError::BadSignature.into());
         }
-        self.chain.backend.verify_witness(network_id, &proof.voters, target.height, &target.hash, witness)?;
         let download = SnapshotDownload {
             start_ms: self.now_ms,
             info: info.clone(),
@@ -100,6 +99,13 @@ impl<B: Backend> Engine<B> {
         let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
         let state = State::from_snapshot(&self.chain.config.genesis, &anchor.proof.header, &encoded)
             .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
+        self.chain.backend.verify_witness(
+            state.network_id(),
+            state.voters(),
+            height,
+            &state.tip_hash(),
+            &anchor.witness,
+        )?;
         self.sync.expired_snapshot_count = 0;
         if height > self.finalized_height() && !self.chain.is_synced {
             tracing::info!(height, length, "installed a peer's state snapshot");

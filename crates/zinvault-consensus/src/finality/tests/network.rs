@@ -63,7 +63,7 @@ impl FinalityHost for TestHost {
             weight,
         };
         let voters = self.weights.iter().enumerate().map(to_voter).collect();
-        Some(Arc::new(VoterSet { set_id: get_set_id(block.height + 1, EPOCH_LENGTH), voters }))
+        Some(Arc::new(VoterSet { set_id: get_set_id(block.height + 1, EPOCH_LENGTH), protocol_version: 2, voters }))
     }
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
@@ -88,7 +88,7 @@ impl FinalityHost for TestHost {
     }
 
     fn verify_certificate(&self, certificate: &Certificate, voters: &VoterSet) -> bool {
-        certificate.verify_structure(&Hash::ZERO, voters).is_ok_and(|checks| self.verify_signatures(&checks))
+        certificate.verify_structure(&Hash::ZERO, &voters.into()).is_ok_and(|checks| self.verify_signatures(&checks))
     }
 }
 

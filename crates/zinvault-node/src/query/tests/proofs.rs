@@ -22,7 +22,7 @@ fn certify_header(chain: &TestChain, header: &Header, voters: &VoterSet) -> Arc<
     let signatures = voters.voters.iter().map(|voter| chain.get_keyring(&voter.signing_key).sign(&digest));
     let groups = vec![PrecommitGroup { target, signatures: (0..).zip(signatures).collect() }];
     let certificate = Certificate { set_id: voters.set_id, round: 1, target, groups, ancestry: Vec::new() };
-    Arc::new(FinalityProof { header: header.clone(), voters: voters.clone(), certificate })
+    Arc::new(FinalityProof { header: header.clone(), voters: voters.into(), certificate })
 }
 
 /// Builds the view in which only the first of `blocks` is final.
@@ -90,8 +90,11 @@ fn trust_steps_lead_from_the_founders_through_changing_voters() {
     let chain = TestChain::new(Parameters::dev(), 36, 1);
     let all_voters = chain.genesis.build_voter_set().voters;
     for (replaced_count, max_step_count) in [(1, 4), (4, 7)] {
-        let build_set =
-            |set_id: u64| VoterSet { set_id, voters: all_voters[set_id as usize * replaced_count..][..4].to_vec() };
+        let build_set = |set_id: u64| VoterSet {
+            set_id,
+            protocol_version: 2,
+            voters: all_voters[set_id as usize * replaced_count..][..4].to_vec(),
+        };
         let prove_handover = |set_id: u64| {
             let (voter_set_hash, next_voter_set_hash) =
                 (build_set(set_id).compute_hash(), build_set(set_id + 1).compute_hash());
@@ -99,7 +102,7 @@ fn trust_steps_lead_from_the_founders_through_changing_voters() {
             certify_header(&chain, &header, &build_set(set_id))
         };
         let (mut trusted, anchor) =
-            (TrustedVoters::from_genesis(*chain.state.network_id(), build_set(0)), prove_handover(7));
+            (TrustedVoters::from_genesis(*chain.state.network_id(), (&build_set(0)).into()), prove_handover(7));
         let mut trust_path = TrustPath::new(trusted.clone());
         let without_later_sets =
             trust_path.extend_to(&anchor, |set_id| Ok((set_id < 2).then(|| prove_handover(set_id))));
