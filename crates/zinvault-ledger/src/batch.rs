@@ -21,6 +21,8 @@ pub const MAX_BATCH_LENGTH: usize = 1 << 20;
 pub const MAX_BATCH_RECORDS: usize = 4_096;
 /// The most positions that a demand names.
 pub const MAX_DEMAND_POSITIONS: usize = 32;
+/// The most operators of which one record requests a heartbeat.
+pub const MAX_HEARTBEAT_REQUESTS: usize = 8;
 /// The limit on addresses and payment references, in bytes.
 pub const MAX_TEXT_LENGTH: usize = 256;
 
@@ -99,6 +101,10 @@ impl Batch {
             Self::Seals(signed) => validate_seal_batch(&signed.body),
             Self::Operator(signed) => match &signed.body.action {
                 OperatorAction::DemandAudit(demand) => validate_demand(demand),
+                OperatorAction::RequestHeartbeats(operator_ids) => {
+                    check_length("operator_ids", operator_ids.len(), 1, MAX_HEARTBEAT_REQUESTS)?;
+                    check_distinct("operator_ids", operator_ids)
+                }
                 _ => Ok(()),
             },
             Self::Account(signed) => validate_account_action(&signed.body.action),

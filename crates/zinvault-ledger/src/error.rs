@@ -122,6 +122,8 @@ pub enum BatchError {
     PositionNotSealed { position: u64, sealed_chunk_count: u64 },
     #[error("a limit of {max_open_demands} open demands on the holder is reached")]
     TooManyDemands { max_open_demands: u64 },
+    #[error("the budget for audit demands is exhausted: try again in a few seconds")]
+    DemandBudgetExhausted,
     #[error("obligation {obligation_id} does not exist yet")]
     UnknownObligation { obligation_id: ObligationId },
     #[error("the answer's samples are not at the positions of obligation {obligation_id}")]
@@ -149,6 +151,7 @@ impl BatchError {
             Self::Stale
             | Self::WrongVersion { .. }
             | Self::TooManyDemands { .. }
+            | Self::DemandBudgetExhausted
             | Self::KeyInUse { .. }
             | Self::NotOwner { .. }
             | Self::OperatorLeaving { .. } => Rejection::Obsolete,

@@ -1,13 +1,16 @@
 //! What a holder must prove on the ledger. Scheduled audits and demands are both obligations.
 
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use zinvault_seal::{Chunk, Hash, hash_leaf};
+use zinvault_seal::{Chunk, Hash, hash_leaf, hash_leaves};
 
 use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{AccountId, Credits, Height, OperatorId};
+use crate::random::read_u64;
+use crate::storage_estimate::estimate_range_ppm;
 
 /// The number of an obligation, in order of creation on one chain. Another fork may use it for another obligation.
 pub type ObligationId = u64;
@@ -20,6 +23,16 @@ pub enum Demander {
     Account(AccountId),
 }
 
+impl Demander {
+    /// Returns the demander's id if it is an operator.
+    pub fn to_operator_id(self) -> Option<OperatorId> {
+        match self {
+            Self::Operator(operator_id) => Some(operator_id),
+            Self::Account(_) => None,
+        }
+    }
+}
+
 /// The part of a scheduled audit that only reading the sealed bytes can answer.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Scan {
@@ -30,14 +43,51 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// Returns whether `sealed` is a hit.
-    pub fn is_hit(&self, sealed: &Chunk) -> bool {
-        self.is_hit_hash(&hash_leaf(&self.key, sealed))
+    /// Returns the length of `positions`.
+    pub fn chunk_count(&self) -> u64 {
+        self.positions.end - self.positions.start
     }
 
-    /// Returns whether one result of `zinvault_seal::hash_leaves(&self.key, chunks)` is a hit.
-    pub fn is_hit_hash(&self, keyed_hash: &Hash) -> bool {
-        crate::random::read_u64(keyed_hash) <= self.threshold
+    /// Computes the keyed hash of `sealed`. A chunk is a hit if that is at most `threshold`.
+    pub fn hash_chunk(&self, sealed: &Chunk) -> u64 {
+        read_u64(&hash_leaf(&self.key, sealed))
+    }
+
+    /// Estimates the stored part of `positions` from the highest keyed hash in an answer.
+    pub fn estimate_stored_ppm(&self, highest_hash: u64) -> u64 {
+        estimate_range_ppm(self.chunk_count(), self.required_hit_count.into(), highest_hash)
+    }
+}
+
+/// Selects the hits of a scan that have the lowest keyed hashes.
+#[derive(Debug)]
+pub struct HitSelector<'a> {
+    scan: &'a Scan,
+    /// Pairs of keyed hash and position.
+    lowest_hits: BinaryHeap<(u64, u64)>,
+}
+
+impl<'a> HitSelector<'a> {
+    /// Starts without hits.
+    pub fn new(scan: &'a Scan) -> Self {
+        Self { scan, lowest_hits: BinaryHeap::new() }
+    }
+
+    /// Examines the sealed `chunks` from `first_position` on.
+    pub fn push_chunks(&mut self, first_position: u64, chunks: &[Chunk]) {
+        let keyed_hashes = hash_leaves(&self.scan.key, chunks);
+        let hits = keyed_hashes.iter().map(read_u64).zip(first_position..);
+        self.lowest_hits.extend(hits.filter(|&(keyed_hash, _)| keyed_hash <= self.scan.threshold));
+        while self.lowest_hits.len() > self.scan.required_hit_count as usize {
+            self.lowest_hits.pop();
+        }
+    }
+
+    /// Returns at most `required_hit_count` positions, in increasing order.
+    pub fn into_positions(self) -> Vec<u64> {
+        let mut positions: Vec<_> = self.lowest_hits.into_iter().map(|(_, position)| position).collect();
+        positions.sort_unstable();
+        positions
     }
 }
 

@@ -249,6 +249,16 @@ impl Operator {
         self.last_heartbeat_request.filter(|request| !request.is_answered && !self.is_suspended)
     }
 
+    /// Counts the sealing work on record, as far as the bond and the audits support it.
+    pub fn count_work_bytes(&self) -> u64 {
+        self.storage_estimate.discount_amount(self.usage.sealed_bytes.min(self.active_capacity_bytes))
+    }
+
+    /// Returns whether the ledger waits for the operator's `OperatorAction::Resume`.
+    pub fn must_resume(&self) -> bool {
+        !self.is_expelled && (self.is_suspended || self.find_open_heartbeat_request().is_some())
+    }
+
     /// Returns whether the operator may be assigned new copies, given free capacity.
     pub fn is_assignable(&self) -> bool {
         let has_capacity = self.active_capacity_bytes > 0 && !self.is_disk_full;

@@ -190,7 +190,7 @@ pub struct AuditAnswer {
     pub obligation_id: ObligationId,
     /// One proof for each of the obligation's positions, in order.
     pub samples: Vec<ChunkProof>,
-    /// Exactly the scan's required number of hits, in increasing order of position.
+    /// The scan's required number of hits with the lowest keyed hashes, in increasing order of position.
     pub hits: Vec<ChunkProof>,
 }
 
@@ -218,10 +218,12 @@ pub enum OperatorAction {
         volume_id: VolumeId,
         replica_root: Hash,
     },
-    /// Ends the operator's suspension for silence.
+    /// Answers a request for a heartbeat, or ends the operator's suspension for silence.
     Resume,
     /// Stops or restarts new assignments. Setting it closes the operator's open volumes.
     SetDiskFull(bool),
+    /// Obliges operators that failed a spot check to show that they are alive.
+    RequestHeartbeats(Vec<OperatorId>),
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -26,6 +26,12 @@ pub fn compute_required_hit_count(range_length: u64, audited_chunk_count: u64) -
     (share + EXTRA_HITS_PER_RANGE).min(range_length)
 }
 
+/// Computes how many chunks of an intact range are under its threshold on average. Fewer than `required_hit_count` are
+/// with odds below 1e-11.
+pub fn compute_expected_hit_count(required_hit_count: u64) -> u64 {
+    required_hit_count * 3 / 2 + 40
+}
+
 /// Estimates the stored part of `range_length` chunks from `hit_count` hits, whose highest hash is `highest_hash`.
 pub fn estimate_range_ppm(range_length: u64, hit_count: u64, highest_hash: u64) -> u64 {
     if hit_count >= range_length {
@@ -51,6 +57,11 @@ impl Default for StorageEstimate {
 }
 
 impl StorageEstimate {
+    /// Starts an audit of `audited_chunk_count` chunks. An operator that claims none starts anew.
+    pub fn start_audit(&mut self, audited_chunk_count: u64) {
+        *self = if audited_chunk_count == 0 { Self::default() } else { Self { audited_chunk_count, ..*self } };
+    }
+
     /// Averages in one range of the latest audit. An unanswered range has a `range_ppm` of zero.
     pub fn record_range(&mut self, range_length: u64, range_ppm: u64) {
         self.stored_ppm -= self.weigh_range(range_length, self.stored_ppm);
@@ -62,8 +73,10 @@ impl StorageEstimate {
         self.stored_ppm += self.weigh_range(range_length, range_ppm);
     }
 
+    /// A range of no known audit, such as one that version 1 opened, has no weight.
     fn weigh_range(&self, range_length: u64, value_ppm: u64) -> u64 {
-        multiply_divide(value_ppm, range_length, self.audited_chunk_count.max(range_length) * AVERAGED_AUDIT_COUNT)
+        let counted_length = range_length.min(self.audited_chunk_count);
+        multiply_divide(value_ppm, counted_length, self.audited_chunk_count * AVERAGED_AUDIT_COUNT)
     }
 
     /// Returns whether the estimate is below [`MIN_STORED_PPM`].

@@ -63,6 +63,8 @@ pub(crate) struct Globals {
     pub(crate) volume_count: u32,
     pub(crate) registration_count: u32,
     pub(crate) obligation_count: u64,
+    /// The ledger time at which the shared budget for demands is full again.
+    pub(crate) shared_demand_refill_ms: u64,
     pub(crate) assignment_count: u64,
     pub(crate) deposit_count: u64,
     /// Deposits less withdrawals.

@@ -10,7 +10,7 @@ use crate::chunk_proof::{ChunkProof, ReplicaVersion, derive_seal_key};
 use crate::deal::{DealEntry, DealProof, VolumePrefix};
 use crate::genesis::Genesis;
 use crate::ids::{FileId, NetworkId, OperatorId, VolumeId};
-use crate::obligation::Obligation;
+use crate::obligation::{HitSelector, Obligation};
 use crate::outcome::AppendedDeals;
 use crate::records::{AuditAnswer, SealRecord};
 use crate::volume::Volume;
@@ -109,10 +109,23 @@ impl Holdings {
 
     /// Answers an obligation on a stored copy.
     pub fn build_answer(&self, volume_id: VolumeId, obligation: &Obligation) -> AuditAnswer {
+        self.build_partial_answer(volume_id, obligation, |_| true)
+    }
+
+    /// Answers like a holder that scans only the positions for which `is_stored` holds, and seals samples on request.
+    pub fn build_partial_answer(
+        &self,
+        volume_id: VolumeId,
+        obligation: &Obligation,
+        is_stored: impl Fn(u64) -> bool,
+    ) -> AuditAnswer {
         let (chunks, _) = &*self.copies_by_root[&obligation.version.replica_root];
         let hit_positions = obligation.scan.iter().flat_map(|scan| {
-            let hits = scan.positions.clone().filter(|&position| scan.is_hit(&chunks[position as usize].sealed));
-            hits.take(scan.required_hit_count as usize)
+            let mut selector = HitSelector::new(scan);
+            for position in scan.positions.clone().filter(|&position| is_stored(position)) {
+                selector.push_chunks(position, std::slice::from_ref(&*chunks[position as usize].sealed));
+            }
+            selector.into_positions()
         });
         let prove_chunk = |position| self.prove_chunk(volume_id, &obligation.version, position);
         AuditAnswer {

@@ -125,7 +125,8 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
     state
 }
 
-/// Lets an audit answer apply without its chunk proofs, for a simulation that stores no sealed bytes.
+/// Lets an audit answer apply without its chunk proofs, for a simulation that stores no sealed bytes. The `position` of
+/// its first hit stands for the highest keyed hash.
 pub fn trust_audit_answer(mut batch: VerifiedBatch) -> VerifiedBatch {
     batch.is_answer_trusted = true;
     batch

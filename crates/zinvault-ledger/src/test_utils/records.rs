@@ -107,12 +107,12 @@ impl TestChain {
     pub fn perform_duties(&mut self, operator_id: OperatorId, salt: Hash) -> Vec<VerifiedBatch> {
         let records = self.seal_volumes(&operator_id, salt);
         let seals = (!records.is_empty()).then(|| self.sign_seals(operator_id, records));
-        let is_suspended = self.state.get_operator(&operator_id).is_some_and(|operator| operator.is_suspended);
+        let must_resume = self.state.get_operator(&operator_id).is_some_and(|operator| operator.must_resume());
         let actions = (self.state.list_obligations(&operator_id))
             .map(|(volume_id, obligation)| {
                 OperatorAction::AnswerAudit(self.holdings.build_answer(volume_id, obligation))
             })
-            .chain(is_suspended.then_some(OperatorAction::Resume));
+            .chain(must_resume.then_some(OperatorAction::Resume));
         actions.map(|action| self.sign_operator_action(operator_id, action)).chain(seals).collect()
     }
 }

@@ -10,10 +10,12 @@ mod builder;
 mod candidate;
 mod context;
 mod deals;
+mod demands;
 mod early_repair;
 mod epoch;
 mod founders;
 mod fraud;
+mod heartbeats;
 mod money;
 mod operators;
 mod reconcile;
@@ -29,6 +31,7 @@ pub use self::candidate::{verify_candidate, verify_ticket_record};
 pub(crate) use self::context::Transition;
 pub use self::epoch::RestartError;
 pub use self::saving::SAVED_DELAY_BLOCKS;
+pub(crate) use self::saving::pin_demanded_seals;
 use crate::batch::{Batch, VerifiedBatch};
 use crate::block::Block;
 use crate::error::{BatchError, BlockError, ensure};
@@ -128,9 +131,12 @@ impl State {
         transition.apply_batch(batch)
     }
 
-    /// If `batch` answers an open obligation, returns that obligation's deadline in ledger time.
+    /// If `batch` answers an open obligation or a request for a heartbeat, returns its deadline in ledger time.
     pub fn find_answer_deadline_ms(&self, batch: &Batch) -> Option<u64> {
         let Batch::Operator(signed) = batch else { return None };
+        if signed.body.action == OperatorAction::Resume {
+            return self.find_heartbeat_deadline_ms(&signed.body.operator_id);
+        }
         let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return None };
         let obligations = &self.get_volume(answer.volume_id)?.find_replica(&signed.body.operator_id)?.obligations;
         Some(obligations.iter().find(|obligation| obligation.id == answer.obligation_id)?.deadline_ms)

@@ -77,11 +77,19 @@ impl Transition<'_> {
         amount
     }
 
+    /// Like [`Self::take_accrued_escrow`], but the part that a low storage estimate forfeits goes to the pool.
+    pub(crate) fn take_storage_payment(&mut self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
+        let accrued = self.take_accrued_escrow(replica, expires_at_ms);
+        let payment = self.get_operator(&replica.operator_id).storage_estimate.discount_amount(accrued);
+        self.state.globals.producer_pool += accrued - payment;
+        payment
+    }
+
     /// Settles a copy that leaves the ledger, and returns the escrow that it did not earn.
     pub(crate) fn settle_copy(&mut self, mut replica: Replica, expires_at_ms: u64) -> Credits {
         self.cancel_obligations(&mut replica);
         if replica.is_in_good_standing() {
-            let payment = self.take_accrued_escrow(&mut replica, expires_at_ms);
+            let payment = self.take_storage_payment(&mut replica, expires_at_ms);
             self.pay_holder(&replica.operator_id, payment);
         }
         replica.escrow
@@ -91,6 +99,13 @@ impl Transition<'_> {
     pub(crate) fn take_demand_deposit(&mut self, demander: Demander) -> Result<Credits, BatchError> {
         let deposit = self.parameters.demand_deposit;
         subtract_credits(self.get_deposit_source(demander), deposit).map(|()| deposit)
+    }
+
+    /// Moves `fee` from the operator's bond to the pool.
+    pub(crate) fn charge_bond(&mut self, operator_id: &OperatorId, fee: Credits) -> Result<(), BatchError> {
+        subtract_credits(&mut self.get_operator_mut(operator_id).bond, fee)?;
+        self.state.globals.producer_pool += fee;
+        Ok(())
     }
 
     pub(crate) fn refund_demand_deposit(&mut self, obligation: &mut Obligation) {

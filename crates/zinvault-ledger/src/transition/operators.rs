@@ -31,11 +31,9 @@ impl Transition<'_> {
             OperatorAction::ReportLoss { volume_id, replica_root } => {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
             }
-            OperatorAction::Resume => {
-                let operator = self.get_operator(&operator_id);
-                ensure!(operator.is_suspended && signing_height >= operator.status_height, BatchError::Stale);
-                self.change_status(&operator_id).is_suspended = false;
-                self.outcomes.push(Outcome::OperatorResumed { operator_id });
+            OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
+            OperatorAction::RequestHeartbeats(ref operator_ids) => {
+                self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;
             }
             OperatorAction::SetDiskFull(is_full) => {
                 let operator = self.get_operator(&operator_id);
@@ -54,7 +52,7 @@ impl Transition<'_> {
     }
 
     /// Returns the operator for a change that affects all its copies.
-    fn change_status(&mut self, operator_id: &OperatorId) -> &mut Operator {
+    pub(crate) fn change_status(&mut self, operator_id: &OperatorId) -> &mut Operator {
         self.mark_operator_volumes_dirty(operator_id);
         let (height, tick) = (self.height(), self.state.tick());
         let operator = self.get_operator_mut(operator_id);

@@ -15,6 +15,7 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
         }
         self.retire_lost_operators();
+        self.suspend_silent_operators();
         self.update_unresponsive_holders();
         self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
 

@@ -57,7 +57,9 @@ impl Transition<'_> {
         if self.parameters.early_repair_ms() > 0 {
             let counted_bytes = self.parameters.compute_counted_bytes(chunk_count);
             // The capacity may have been lowered since the assignment, but the bond has not.
-            let capacity_bytes = self.parameters.compute_max_capacity(self.get_operator(operator_id).bond);
+            let operator = self.get_operator(operator_id);
+            let min_capacity_bytes = if self.is_version1() { 0 } else { operator.active_capacity_bytes };
+            let capacity_bytes = self.parameters.compute_max_capacity(operator.bond).max(min_capacity_bytes);
             let distance = compute_queue_distance(counted_bytes, capacity_bytes);
             let operator = self.get_operator_mut(operator_id);
             operator.queue_position = operator.queue_position.saturating_sub(distance);

@@ -83,6 +83,7 @@ impl Transition<'_> {
         let is_repeated = previous_loss_ms.is_some_and(|loss_ms| self.now_ms() < loss_ms + period_ms);
         replica.fault = Some(if is_repeated { SuspensionReason::LostRepeatedly } else { SuspensionReason::Lost });
         self.state.globals.producer_pool += self.take_accrued_escrow(replica, volume.expires_at_ms);
+        replica.obligations.iter().for_each(|withdrawn| self.update_storage_estimate(replica, withdrawn, None));
         self.reset_copy(replica);
         self.store_volume(volume);
         Ok(())

@@ -77,6 +77,7 @@ define_layouts! {
         clock: Default::default(),
         handover_height: None,
         protocol_version: 1,
+        shared_demand_refill_ms: 0,
         parameters: Arc::default(),
     };
 

@@ -3,6 +3,7 @@
 //! The types in memory are always those of the current version. While a network runs version 1, the fields that it
 //! lacks keep the values that `encoding` gives them.
 
+mod audits;
 pub(crate) mod encoding;
 mod migration;
 mod parameters;

@@ -7,9 +7,7 @@ use zinvault_ledger::error::{BatchError, BlockError};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{
-    AccountAction, AuditAnswer, AuditDemand, BadChunkReport, OperatorAction, SealBatch, SealRecord, Signable,
-};
+use zinvault_ledger::records::{AuditAnswer, BadChunkReport, OperatorAction, SealBatch, SealRecord, Signable};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::execute_block;
@@ -50,7 +48,7 @@ fn demand_in_the_second_block_keeps_a_faked_seal_out_of_receipts() {
 
 #[test]
 fn receipt_names_the_proven_root_when_a_faked_one_was_replaced_before_the_demand() {
-    let mut chain = start_chain();
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
     let (volume_id, [cheater_id, demander_id, _]) = record_faked_seal(&mut chain);
     let volume = get_volume(&chain, volume_id).clone();
     let chunks =
@@ -130,43 +128,14 @@ fn answer_releases_held_receipts_and_the_demand_cannot_be_replayed() {
 }
 
 #[test]
-fn outsiders_pay_for_answers_and_cannot_crowd_out_co_holders() {
-    let mut chain = start_chain_with(Parameters { max_open_demands: 1, ..build_parameters() }, 7);
-    let [holder_id, co_holder_id, _] = get_volume(&chain, 0).holder_ids();
-    let sign_account_demand = |chain: &TestChain, account_index, position| {
-        let demand = AuditDemand { volume_id: 0, holder_id, positions: vec![position] };
-        chain.sign_account_action(derive_account_id(account_index), AccountAction::DemandAudit(demand))
-    };
-    assert_matches!(
-        chain.state.check_batch(&sign_account_demand(&chain, 0, 4)),
-        Err(BatchError::PositionNotSealed { .. })
-    );
-    chain.produce_block(vec![sign_account_demand(&chain, 0, 3)]);
-    assert_matches!(
-        chain.state.check_batch(&sign_account_demand(&chain, 1, 3)),
-        Err(BatchError::TooManyDemands { .. })
-    );
-    assert_eq!(chain.state.check_batch(&sign_demand(&chain, co_holder_id, 0, holder_id)), Ok(()));
-    chain.run_block(Vec::new());
-    assert_eq!(get_balance(&chain, derive_account_id(0)), INITIAL_BALANCE - 100_000);
-    assert_eq!(get_operator(&chain, holder_id).storage_earnings, 100_000);
-}
-
-#[test]
 fn scheduled_audit_needs_its_samples_and_real_hits_and_pays() {
-    let parameters = Parameters {
-        audit_period_ms: 40_000,
-        audits_per_scan: 1,
-        audit_expected_hits: 16,
-        audit_required_hits: 3,
-        retention_ms: 1_000_000,
-        ..build_parameters()
-    };
+    let parameters =
+        Parameters { audit_period_ms: 40_000, audits_per_scan: 1, retention_ms: 1_000_000, ..build_parameters() };
     let mut chain = start_chain_with(parameters, 4);
-    let (volume_id, [holder_id, ..]) = save_upload(&mut chain, 128 << 10);
+    let (volume_id, [holder_id, ..]) = save_upload(&mut chain, 512 << 10);
     let find_long_scan = |state: &State| {
         let mut obligations = state.list_obligations(&holder_id).map(|(_, obligation)| obligation.clone());
-        obligations.find(|obligation| obligation.scan.as_ref().unwrap().positions.clone().count() >= 64)
+        obligations.find(|obligation| obligation.scan.as_ref().unwrap().positions.clone().count() >= 400)
     };
     chain.run_until(|state| find_long_scan(state).is_some());
     assert!(chain.state.is_idle());
@@ -174,7 +143,11 @@ fn scheduled_audit_needs_its_samples_and_real_hits_and_pays() {
     let scan = obligation.scan.as_ref().unwrap();
     let mut proofs =
         scan.positions.clone().map(|position| chain.holdings.prove_chunk(volume_id, &obligation.version, position));
-    let misses: Vec<_> = proofs.by_ref().filter(|proof| !scan.is_hit(&proof.chunk.sealed)).take(3).collect();
+    let misses: Vec<_> = proofs
+        .by_ref()
+        .filter(|proof| scan.hash_chunk(&proof.chunk.sealed) > scan.threshold)
+        .take(scan.required_hit_count as usize)
+        .collect();
     let sign_answer = |edit: &dyn Fn(&mut AuditAnswer)| {
         let mut answer = chain.holdings.build_answer(volume_id, &obligation);
         edit(&mut answer);

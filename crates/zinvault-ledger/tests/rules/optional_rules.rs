@@ -136,26 +136,3 @@ fn operator_whose_open_volumes_get_no_uploads_still_gets_new_ones() {
     let copy_counts = [build_parameters(), disable_optional_rules(build_parameters())].map(count_fewest_copies);
     assert_matches!(copy_counts, [20..=30, 0..=5]);
 }
-
-/// Has `demander_count` of 60 operators demand an audit of each of the others. Returns the ledger times left to answer.
-fn flood_with_demands(parameters: Parameters, demander_count: usize) -> Vec<u64> {
-    let mut chain = start_chain_with(Parameters { max_open_demands: 64, ..parameters }, 60);
-    let ids: Vec<_> = (0..60).map(derive_operator_id).collect();
-    let pairs = (0..demander_count).flat_map(|demander| (0..60).map(move |holder| (demander, holder)));
-    let demands = pairs.map(|(demander, holder)| sign_demand(&chain, ids[demander], holder as u32, ids[holder]));
-    let demands = demands.collect();
-    chain.produce_block(demands);
-    let obligations = ids.iter().flat_map(|id| chain.state.list_obligations(id));
-    obligations.map(|(_, obligation)| obligation.deadline_ms - chain.state.ledger_time_ms()).collect()
-}
-
-#[test]
-fn demands_are_limited_per_demander_and_their_backlog_extends_new_deadlines() {
-    assert_eq!(flood_with_demands(build_parameters(), 1), [20_000; 16]);
-    assert_eq!(flood_with_demands(disable_optional_rules(build_parameters()), 40), [20_000; 40 * 59]);
-    let deadlines_ms = flood_with_demands(
-        version1::Parameters { demander_limit: 64, ..(&build_parameters()).into() }.to_current(),
-        40,
-    );
-    assert_eq!((deadlines_ms.iter().min(), deadlines_ms.iter().max()), (Some(&20_000), Some(&24_000)));
-}

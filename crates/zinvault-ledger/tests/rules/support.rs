@@ -89,6 +89,10 @@ pub fn sign_demand(
     chain.sign_operator_action(demander_id, OperatorAction::DemandAudit(demand))
 }
 
+pub fn sign_heartbeat_requests(chain: &TestChain, sender_id: OperatorId, operator_ids: &[OperatorId]) -> VerifiedBatch {
+    chain.sign_operator_action(sender_id, OperatorAction::RequestHeartbeats(operator_ids.to_vec()))
+}
+
 pub fn get_volume(chain: &TestChain, volume_id: VolumeId) -> &Volume {
     chain.state.get_volume(volume_id).unwrap()
 }

@@ -1,9 +1,9 @@
 //! Builds the answer to a demand or a scheduled audit from the sealed bytes.
 
 use zinvault_ledger::ids::VolumeId;
-use zinvault_ledger::obligation::{Obligation, Scan};
+use zinvault_ledger::obligation::{HitSelector, Obligation, Scan};
 use zinvault_ledger::records::AuditAnswer;
-use zinvault_seal::{Hash, hash_leaves};
+use zinvault_seal::Hash;
 use zinvault_store::StoreError;
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 
@@ -32,21 +32,21 @@ pub(super) fn build_answer(
     Ok(AuditAnswer { volume_id, obligation_id: obligation.id, samples, hits })
 }
 
-/// Scans until it has the required number of hits. It skips damaged parts, since the rest may have enough.
+/// Finds the hits with the lowest keyed hashes. Damaged parts are skipped, and lower the ledger's estimate.
 fn find_hits(version: &StoredVersion, scan: &Scan) -> Result<Vec<u64>, AnswerError> {
-    let required_hit_count = scan.required_hit_count as usize;
-    let mut positions = Vec::new();
+    let mut selector = HitSelector::new(scan);
     for part in version.scan_sealed(scan.positions.clone()) {
         let (first_position, sealed) = match part {
             Err(StoreError::Damaged { .. }) => continue,
             other => other?,
         };
-        let keyed_hashes = (first_position..).zip(hash_leaves(&scan.key, &sealed.chunks));
-        positions.extend(keyed_hashes.filter(|(_, hash)| scan.is_hit_hash(hash)).map(|(position, _)| position));
-        if positions.len() >= required_hit_count {
-            positions.truncate(required_hit_count);
-            return Ok(positions);
-        }
+        selector.push_chunks(first_position, &sealed.chunks);
     }
-    Err(AnswerError::TooFewHits { hit_count: positions.len(), required_hit_count })
+    let positions = selector.into_positions();
+    let (hit_count, required_hit_count) = (positions.len(), scan.required_hit_count as usize);
+    if hit_count < required_hit_count {
+        Err(AnswerError::TooFewHits { hit_count, required_hit_count })
+    } else {
+        Ok(positions)
+    }
 }
