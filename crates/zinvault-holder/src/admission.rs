@@ -61,18 +61,19 @@ impl Capacity {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
         let rate = operator.profile.sealing_rate.min(rate_limit);
         let window_bytes = (rate / 1000).saturating_mul(get_sealing_window_ms(state.parameters()));
-        let mut backlog_bytes = [0, 0];
+        let mut backlog_bytes = [0u64, 0];
         for volume in state.list_unsealed_volumes(operator_id) {
             let Some(replica) = volume.find_replica(operator_id).filter(|replica| replica.is_holder()) else {
                 continue;
             };
             let sealed_chunk_count = replica.version.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
-            let count_bytes = |end_chunk: u64| end_chunk.saturating_sub(sealed_chunk_count) * CHUNK_BYTES;
+            let count_bytes = |end_chunk: u64| end_chunk.saturating_sub(sealed_chunk_count).saturating_mul(CHUNK_BYTES);
             // The tip's own deals are sealed before the next block. A bulk file must not exhaust the ordinary budget.
             let overdue_append = volume.appends.iter().rfind(|append| append.height < state.height());
             let overdue_bytes = overdue_append.map_or(0, |append| count_bytes(append.prefix.chunk_count));
-            backlog_bytes[0] = (backlog_bytes[0] + overdue_bytes).min(window_bytes / 2);
-            backlog_bytes[1] += count_bytes(volume.prefix.chunk_count).min(window_bytes);
+            backlog_bytes[0] = backlog_bytes[0].saturating_add(overdue_bytes).min(window_bytes / 2);
+            backlog_bytes[1] =
+                backlog_bytes[1].saturating_add(count_bytes(volume.prefix.chunk_count).min(window_bytes));
         }
         Self {
             bulk_threshold: get_bulk_threshold(state.parameters()),
@@ -85,15 +86,19 @@ impl Capacity {
 
     /// Keeps a quarter of each budget for co-holders' requests, so that most refusals precede the transfer of any bytes.
     pub fn reduce_for_entry_holder(self) -> Self {
-        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes - bytes / 4), ..self }
+        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes.saturating_sub(bytes / 4)), ..self }
     }
+}
+
+fn select_class<T>([ordinary, bulk]: [T; 2], is_bulk: bool) -> T {
+    if is_bulk { bulk } else { ordinary }
 }
 
 #[derive(Debug)]
 struct Reservation {
     deal: Deal,
     price: Credits,
-    class_index: usize,
+    is_bulk: bool,
     cost_bytes: u64,
     transfer_count: u32,
     acknowledged_height: Option<Height>,
@@ -111,7 +116,7 @@ impl Totals {
     fn combine_with(&mut self, reservation: &Reservation, operation: fn(u64, u64) -> u64) {
         self.price = operation(self.price, reservation.price);
         self.size = operation(self.size, reservation.deal.size);
-        let cost_bytes = &mut self.cost_bytes[reservation.class_index];
+        let cost_bytes = select_class(self.cost_bytes.each_mut(), reservation.is_bulk);
         *cost_bytes = operation(*cost_bytes, reservation.cost_bytes);
     }
 }
@@ -134,16 +139,17 @@ impl ReservationTable {
         capacity: &Capacity,
     ) -> Result<DealId, AdmissionError> {
         let deal_id = deal.compute_id();
-        let class_index = usize::from(deal.size > capacity.bulk_threshold);
-        let cost_bytes = (deal.size + FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
+        let is_bulk = deal.size > capacity.bulk_threshold;
+        let cost_bytes = deal.size.saturating_add(FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
         let mut reservation =
-            Reservation { deal: *deal, price, class_index, cost_bytes, transfer_count: 1, acknowledged_height: None };
+            Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_height: None };
         // The id does not cover the size, so only a deal of the same size is a retry.
         if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.size != deal.size) {
             self.check_limits(&reservation, balance, capacity)?;
         }
         if let Some(existing) = self.remove_reservation(&deal_id) {
-            let (transfer_count, acknowledged_height) = (existing.transfer_count + 1, existing.acknowledged_height);
+            let (transfer_count, acknowledged_height) =
+                (existing.transfer_count.saturating_add(1), existing.acknowledged_height);
             let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.size);
             reservation = Reservation { transfer_count, acknowledged_height, ..larger };
         }
@@ -171,7 +177,8 @@ impl ReservationTable {
     /// Releases, at a new tip of `height`, the deals that are stale or that `is_settled` reports as recorded or invalid.
     pub fn release_settled_deals(&mut self, height: Height, is_settled: impl Fn(&Deal) -> bool) {
         let should_release = |_: &DealId, reservation: &mut Reservation| {
-            let is_stale = |acknowledged_height| acknowledged_height + RESERVATION_LIFETIME_BLOCKS <= height;
+            let is_stale =
+                |acknowledged_height| height.saturating_sub(acknowledged_height) >= RESERVATION_LIFETIME_BLOCKS;
             (reservation.transfer_count == 0 && reservation.acknowledged_height.is_some_and(is_stale))
                 || is_settled(&reservation.deal)
         };
@@ -186,17 +193,19 @@ impl ReservationTable {
             return Err(AdmissionError::PendingCharges { balance, price: new.price, pending_price: account.price });
         }
         // A file is on disk twice until its seal is final: staged and sealed.
-        let required_bytes = capacity.unsealed_bytes + 2 * (self.totals.size + new.deal.size);
+        let required_bytes =
+            self.totals.size.saturating_add(new.deal.size).saturating_mul(2).saturating_add(capacity.unsealed_bytes);
         if required_bytes >= capacity.free_disk_bytes {
             return Err(AdmissionError::DiskFull { required_bytes, free_bytes: capacity.free_disk_bytes });
         }
-        let budget_bytes = capacity.budget_bytes[new.class_index];
-        let used_bytes = capacity.backlog_bytes[new.class_index] + self.totals.cost_bytes[new.class_index];
+        let budget_bytes = select_class(capacity.budget_bytes, new.is_bulk);
+        let used_bytes = select_class(capacity.backlog_bytes, new.is_bulk)
+            .saturating_add(select_class(self.totals.cost_bytes, new.is_bulk));
         if used_bytes >= budget_bytes {
             return Err(AdmissionError::SealingBacklog { used_bytes, budget_bytes });
         }
-        let account_bytes = account.cost_bytes[new.class_index];
-        let share_bytes = (budget_bytes - used_bytes).saturating_mul(ACCOUNT_SHARE_FACTOR);
+        let account_bytes = select_class(account.cost_bytes, new.is_bulk);
+        let share_bytes = budget_bytes.saturating_sub(used_bytes).saturating_mul(ACCOUNT_SHARE_FACTOR);
         if account_bytes >= share_bytes {
             return Err(AdmissionError::AccountShare { account_bytes, share_bytes });
         }

@@ -10,6 +10,6 @@ const MIN_BATCHES_PER_BLOCK: u64 = 3;
 
 /// Computes the least time between two of an operator's batches that are not full.
 pub fn compute_batch_interval_ms(state: &State) -> u64 {
-    let interval_ms = state.voters().voters.len() as u64 * 1000 / NETWORK_BATCHES_PER_SECOND;
+    let interval_ms = (state.voters().voters.len() as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND;
     interval_ms.min(state.parameters().time_unit_ms() / MIN_BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL_MS)
 }

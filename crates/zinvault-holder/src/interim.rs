@@ -9,7 +9,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{ReplicaStatus, Volume};
 
-use super::sealing::{CopyKind, CopyTask};
+use crate::sealing::{SealingTask, TaskKind};
 
 /// Returns the time without a new final block after which the ledger counts as stalled.
 ///
@@ -26,31 +26,33 @@ pub fn list_candidates<'a>(state: &State, volume: &'a Volume) -> impl Iterator<I
     ring.into_iter().filter(|id| volume.find_replica(id).is_none())
 }
 
-/// Lists the interim copies that fall to `operator_id`, those of volumes with one reachable copy first.
+/// Lists the interim copies that fall to `operator_id`, those of volumes with one reachable replica first.
 pub fn plan_interim_tasks(
     state: &State,
     operator_id: &OperatorId,
     is_peer_reachable: impl Fn(&OperatorId) -> bool,
-) -> Vec<CopyTask> {
+) -> Vec<SealingTask> {
     let is_reachable = |id: &OperatorId| id == operator_id || is_peer_reachable(id);
     let ring = list_assignable_operators(state);
     let build_task = |volume: &Volume| {
         let live_count = (volume.replicas.iter())
-            .filter(|copy| !matches!(copy.status, ReplicaStatus::Suspended { .. }) && is_reachable(&copy.operator_id))
+            .filter(|replica| {
+                !matches!(replica.status, ReplicaStatus::Suspended { .. }) && is_reachable(&replica.operator_id)
+            })
             .count();
         if !(1..REPLICA_COUNT).contains(&live_count) || volume.saved_prefix.deal_count == 0 {
             return None;
         }
-        let (head, tail) = ring.split_at(compute_start_index(state, volume, ring.len()));
+        let (head, tail) = ring.split_at_checked(compute_start_index(state, volume, ring.len()))?;
         let candidates = tail.iter().chain(head).filter(|id| volume.find_replica(id).is_none() && is_reachable(id));
-        candidates.take(REPLICA_COUNT - live_count).any(|id| id == operator_id).then_some(CopyTask {
+        candidates.take(REPLICA_COUNT.saturating_sub(live_count)).any(|id| id == operator_id).then_some(SealingTask {
             volume_id: volume.id,
-            kind: CopyKind::Repair { priority: if live_count == 1 { 0 } else { volume.get_repair_priority() } },
+            kind: TaskKind::Repair { priority: if live_count == 1 { 0 } else { volume.get_repair_priority() } },
             target: volume.saved_prefix,
             ticket_positions: 0..0,
         })
     };
-    let mut tasks: Vec<CopyTask> = state.list_volumes().filter_map(build_task).collect();
+    let mut tasks: Vec<SealingTask> = state.list_volumes().filter_map(build_task).collect();
     tasks.sort_by_key(|task| task.kind);
     tasks
 }
@@ -64,5 +66,5 @@ fn list_assignable_operators(state: &State) -> Vec<OperatorId> {
 
 fn compute_start_index(state: &State, volume: &Volume, operator_count: usize) -> usize {
     let [first, second, third, ..] = hash_value("interim-order", &(state.network_id(), volume.id)).0;
-    u32::from_le_bytes([first, second, third, 0]) as usize % operator_count.max(1)
+    (u32::from_le_bytes([first, second, third, 0]) as usize).checked_rem(operator_count).unwrap_or(0)
 }

@@ -1,4 +1,4 @@
-//! When a holder may delete plaintext, old versions of a copy, and whole copies.
+//! When a holder may delete plaintext, old versions of a replica, and whole replicas.
 //!
 //! Every rule reads the state after the last final block, so no reorg can make a deletion wrong.
 
@@ -15,12 +15,12 @@ pub fn compute_min_staged_expiry(finalized: &State, operator_id: &OperatorId) ->
         let sealed_chunk_count = volume.find_replica(operator_id)?.version.sealed_chunk_count;
         volume.appends.iter().find(|append| append.prefix.chunk_count > sealed_chunk_count).map(|append| append.height)
     });
-    finalized.get_tick_at(oldest_unsealed_heights.min().unwrap_or(finalized.height() + 1))
+    finalized.get_tick_at(oldest_unsealed_heights.min().unwrap_or(finalized.height().saturating_add(1)))
 }
 
 /// What one operator has to keep of one volume.
 #[derive(Debug, Clone, Copy)]
-pub struct CopyRetention<'a> {
+pub struct ReplicaRetention<'a> {
     pub finalized: &'a State,
     pub tip: &'a State,
     pub operator_id: &'a OperatorId,
@@ -29,13 +29,13 @@ pub struct CopyRetention<'a> {
     pub last_active_height: Height,
 }
 
-impl CopyRetention<'_> {
+impl ReplicaRetention<'_> {
     /// Returns whether no block that is not final can contain a seal record that the operator has signed so far.
     pub fn is_settled(&self) -> bool {
         self.finalized.has_challenge_expired(self.last_active_height.saturating_add(1))
     }
 
-    /// Returns the operator's copy in the final state.
+    /// Returns the operator's replica in the final state.
     pub fn find_final_replica(&self) -> Option<&Replica> {
         self.finalized.get_volume(self.volume_id)?.find_replica(self.operator_id)
     }
@@ -51,8 +51,8 @@ impl CopyRetention<'_> {
             || replica.obligations.iter().any(|obligation| obligation.version.replica_root == *replica_root)
     }
 
-    /// Returns whether the copy is not assigned, and its volume has expired or has three final copies without it.
-    pub fn may_remove_copy(&self) -> bool {
+    /// Returns whether the replica is not assigned, and its volume has expired or has three final replicas without it.
+    pub fn may_remove_replica(&self) -> bool {
         let is_dispensable = |state: &State| {
             state.get_volume(self.volume_id).is_none_or(|volume| {
                 volume.find_replica(self.operator_id).is_none() && volume.count_good_copies() == REPLICA_COUNT

@@ -20,7 +20,6 @@ use crate::chain::ChainHandle;
 use crate::config::NodeConfig;
 use crate::metrics::Metrics;
 use crate::query::Catalog;
-use crate::sealer::SealingStatus;
 use crate::tasks::Supervisor;
 
 /// Built once by [`crate::Node::start`].
@@ -38,7 +37,6 @@ pub struct NodeContext {
     pub replicas: Arc<ReplicaStore>,
     pub catalog: Catalog,
     pub staging: StagingStore,
-    pub sealing: SealingStatus,
     pub metrics: Metrics,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,

@@ -6,6 +6,8 @@ mod audit;
 pub mod chain;
 pub mod config;
 mod context;
+mod holder_driver;
+mod holder_handle;
 mod http;
 mod ingest;
 pub mod keys;

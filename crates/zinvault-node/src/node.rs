@@ -60,7 +60,6 @@ impl Node {
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,
-            sealing: Default::default(),
             config,
             genesis,
             network_id,

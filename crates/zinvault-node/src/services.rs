@@ -11,8 +11,11 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     let router = crate::http::build_router(context);
     crate::query::spawn(context);
     let router = router.merge(crate::query::build_router(context));
-    crate::sealer::start(context)?;
-    crate::audit::spawn(context);
-    let router = router.merge(crate::ingest::start(context));
-    Ok(router)
+    let Some(operator_id) = context.operator_id else {
+        return Ok(router.merge(crate::ingest::build_observer_router()));
+    };
+    let holder = crate::holder_driver::create_holder(context, operator_id);
+    let sealer = crate::sealer::start(context, operator_id, &holder)?;
+    crate::holder_driver::spawn(context, holder.clone(), sealer, crate::audit::start(context));
+    Ok(router.merge(crate::ingest::start(context, operator_id, holder)))
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use zinvault_consensus::{Action, ChainBlock, ChainView, StoreWrite};
+use zinvault_holder::Action as HolderAction;
 
 use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::world::{ActorTimer, NodeIndex, World};
 
-/// A participant other than a consensus engine: a model, a fault, an adversary or a check.
+/// A participant other than an engine or a holder: a model, a fault, an adversary or a check.
 #[allow(unused_variables)]
 pub trait Actor {
     /// Called when the actor is added with token 0, and then for each [`World::set_timer`] of this actor.
@@ -25,6 +26,17 @@ pub trait Actor {
         Some(action)
     }
 
+    /// Like [`Actor::filter_action`], for the holder of node `index`. To stand in for the world's result of an action,
+    /// suppress the action and call [`World::schedule_holder_event`].
+    fn filter_holder_action(
+        &mut self,
+        world: &mut World,
+        index: NodeIndex,
+        action: HolderAction,
+    ) -> Option<HolderAction> {
+        Some(action)
+    }
+
     /// Called at the end of the run.
     fn finish_run(&mut self, world: &mut World) {}
 }
@@ -36,10 +48,9 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Starts all nodes, with honest holders and every check.
+    /// Starts all nodes, with every check.
     pub fn new(config: WorldConfig) -> Self {
         let mut simulation = Self { world: World::new(config), actors: Vec::new() };
-        simulation.add_actor(crate::actors::Holders::new(&simulation.world));
         crate::checks::add_checks(&mut simulation);
         simulation
     }
@@ -91,6 +102,7 @@ impl Simulation {
             if let Action::Persist(StoreWrite::Finalize { blocks, .. }) = &action {
                 for (block, _) in blocks {
                     if block.header().parent_hash == self.world.final_state.tip_hash() {
+                        self.world.content.record_block(block);
                         self.visit_actors(|actor, world| actor.handle_final_block(world, block));
                         self.world.set_final_block(block);
                     }
@@ -106,6 +118,15 @@ impl Simulation {
         }
         if let Some((previous, view)) = self.world.poll_view(index) {
             self.visit_actors(|actor, world| actor.handle_view(world, index, previous.as_deref(), &view));
+        }
+        while let Some(action) = self.world.poll_holder_action(index) {
+            let mut action = Some(action);
+            self.visit_actors(|actor, world| {
+                action = action.take().and_then(|it| actor.filter_holder_action(world, index, it))
+            });
+            if let Some(action) = action {
+                self.world.perform_holder_action(index, action);
+            }
         }
     }
 

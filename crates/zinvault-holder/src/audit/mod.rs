@@ -1,11 +1,12 @@
-//! An operator's part in audits: which copies to check, when a failure deserves a demand, and what to send again.
+//! An operator's part in audits: which replicas to check, when a failure deserves a demand, and what to answer.
 //!
-//! The host performs the checks and reads the disk. `docs/audits.md` gives the timing and the odds.
+//! `docs/audits.md` gives the timing and the odds.
 
-mod outbox;
+mod answers;
+mod inventory;
 mod spot_checks;
-#[cfg(test)]
-mod tests;
 
-pub use outbox::AuditOutbox;
-pub use spot_checks::{SpotCheck, SpotCheckKind, SpotCheckPlanner};
+pub(crate) use self::answers::Answers;
+pub(crate) use self::inventory::Inventory;
+pub(crate) use self::spot_checks::SpotChecks;
+pub use self::spot_checks::{CheckFailure, SpotCheck, SpotCheckKind};

@@ -1,7 +1,7 @@
-//! Schedules checks of other operators' copies, off the ledger and with private randomness.
+//! Schedules checks of other operators' replicas, off the ledger and with private randomness.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -10,36 +10,44 @@ use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::AuditDemand;
+use zinvault_ledger::records::{AuditDemand, BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, ReplicaStatus, Volume};
 
-/// The samples of a routine check, and of the older part of a copy in the check of a new record.
+use crate::Action;
+use crate::context::Context;
+use crate::outbox::Outbox;
+
+/// The samples of a routine check, and of the older part of a replica in the check of a new record.
 const ROUTINE_SAMPLE_COUNT: u64 = 2;
 /// The samples among the chunks that a new record adds. A demand can name all samples of the check.
 const NEW_CHUNK_SAMPLE_COUNT: u64 = MAX_DEMAND_POSITIONS as u64 - ROUTINE_SAMPLE_COUNT;
-/// The time units between the routine checks of one co-holder's copy.
-const ROUTINE_PERIOD_INTERVALS: u64 = 6;
+/// The time units between the routine checks of one co-holder's replica.
+const ROUTINE_PERIOD_UNITS: u64 = 6;
 /// The period grows so that routine checks are at least this far apart on average.
 const MIN_ROUTINE_SPACING_MS: u64 = 50;
 /// The time units between checks of a random operator. They find a volume whose holders have all died.
-const OUTSIDE_PERIOD_INTERVALS: u64 = 3;
-/// The consecutive failures of one copy that other operators' demands may excuse. An accomplice could otherwise keep
+const OUTSIDE_PERIOD_UNITS: u64 = 3;
+/// The consecutive failures of one replica that other operators' demands may excuse. An accomplice could otherwise keep
 /// a demand open to shield the holder.
 const MAX_EXCUSED_FAILURE_COUNT: u32 = 4;
-/// The most demands at one tip after excusable failures. A partition would otherwise cause one for every copy checked
+/// The most demands at one tip after excusable failures. A partition would otherwise cause one for every replica checked
 /// on the other side, although a few for each operator suffice.
 const MAX_ROUTINE_DEMANDS_PER_TIP: u32 = 2;
+/// Above this many unfinished checks, routine ones are skipped until their next period.
+const MAX_RUNNING_COUNT: usize = 1_024;
+/// Routine checks start in this many groups in each time unit.
+const STEPS_PER_TIME_UNIT: u64 = 4;
 
-/// Why a copy is checked.
+/// Why a replica is checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SpotCheckKind {
-    /// The copy has a new seal record, whose receipts only a prompt demand holds back.
+    /// The replica has a new seal record, whose receipts only a prompt demand holds back.
     NewRecord,
     Routine,
 }
 
-/// A request for chunk proofs that the host sends to `holder_id`.
+/// A request for chunk proofs that the driver sends to `holder_id`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SpotCheck {
     pub kind: SpotCheckKind,
@@ -52,12 +60,14 @@ pub struct SpotCheck {
 
 impl SpotCheck {
     /// Returns the time after which silence is a failure.
-    pub fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
+    fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
         match self.kind {
             // The second block after the record is at least two minimum delays away. The demand needs the other one.
             SpotCheckKind::NewRecord => parameters.min_delay_ms,
             // This leaves time for a dial, which takes three round trips.
-            SpotCheckKind::Routine => parameters.time_unit_ms() + 8 * parameters.delay_bound_ms,
+            SpotCheckKind::Routine => {
+                parameters.delay_bound_ms.saturating_mul(8).saturating_add(parameters.time_unit_ms())
+            }
         }
     }
 
@@ -67,89 +77,143 @@ impl SpotCheck {
     }
 }
 
+/// Why a holder failed a spot check.
 #[derive(Debug)]
-struct WatchedCopy {
+pub struct CheckFailure {
+    pub cause: String,
+    /// Present if the checker has the plaintext of an invalid proof. The ledger decides whether it proves fraud.
+    pub report: Option<Box<BadChunkReport>>,
+}
+
+type ReplicaKey = (VolumeId, OperatorId);
+
+struct WatchedReplica {
     version: ReplicaVersion,
     next_check_ms: u64,
     failure_count: u32,
 }
 
 /// Plans one operator's spot checks.
-#[derive(Debug)]
-pub struct SpotCheckPlanner {
-    operator_id: OperatorId,
+pub(crate) struct SpotChecks {
     rng: ChaCha20Rng,
-    copies: BTreeMap<(VolumeId, OperatorId), WatchedCopy>,
+    /// The other replicas of the operator's volumes.
+    replicas: BTreeMap<ReplicaKey, WatchedReplica>,
+    /// The keys of `replicas` by `next_check_ms`.
+    schedule: BTreeSet<(u64, ReplicaKey)>,
+    next_step_ms: u64,
     next_outside_check_ms: u64,
+    running_count: usize,
     /// The tip height of the last demand after a routine check, and the number of such demands at that height.
     routine_demands: (Height, u32),
 }
 
-impl SpotCheckPlanner {
-    /// `secret_seed` must be unpredictable to other operators, and new at every start.
-    pub fn new(operator_id: OperatorId, secret_seed: [u8; 32]) -> Self {
+impl SpotChecks {
+    pub fn new(secret_seed: [u8; 32]) -> Self {
         Self {
-            operator_id,
             rng: ChaCha20Rng::from_seed(secret_seed),
-            copies: BTreeMap::new(),
+            replicas: BTreeMap::new(),
+            schedule: BTreeSet::new(),
+            next_step_ms: 0,
             next_outside_check_ms: 0,
+            running_count: 0,
             routine_demands: (0, 0),
         }
     }
 
-    /// Returns the checks that are due. Call it with the tip's state at every new tip, and once a time unit.
-    pub fn plan_checks(&mut self, now_ms: u64, state: &State) -> Vec<SpotCheck> {
-        let (own_id, parameters) = (self.operator_id, state.parameters());
-        let period_ms =
-            parameters.intervals_to_ms(ROUTINE_PERIOD_INTERVALS).max(self.copies.len() as u64 * MIN_ROUTINE_SPACING_MS);
-        let previous_copies = std::mem::take(&mut self.copies);
-        let mut checks = Vec::new();
-        for volume in state.list_operator_volumes(&own_id) {
+    /// Checks the new seal records of `changed_ids`, and updates which of their replicas are watched.
+    pub fn handle_tip(&mut self, context: &mut Context, changed_ids: &BTreeSet<VolumeId>) {
+        let (view, own_id) = (context.view.clone(), context.operator_id);
+        for &volume_id in changed_ids {
+            let keys = (volume_id, OperatorId([0; 32]))..=(volume_id, OperatorId([u8::MAX; 32]));
+            let previous_replicas: BTreeMap<_, _> = self.replicas.extract_if(keys, |_, _| true).collect();
+            for (key, previous) in &previous_replicas {
+                self.schedule.remove(&(previous.next_check_ms, *key));
+            }
+            let volume = view.tip.state.get_volume(volume_id);
+            let Some(volume) = volume.filter(|volume| volume.find_replica(&own_id).is_some()) else { continue };
             for replica in volume.replicas.iter().filter(|replica| replica.operator_id != own_id) {
-                let key = (volume.id, replica.operator_id);
-                let previous = previous_copies.get(&key);
-                let mut next_check_ms =
-                    previous.map_or_else(|| now_ms + self.rng.random_range(0..period_ms), |copy| copy.next_check_ms);
-                let new_start = find_new_chunks(volume, replica, previous.map(|copy| &copy.version));
-                if new_start.is_some() || (next_check_ms <= now_ms && is_checkable(replica)) {
-                    checks.push(self.build_check(volume.id, replica, new_start));
-                    next_check_ms = now_ms + self.rng.random_range(period_ms * 3 / 4..=period_ms * 5 / 4);
-                }
-                let failure_count = previous.map_or(0, |copy| copy.failure_count);
-                self.copies.insert(key, WatchedCopy { version: replica.version, next_check_ms, failure_count });
+                let key = (volume_id, replica.operator_id);
+                let previous = previous_replicas.get(&key);
+                let next_check_ms = match (find_new_chunks(volume, replica, previous.map(|it| &it.version)), previous) {
+                    (Some(new_start), _) => {
+                        self.start_check(context, volume_id, replica, Some(new_start));
+                        self.draw_check_time_ms(context, 75..=125)
+                    }
+                    (None, Some(previous)) => previous.next_check_ms,
+                    (None, None) => self.draw_check_time_ms(context, 0..=100),
+                };
+                let failure_count = previous.map_or(0, |previous| previous.failure_count);
+                self.replicas.insert(key, WatchedReplica { version: replica.version, next_check_ms, failure_count });
+                self.schedule.insert((next_check_ms, key));
             }
         }
-        if self.next_outside_check_ms <= now_ms && state.get_operator(&own_id).is_some() {
-            self.next_outside_check_ms = now_ms + parameters.intervals_to_ms(OUTSIDE_PERIOD_INTERVALS);
-            checks.extend(self.plan_outside_check(state));
-        }
-        checks
     }
 
-    /// Notes that the holder proved every position of `check`.
-    pub fn handle_success(&mut self, check: &SpotCheck) {
-        if let Some(copy) = self.copies.get_mut(&(check.volume_id, check.holder_id)) {
-            copy.failure_count = 0;
+    /// Starts the routine checks that are due.
+    pub fn advance(&mut self, context: &mut Context) {
+        if !context.is_due(self.next_step_ms) {
+            return;
+        }
+        self.next_step_ms = context.schedule_after(context.time_unit_ms() / STEPS_PER_TIME_UNIT);
+        let view = context.view.clone();
+        let state = &view.tip.state;
+        while let Some(&(time_ms, key)) = self.schedule.first().filter(|(time_ms, _)| *time_ms <= context.now_ms) {
+            let ((volume_id, holder_id), next_check_ms) = (key, self.draw_check_time_ms(context, 75..=125));
+            self.schedule.remove(&(time_ms, key));
+            self.schedule.insert((next_check_ms, key));
+            self.replicas.entry(key).and_modify(|watched| watched.next_check_ms = next_check_ms);
+            let replica = state.get_volume(volume_id).and_then(|volume| volume.find_replica(&holder_id));
+            if let Some(replica) = replica.filter(|it| is_checkable(it) && self.running_count < MAX_RUNNING_COUNT) {
+                self.start_check(context, volume_id, replica, None);
+            }
+        }
+        if self.next_outside_check_ms <= context.now_ms && state.get_operator(&context.operator_id).is_some() {
+            self.next_outside_check_ms = context.add_delay(context.time_unit_ms().saturating_mul(OUTSIDE_PERIOD_UNITS));
+            if let Some((volume_id, replica)) = self.draw_outside_replica(state, &context.operator_id) {
+                self.start_check(context, volume_id, replica, None);
+            }
         }
     }
 
-    /// Notes silence, a refusal or a bad proof, and returns the demand to record, if any.
-    pub fn handle_failure(&mut self, check: &SpotCheck, state: &State) -> Option<AuditDemand> {
+    pub fn handle_result(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        check: &SpotCheck,
+        result: Result<(), CheckFailure>,
+    ) {
+        self.running_count = self.running_count.saturating_sub(1);
+        let SpotCheck { volume_id, holder_id, kind, .. } = *check;
+        let Err(CheckFailure { cause, report }) = result else {
+            self.replicas.entry((volume_id, holder_id)).and_modify(|watched| watched.failure_count = 0);
+            return;
+        };
+        if let Some(report) = report {
+            outbox.push_record(OperatorAction::ReportBadChunk(report));
+        }
+        if let Some(demand) = self.build_demand(check, context.tip()) {
+            tracing::info!(volume_id, %holder_id, ?kind, %cause, "demanding an audit after a failed spot check");
+            outbox.push_record(OperatorAction::DemandAudit(demand));
+        }
+    }
+
+    /// Counts the failure of `check`, and returns the demand to record unless the failure is excused.
+    fn build_demand(&mut self, check: &SpotCheck, state: &State) -> Option<AuditDemand> {
         let SpotCheck { volume_id, holder_id, .. } = *check;
         let replica = state.get_volume(volume_id)?.find_replica(&holder_id)?;
         if check.kind == SpotCheckKind::Routine {
-            let failure_count = self.copies.get_mut(&(volume_id, holder_id)).map_or(1, |copy| {
-                copy.failure_count += 1;
-                copy.failure_count
+            let failure_count = self.replicas.get_mut(&(volume_id, holder_id)).map_or(1, |watched| {
+                watched.failure_count = watched.failure_count.saturating_add(1);
+                watched.failure_count
             });
             let demand_count = if self.routine_demands.0 == state.height() { self.routine_demands.1 } else { 0 };
-            // One missed deadline suspends all copies of a silent operator. More demands would only load it on return.
+            // One missed deadline suspends all replicas of a silent operator. More demands would only load it on return.
             let is_excused = failure_count <= MAX_EXCUSED_FAILURE_COUNT
                 && (demand_count >= MAX_ROUTINE_DEMANDS_PER_TIP || is_silent_under_obligation(state, &holder_id));
             if is_excused || replica.version != check.version || !is_checkable(replica) {
                 return None;
             }
-            self.routine_demands = (state.height(), demand_count + 1);
+            self.routine_demands = (state.height(), demand_count.saturating_add(1));
         }
         let is_sealed = |position: &u64| *position < replica.version.sealed_chunk_count;
         Some(AuditDemand {
@@ -159,35 +223,46 @@ impl SpotCheckPlanner {
         })
     }
 
-    fn plan_outside_check(&mut self, state: &State) -> Option<SpotCheck> {
-        let others =
-            state.list_operators().filter(|operator| operator.id != self.operator_id && !operator.is_suspended);
-        let holder_id = others.choose(&mut self.rng)?.id;
-        let (volume_id, replica) = (state.list_operator_volumes(&holder_id))
-            .filter_map(|volume| Some((volume.id, volume.find_replica(&holder_id).filter(|copy| is_checkable(copy))?)))
-            .choose(&mut self.rng)?;
-        Some(self.build_check(volume_id, replica, None))
+    /// Draws a time whose distance from now is within `percentages` of the routine period.
+    fn draw_check_time_ms(&mut self, context: &Context, percentages: RangeInclusive<u64>) -> u64 {
+        let period_ms = (context.time_unit_ms().saturating_mul(ROUTINE_PERIOD_UNITS))
+            .max((self.replicas.len() as u64).saturating_mul(MIN_ROUTINE_SPACING_MS));
+        context.add_delay(period_ms.saturating_mul(self.rng.random_range(percentages)) / 100)
     }
 
-    fn build_check(&mut self, volume_id: VolumeId, replica: &Replica, new_start: Option<u64>) -> SpotCheck {
+    fn draw_outside_replica<'a>(&mut self, state: &'a State, own_id: &OperatorId) -> Option<(VolumeId, &'a Replica)> {
+        let others = state.list_operators().filter(|operator| operator.id != *own_id && !operator.is_suspended);
+        let holder_id = others.choose(&mut self.rng)?.id;
+        (state.list_operator_volumes(&holder_id))
+            .filter_map(|volume| Some((volume.id, volume.find_replica(&holder_id).filter(|it| is_checkable(it))?)))
+            .choose(&mut self.rng)
+    }
+
+    fn start_check(&mut self, context: &mut Context, volume_id: VolumeId, replica: &Replica, new_start: Option<u64>) {
         let chunk_count = replica.version.sealed_chunk_count;
         let boundary = new_start.unwrap_or(chunk_count);
         // A new root may also alter chunks that an earlier record covered.
         let mut positions = sample_positions(&mut self.rng, 0..boundary, ROUTINE_SAMPLE_COUNT);
         positions.extend(sample_positions(&mut self.rng, boundary..chunk_count, NEW_CHUNK_SAMPLE_COUNT));
         let kind = if new_start.is_some() { SpotCheckKind::NewRecord } else { SpotCheckKind::Routine };
-        SpotCheck { kind, volume_id, holder_id: replica.operator_id, version: replica.version, positions }
+        let check = SpotCheck { kind, volume_id, holder_id: replica.operator_id, version: replica.version, positions };
+        self.running_count = self.running_count.saturating_add(1);
+        context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
     }
 }
 
 /// Draws one position from each of `sample_count` equal strata, or all positions if there are fewer.
 ///
 /// It is never less likely than independent draws to hit a missing chunk, and it always hits a gap of two strata.
-pub(super) fn sample_positions(rng: &mut impl Rng, positions: Range<u64>, sample_count: u64) -> Vec<u64> {
-    let length = positions.end - positions.start;
+pub(crate) fn sample_positions(rng: &mut impl Rng, positions: Range<u64>, sample_count: u64) -> Vec<u64> {
+    let length = positions.end.saturating_sub(positions.start);
     let stratum_count = sample_count.min(length);
-    let get_boundary = |index: u64| positions.start + length * index / stratum_count;
-    (0..stratum_count).map(|index| rng.random_range(get_boundary(index)..get_boundary(index + 1))).collect()
+    let get_boundary = |index: u64| {
+        positions.start.saturating_add(length.saturating_mul(index).checked_div(stratum_count).unwrap_or(0))
+    };
+    (0..stratum_count)
+        .map(|index| rng.random_range(get_boundary(index)..get_boundary(index.saturating_add(1))))
+        .collect()
 }
 
 /// If `replica` has an unchecked record, returns the first position that no checked record covers.
@@ -211,6 +286,26 @@ fn is_checkable(replica: &Replica) -> bool {
 /// Returns whether the operator has sent nothing since an obligation of its was opened.
 fn is_silent_under_obligation(state: &State, operator_id: &OperatorId) -> bool {
     let last_active_ms = state.get_operator(operator_id).map_or(0, |operator| operator.last_active_ms);
-    let earliest_deadline_ms = last_active_ms + state.parameters().deadline_ms();
+    let earliest_deadline_ms = last_active_ms.saturating_add(state.parameters().deadline_ms());
     state.list_obligations(operator_id).any(|(_, obligation)| obligation.deadline_ms >= earliest_deadline_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_are_distinct_and_hit_every_contiguous_fifth() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        assert_eq!(sample_positions(&mut rng, 5..8, 30), [5, 6, 7]);
+        for length in 30..300 {
+            let positions = sample_positions(&mut rng, 0..length, 30);
+            assert!(
+                positions.len() == 30 && positions.is_sorted_by(|left, right| left < right) && positions[29] < length
+            );
+            for start in 0..=length - length / 5 {
+                assert!(positions.iter().any(|position| (start..start + length / 5).contains(position)));
+            }
+        }
+    }
 }

@@ -1,7 +1,10 @@
 //! Look-up structures that are functions of the volumes, and therefore neither hashed nor stored.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdSet;
 
+use super::State;
 use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
@@ -45,6 +48,18 @@ impl VolumeIndex {
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
         update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| Some((volume.expires_at_ms, volume.id)));
+    }
+}
+
+impl State {
+    /// Lists the operator's volumes, in this state or in `other`, that may differ between the two.
+    ///
+    /// For states with a recent common ancestor, the time grows with the volumes that changed since that ancestor.
+    pub fn list_changed_volumes(&self, other: &Self, operator_id: &OperatorId) -> BTreeSet<VolumeId> {
+        let mut volume_ids = BTreeSet::new();
+        let collect_id = |volume: &Volume| volume_ids.extend(volume.find_replica(operator_id).map(|_| volume.id));
+        self.volumes.visit_changes(&other.volumes, collect_id);
+        volume_ids
     }
 }
 

@@ -117,6 +117,34 @@ impl<K: MapKey, V: MapValue> Node<K, V> {
         }
     }
 
+    /// Visits the entries of either trie that the other one does not share.
+    fn visit_unshared(tries: [Option<&Arc<Self>>; 2], visit: &mut impl FnMut(&V)) {
+        let get_bit_index = |node: &Option<&Arc<Self>>| match node.map(|node| &node.content) {
+            Some(Content::Branch(bit_index, _)) => Some(*bit_index),
+            _ => None,
+        };
+        if matches!(tries, [Some(first), Some(second)] if Arc::ptr_eq(first, second)) {
+            return;
+        }
+        let Some(split_index) = tries.iter().filter_map(get_bit_index).min() else {
+            return tries.into_iter().flatten().for_each(|node| visit(node.find_first().1));
+        };
+        for side in 0..2 {
+            let halves = tries.map(|node| match &node?.content {
+                Content::Branch(bit_index, children) if *bit_index == split_index => Some(&children[side]),
+                _ => node.filter(|node| get_bit(node.find_first().0, split_index) == side),
+            });
+            Self::visit_unshared(halves, visit);
+        }
+    }
+
+    fn find_first(&self) -> (K, &V) {
+        match &self.content {
+            Content::Entry(key, value) => (*key, value),
+            Content::Branch(_, [left, _]) => left.find_first(),
+        }
+    }
+
     /// Unshares the branches on the path of `key` for which `should_descend` holds, and returns the next node.
     fn unshare_path(mut node: &mut Arc<Self>, key: K, should_descend: impl Fn(u8) -> bool) -> &mut Arc<Self> {
         while matches!(node.content, Content::Branch(bit_index, _) if should_descend(bit_index)) {
@@ -220,6 +248,11 @@ impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
     /// Drops the cached hashes, which belong to one version.
     pub(crate) fn clear_hashes(&mut self) {
         self.root.iter_mut().for_each(Node::clear_hashes);
+    }
+
+    /// Visits the values of both maps that are not shared with the other. Its time grows with their number.
+    pub(crate) fn visit_changes(&self, other: &Self, mut visit: impl FnMut(&V)) {
+        Node::visit_unshared([self.root.as_ref(), other.root.as_ref()], &mut visit);
     }
 
     pub(crate) fn compute_root(&self, version: ProtocolVersion) -> Hash {
@@ -336,6 +369,9 @@ mod tests {
                 _ => map.get_mut(key).into_iter().chain(model.get_mut(&key)).for_each(|value| *value += 1),
             }
             assert!(map.iter().eq(&model) && clone.iter().eq(&clone_model));
+            let mut changed_values = Vec::new();
+            map.visit_changes(&clone, |value| changed_values.push(*value));
+            assert!(changed_values.iter().eq(model.get(&key).into_iter().chain(clone_model.get(&key))));
             assert_eq!(map.compute_root(PROTOCOL_VERSION) == clone_root, model == clone_model);
             assert_eq!(
                 map.build_proof(PROTOCOL_VERSION, key).evaluate(key),

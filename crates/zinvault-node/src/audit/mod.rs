@@ -1,11 +1,10 @@
-//! Checks other operators' copies, answers for this operator's own, and keeps those intact.
+//! Checks other operators' replicas, answers for this operator's own, and keeps those intact.
 //!
 //! The decisions are in [`zinvault_holder::audit`]. This module supplies the network and the disk.
 
+mod actions;
 mod answers;
-mod auditor;
 mod healing;
-mod inventory;
 mod scrubber;
 mod spot_check;
 
@@ -13,17 +12,17 @@ use std::sync::Arc;
 
 use zinvault_net::Protocol;
 
+pub(crate) use self::actions::Auditor;
 pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
 use crate::transfer::{serve_protocol, serve_volumes};
 
-/// Starts the audit services and the servers that answer other holders. An observer runs none of them.
-pub(crate) fn spawn(context: &Arc<NodeContext>) {
-    let Some(operator_id) = context.operator_id else { return };
+/// Starts the scrubber and the servers that answer other holders.
+pub(crate) fn start(context: &Arc<NodeContext>) -> Arc<Auditor> {
     let (network, replicas) = (&context.network, &context.replicas);
     context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone()));
     let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), spot_check::build_proofs);
     context.spawn_service("proof server", proof_server);
-    context.spawn_service("auditor", auditor::Auditor::new(context.clone(), operator_id).run());
     context.spawn_service("scrubber", scrubber::run_scrubber(context.clone()));
+    Auditor::new(context)
 }

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use zinvault_holder::audit::SpotCheck;
+use zinvault_holder::audit::{CheckFailure, SpotCheck};
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
-use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::records::BadChunkReport;
 use zinvault_net::Protocol;
 use zinvault_seal::content::Subtree;
@@ -15,16 +14,9 @@ use zinvault_wire::ChunkProofRequest;
 use crate::transfer::{PeerError, Refusal, send_request};
 use crate::{NodeContext, run_blocking};
 
-/// Why a holder failed a check.
-pub(super) struct CheckFailure {
-    pub cause: PeerError,
-    /// Present if this node has the plaintext of an invalid proof. The ledger decides whether it proves fraud.
-    pub report: Option<Box<BadChunkReport>>,
-}
-
 impl From<PeerError> for CheckFailure {
     fn from(cause: PeerError) -> Self {
-        Self { cause, report: None }
+        Self { cause: cause.to_string(), report: None }
     }
 }
 
@@ -37,11 +29,12 @@ pub(crate) fn build_proofs(replicas: &ReplicaStore, request: ChunkProofRequest) 
     Ok(version.build_chunk_proofs(request.version.prefix.deal_count, &request.positions)?)
 }
 
-/// Requests the proofs of `check` from `peer`, and verifies them.
-pub(super) async fn run_check(context: &NodeContext, peer: PublicKey, check: SpotCheck) -> Result<(), CheckFailure> {
+/// Requests the proofs of `check` from its holder, and verifies them.
+pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: Duration) -> Result<(), CheckFailure> {
     let request =
         ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
-    let timeout = Duration::from_millis(check.get_timeout_ms(context.parameters()));
+    let holder = context.chain.get_view().tip.state.get_operator(&check.holder_id).map(|holder| holder.keys);
+    let peer = holder.ok_or_else(|| PeerError::invalid("the holder is no longer an operator"))?.transport_key;
     let proofs: Vec<ChunkProof> = send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?;
     if !check.matches_proofs(&proofs) {
         return Err(PeerError::invalid("the proofs are not for the requested positions").into());
@@ -51,7 +44,7 @@ pub(super) async fn run_check(context: &NodeContext, peer: PublicKey, check: Spo
     run_blocking(move || {
         proofs.into_iter().try_for_each(|proof| {
             proof.verify(&network_id, &check.holder_id, &check.version, seal_rounds).map_err(|error| CheckFailure {
-                cause: PeerError::invalid(error),
+                cause: error.to_string(),
                 report: build_report(&replicas, &check, proof),
             })
         })

@@ -11,10 +11,12 @@ use zinvault_wire::WireError;
 
 use super::errors::{convert_admission_error, convert_deal_error};
 use crate::NodeContext;
+use crate::holder_handle::HolderHandle;
 
 pub(super) struct Admission {
     context: Arc<NodeContext>,
     operator_id: OperatorId,
+    holder: Arc<HolderHandle>,
     tip_table: Mutex<TipTable>,
 }
 
@@ -27,8 +29,8 @@ struct TipTable {
 }
 
 impl Admission {
-    pub fn new(context: Arc<NodeContext>, operator_id: OperatorId) -> Self {
-        Self { context, operator_id, tip_table: Mutex::default() }
+    pub fn new(context: Arc<NodeContext>, operator_id: OperatorId, holder: Arc<HolderHandle>) -> Self {
+        Self { context, operator_id, holder, tip_table: Mutex::default() }
     }
 
     /// Checks `deal` against the ledger, and reserves its price, its sealing time and its disk space.
@@ -39,12 +41,12 @@ impl Admission {
         let state = &view.tip.state;
         if *tip_hash != view.tip.block.hash {
             *tip_hash = view.tip.block.hash;
-            *capacity = Capacity::new(state, &self.operator_id, self.context.sealing.get_rate_limit());
+            *capacity = Capacity::new(state, &self.operator_id, self.holder.query(|holder, _| holder.get_rate_limit()));
             reservations.release_settled_deals(state.height(), |deal| state.check_deal(deal).is_err());
         }
         let price = state.check_deal(deal).map_err(convert_deal_error)?;
         let balance = state.get_account(&deal.account_id).map_or(0, |account| account.balance);
-        let capacity = Capacity { free_disk_bytes: self.context.sealing.get_free_disk_bytes(), ..*capacity };
+        let capacity = Capacity { free_disk_bytes: self.holder.get_free_disk_bytes(), ..*capacity };
         let capacity = if is_entry_holder { capacity.reduce_for_entry_holder() } else { capacity };
         let deal_id = reservations.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)?;
         Ok(Reservation { admission: self.clone(), deal_id })

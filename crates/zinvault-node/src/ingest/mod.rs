@@ -28,6 +28,7 @@ use self::admission::Admission;
 use self::range_transfer::RangeActivity;
 use self::volume_selection::VolumeSelector;
 use crate::NodeContext;
+use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
 
 /// The memory for small files between the start of their request and their acknowledgement. Above it uploads get 429.
@@ -59,18 +60,20 @@ impl Ingest {
     }
 }
 
+/// Returns the upload route of a node that is not an operator.
+pub(crate) fn build_observer_router() -> Router {
+    let refuse_upload = async || WireError::new(ErrorCode::NoWritableVolume, "this node is not an operator");
+    Router::new().route(UPLOAD_PATH, post(refuse_upload))
+}
+
 /// Starts the tasks of the upload path and returns its route.
-pub(crate) fn start(context: &Arc<NodeContext>) -> Router {
-    let Some(operator_id) = context.operator_id else {
-        let refuse_upload = async || WireError::new(ErrorCode::NoWritableVolume, "this node is not an operator");
-        return Router::new().route(UPLOAD_PATH, post(refuse_upload));
-    };
+pub(crate) fn start(context: &Arc<NodeContext>, operator_id: OperatorId, holder: Arc<HolderHandle>) -> Router {
     let (small_uploads, small_upload_receiver) = mpsc::channel(MAX_BUFFERED_BYTES / REQUEST_OVERHEAD_BYTES);
     let metrics = &context.metrics;
     let ingest = Arc::new(Ingest {
         context: context.clone(),
         operator_id,
-        admission: Arc::new(Admission::new(context.clone(), operator_id)),
+        admission: Arc::new(Admission::new(context.clone(), operator_id, holder)),
         selector: Mutex::new(VolumeSelector::new(operator_id, &context.genesis.parameters)),
         range_activity: RangeActivity::default(),
         buffer_permits: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),

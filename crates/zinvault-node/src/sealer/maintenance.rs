@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use zinvault_consensus::ChainView;
-use zinvault_holder::retention::{CopyRetention, compute_min_staged_expiry};
+use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
 use zinvault_ledger::ids::{DealId, Height, VolumeId};
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
@@ -92,7 +92,7 @@ impl Maintenance {
         let mut proof_gaps = Vec::new();
         self.watched_volumes.retain(|&volume_id, watched| {
             let last_active_height = watched.last_active_height;
-            let retention = CopyRetention { finalized, tip, operator_id, volume_id, last_active_height };
+            let retention = ReplicaRetention { finalized, tip, operator_id, volume_id, last_active_height };
             if watched.is_waiting_to_settle && !retention.is_settled() {
                 return true;
             }
@@ -133,7 +133,7 @@ impl Maintenance {
 /// Returns whether later passes have to visit the volume again.
 fn maintain_volume(
     sealer: &Sealer,
-    retention: &CopyRetention<'_>,
+    retention: &ReplicaRetention<'_>,
     min_staged_expiry: Height,
     watched: &mut WatchedVolume,
     proof_gaps: &mut Vec<(VolumeId, u64)>,
@@ -149,7 +149,7 @@ fn maintain_volume(
     let (Some(volume), Some(replica)) = (final_volume, retention.find_final_replica()) else {
         // The ledger notices a dead holder only after a deadline, so the holders must also be reachable now.
         let mut holder_ids = final_volume.into_iter().flat_map(|volume| volume.holder_ids());
-        let should_remove = retention.may_remove_copy()
+        let should_remove = retention.may_remove_replica()
             && holder_ids.all(|id| sealer.probe_operator(retention.tip, &id))
             && !sealer.active_heights.lock().contains_key(&volume_id);
         if should_remove {
@@ -196,7 +196,7 @@ fn release_staged_files(context: &NodeContext, final_version: &StoredVersion, wa
 }
 
 /// Discards the windows of a refresh job that ended unfinished, and returns whether any remain.
-fn retain_refresh_copy(sealer: &Sealer, retention: &CopyRetention<'_>, stored: &StoredVolume) -> StoreResult<bool> {
+fn retain_refresh_copy(sealer: &Sealer, retention: &ReplicaRetention<'_>, stored: &StoredVolume) -> StoreResult<bool> {
     let has_job = [retention.finalized, retention.tip].iter().any(|state| {
         let job = state.get_operator(&sealer.operator_id).and_then(|operator| operator.refresh);
         job.is_some_and(|job| job.volume_id == retention.volume_id)

@@ -6,25 +6,10 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
+use zinvault_holder::sealing::WorkClass;
 
 /// Gives a sealing thread a third of a normal thread's CPU share, so that a flood of requests cannot starve it.
 const NICENESS_INCREMENT: i32 = 5;
-
-/// A queue of the pool.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum WorkClass {
-    /// Uploads whose seal records are due in the next block.
-    Upload,
-    /// Uploads with a bulk file, and the missed windows of a refresh.
-    Bulk,
-    Repair,
-}
-
-/// The order in which busy queues are served. Uploads keep half of the pool during a repair.
-const SERVICE_CYCLE: [WorkClass; 10] = {
-    use WorkClass::{Bulk, Repair, Upload};
-    [Upload, Repair, Upload, Repair, Upload, Repair, Upload, Repair, Upload, Bulk]
-};
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -38,9 +23,9 @@ struct Queues {
 
 impl Queues {
     fn pop_work(&mut self) -> Option<Work> {
-        (0..SERVICE_CYCLE.len()).find_map(|_| {
-            self.cycle_index = (self.cycle_index + 1) % SERVICE_CYCLE.len();
-            self.by_class[SERVICE_CYCLE[self.cycle_index] as usize].pop_front()
+        (0..WorkClass::SERVICE_CYCLE.len()).find_map(|_| {
+            self.cycle_index = (self.cycle_index + 1) % WorkClass::SERVICE_CYCLE.len();
+            self.by_class[WorkClass::SERVICE_CYCLE[self.cycle_index] as usize].pop_front()
         })
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use zinvault_consensus::{ChainView, LocalTicket};
+use zinvault_holder::sealing::WorkClass;
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::VolumeId;
@@ -14,7 +15,6 @@ use zinvault_seal::{ChunkRun, Hash, SealedChunk, seal_runs};
 use zinvault_store::replica::{SealedChunks, StoredVersion, split_positions};
 
 use super::Sealer;
-use super::pool::WorkClass;
 use crate::run_blocking;
 
 /// Seals the tip's refresh window, submits its best ticket and writes the window beside the old copy.
@@ -44,7 +44,7 @@ pub(super) fn seal_window(sealer: &Sealer, view: &ChainView) -> anyhow::Result<(
     sealer.context.chain.submit_ticket(ticket);
 
     // A window that is not written now counts as missed, and is sealed when the job ends.
-    if sealer.context.sealing.get_free_disk_bytes() > 0
+    if sealer.holder.get_free_disk_bytes() > 0
         && let Err(error) = sealer.context.replicas.write_refresh_window(volume_id, positions.start, salt, &chunks)
     {
         tracing::warn!(%error, volume_id, "cannot write a refresh window");
@@ -53,7 +53,7 @@ pub(super) fn seal_window(sealer: &Sealer, view: &ChainView) -> anyhow::Result<(
 }
 
 /// Seals the missed windows of the refresh of `recorded` under `salt`, and returns the durable new copy.
-pub(super) async fn finish_copy(
+pub(super) async fn finish_refresh(
     sealer: Arc<Sealer>,
     volume_id: VolumeId,
     recorded: ReplicaVersion,
@@ -67,7 +67,7 @@ pub(super) async fn finish_copy(
         let source = stored.find_version(&recorded).context("the recorded version is not stored")?.clone();
         for gap in stored.list_missing_refresh_ranges(source.chunk_count()) {
             for positions in split_positions(gap, SEGMENT_CHUNK_COUNT) {
-                anyhow::ensure!(sealer.context.sealing.get_free_disk_bytes() > 0, "the disk is full");
+                anyhow::ensure!(sealer.holder.get_free_disk_bytes() > 0, "the disk is full");
                 let (worker, source) = (sealer.clone(), source.clone());
                 let seal_gap = move || -> anyhow::Result<()> {
                     let chunks = reseal_positions(&worker, &source, positions.clone(), salt)?.chunks;

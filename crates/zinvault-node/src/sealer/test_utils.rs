@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use zinvault_consensus::{ChainBlock, ChainPoint, ChainView};
-use zinvault_holder::sealing::plan_copy_tasks;
+use zinvault_holder::sealing::plan_sealing_tasks;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
@@ -17,9 +17,10 @@ use zinvault_seal::Hash;
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 
 use super::Sealer;
-use super::copy_job::{CopyJob, Progress};
+use super::sealing_job::{Progress, SealingJob};
 use crate::Node;
 use crate::config::NodeConfig;
+use crate::holder_driver::create_holder;
 use crate::node::build_network_config;
 use crate::transfer::serve_volumes;
 
@@ -52,7 +53,7 @@ impl SealerFixture {
         std::fs::write(directory.path().join("genesis.json"), chain.genesis.to_json()).unwrap();
         crate::keys::generate_node_key(&directory.path().join("node.key")).unwrap();
         let node = Node::start(NodeConfig::read_file(&directory.path().join("node.toml")).unwrap()).unwrap();
-        let sealer = Sealer::new(node.context(), operator_id).unwrap();
+        let sealer = Sealer::new(node.context(), operator_id, create_holder(node.context(), operator_id)).unwrap();
         Self { chain, volume_id, sealer, _resources: (node, listener, directory) }
     }
 
@@ -103,14 +104,14 @@ impl SealerFixture {
 
     /// Runs the job that `view` assigns, and returns the durable version.
     pub async fn seal_volume(&self, view: Arc<ChainView>) -> Arc<StoredVersion> {
-        let (progress, result) = self.run_copy_job(view).await;
+        let (progress, result) = self.run_sealing_job(view).await;
         result.unwrap();
         progress.unwrap().version
     }
 
     /// Runs the job that `view` assigns, and returns its last report with its result.
-    pub(super) async fn run_copy_job(&self, view: Arc<ChainView>) -> (Option<Progress>, anyhow::Result<u64>) {
-        let task = plan_copy_tasks(&view.tip.state, &self.sealer.operator_id).remove(0);
+    pub(super) async fn run_sealing_job(&self, view: Arc<ChainView>) -> (Option<Progress>, anyhow::Result<u64>) {
+        let task = plan_sealing_tasks(&view.tip.state, &self.sealer.operator_id).remove(0);
         let (progress_sender, mut progress_receiver) = mpsc::channel(1);
         let (sealer, cancellation) = (self.sealer.clone(), Default::default());
         let receive_last_report = async {
@@ -120,7 +121,7 @@ impl SealerFixture {
             }
             last_report
         };
-        let job = CopyJob { sealer, view, task, is_retry: false, cancellation, progress_sender };
+        let job = SealingJob { sealer, view, task, is_retry: false, cancellation, progress_sender };
         tokio::join!(receive_last_report, job.run())
     }
 }

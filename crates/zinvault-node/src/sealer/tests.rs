@@ -5,8 +5,8 @@ use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_seal::Hash;
 use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH};
 
-use super::copy_job::Progress;
 use super::plaintext::restore_orphaned_files;
+use super::sealing_job::Progress;
 use super::test_utils::SealerFixture;
 use super::*;
 
@@ -23,7 +23,7 @@ impl SealerFixture {
     /// Runs the job for a child of the tip that records `uploads`. Returns its last report and the chunks it sealed.
     async fn seal_fork(&self, uploads: &[&VerifiedBatch], challenge: Hash) -> (Progress, anyhow::Result<u64>) {
         let previous_bytes = self.sealer.sealed_bytes.get();
-        let (progress, result) = self.run_copy_job(self.build_view(uploads, challenge)).await;
+        let (progress, result) = self.run_sealing_job(self.build_view(uploads, challenge)).await;
         let progress = progress.unwrap();
         self.assert_provable(&progress, challenge);
         (progress, result.map(|_| (self.sealer.sealed_bytes.get() - previous_bytes) / 1024))

@@ -10,7 +10,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::replica::VersionWriter;
 
 use super::Sealer;
-use super::copy_plan::{PlannedSegment, SegmentSource};
+use super::sealing_plan::{PlannedSegment, SegmentSource};
 
 /// A unit ends once it has this many chunks. Fewer would leave more lanes empty; more would use fewer cores.
 const MIN_UNIT_CHUNK_COUNT: u64 = 512;

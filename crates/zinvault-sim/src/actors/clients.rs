@@ -8,17 +8,17 @@ use rand::seq::IteratorRandom;
 use rand_distr::{Distribution, Exp1, LogNormal, Zipf};
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::crypto::{PublicKey, Signature};
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, Height, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::outcome::Outcome;
-use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal, KeyedSignature};
+use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::derive_account_keyring;
 
 use crate::report::Property;
 use crate::simulation::Actor;
-use crate::world::{NodeIndex, World, trust_batch};
+use crate::world::{NodeIndex, World, make_signer, trust_batch};
 
 /// The uploads that arrive in one tick go to one volume, in one batch.
 const TICK_MS: u64 = 250;
@@ -124,10 +124,6 @@ fn draw_uploads(world: &mut World, load: &Load) -> Vec<Upload> {
 
 fn draw_client_delay_ms(world: &mut World) -> u64 {
     world.random.random_range(world.config.link_delay_ms.clone())
-}
-
-pub(super) fn make_signer(key: PublicKey) -> KeyedSignature {
-    KeyedSignature { key, signature: Signature::ZERO }
 }
 
 /// Returns whether all of `holders` are synced and the first can reach the others.

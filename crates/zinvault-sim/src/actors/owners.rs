@@ -7,10 +7,9 @@ use zinvault_ledger::records::{AccountAction, AccountRecord, ProvenKeys, Signed}
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{build_profile, derive_account_keyring, derive_owner_keyring};
 
-use super::clients::make_signer;
 use crate::report::Property;
 use crate::simulation::Actor;
-use crate::world::{Node, NodeIndex, World, trust_batch};
+use crate::world::{Node, NodeIndex, World, make_signer, trust_batch};
 
 /// The block intervals after which an owner sends a record that is not final again.
 const RETRY_INTERVAL_COUNT: u64 = 3;

@@ -15,8 +15,8 @@ use zinvault_ledger::transition::{BlockTemplate, build_block};
 use zinvault_ledger::voters::{VoterSet, sum_weights};
 use zinvault_seal::Hash;
 
-use crate::actors::commit_to_ticket;
 use crate::simulation::Actor;
+use crate::world::commit_to_ticket;
 use crate::world::{NodeIndex, World, trust_batch};
 
 /// The operators on nodes `0..member_count`, and the identities that they register.

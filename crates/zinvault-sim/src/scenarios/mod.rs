@@ -129,7 +129,7 @@ fn build_light_load(duration_ms: u64) -> Load {
 }
 
 fn start_under_load(config: WorldConfig, load: &Load) -> Simulation {
-    let mut simulation = Simulation::new(config);
+    let mut simulation = Simulation::new(WorldConfig { uploads_per_deal: load.uploads_per_deal, ..config });
     let clients = Clients::new(&mut simulation.world, load);
     simulation.add_actor(clients);
     simulation

@@ -12,7 +12,7 @@ use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, Sig
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
-use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::records::{KeyedSignature, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{pad_batch, trust_audit_answer};
 use zinvault_ledger::voters::VoterSet;
@@ -24,6 +24,11 @@ pub fn make_vote_signature(key: &PublicKey, digest: &SigningDigest) -> Signature
     signature.0[..32].copy_from_slice(&key.0);
     signature.0[32..].copy_from_slice(&digest.as_hash().0);
     signature
+}
+
+/// Builds the stand-in for the signature of a record, which is never verified.
+pub fn make_signer(key: PublicKey) -> KeyedSignature {
+    KeyedSignature { key, signature: Signature::ZERO }
 }
 
 /// Accepts `batch` without its signatures, and an audit answer without its chunk proofs.

@@ -71,10 +71,10 @@ impl Content {
         &self.files[file_id].digest
     }
 
-    /// Records the deals of `block`, unless it has been recorded before.
-    pub fn record_block(&mut self, block: &ChainBlock) {
+    /// Records the deals of `block`, and returns whether the block is new.
+    pub fn record_block(&mut self, block: &ChainBlock) -> bool {
         if !self.recorded_blocks.insert(block.hash) {
-            return;
+            return false;
         }
         for AppendedDeals { volume_id, first_deal_index, entries, .. } in &block.applied.appended {
             let appends = block.state().get_volume(*volume_id).into_iter().flat_map(|volume| &volume.appends);
@@ -84,6 +84,7 @@ impl Content {
                 self.record_append(append.previous_accumulator.clone(), &entries[start as usize..end as usize]);
             }
         }
+        true
     }
 
     fn record_append(&mut self, mut accumulator: Accumulator, entries: &[DealEntry]) {

@@ -1,9 +1,11 @@
 //! A node's disk, which loses writes that were not synced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use zinvault_consensus::{MemoryStore, StoreWrite};
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::Hash;
 
 /// The files of a holder. They are synced before the holder acts on them, so only the loss of the disk removes them.
@@ -13,6 +15,17 @@ pub struct HolderFiles {
     pub staged_deals: BTreeSet<u32>,
     /// The deal root of each volume prefix that the holder has sealed in full.
     pub sealed_prefixes: BTreeSet<Hash>,
+    /// The root of each version that the holder has sealed.
+    pub replica_roots: BTreeSet<Hash>,
+    /// The last version of each replica, with the salt of its newest chunks.
+    pub(super) latest_versions: BTreeMap<VolumeId, (ReplicaVersion, Hash)>,
+}
+
+impl HolderFiles {
+    /// Returns whether the holder can prove the chunks of `version`.
+    pub fn has_version(&self, version: &ReplicaVersion) -> bool {
+        self.replica_roots.contains(&version.replica_root)
+    }
 }
 
 /// A data directory. A clone is a backup, and the default is an empty disk.

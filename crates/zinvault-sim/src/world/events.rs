@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use zinvault_consensus::Message;
 
 use super::NodeIndex;
+use super::holder::HolderInput;
 
 /// The events that may share one millisecond. More mean that some timer fires without end.
 const MAX_SIMULTANEOUS_EVENT_COUNT: u64 = 1_000_000;
@@ -30,6 +31,7 @@ pub(super) enum Event {
     Direct { sender: NodeIndex, receiver: NodeIndex, message: Box<Message> },
     Gossip { sender: NodeIndex, receiver: NodeIndex, gossip: Arc<Gossip> },
     EngineTimeout { index: NodeIndex },
+    Holder { index: NodeIndex, process_id: u64, input: HolderInput },
     OverlayUpdate,
     BulkTick,
     Actor(ActorTimer),

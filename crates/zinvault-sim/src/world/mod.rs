@@ -5,6 +5,7 @@ mod bulk;
 mod content;
 mod disk;
 mod events;
+mod holder;
 mod network;
 mod node;
 mod transport;
@@ -20,12 +21,14 @@ use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{build_genesis, build_state_with_full_volumes};
 
-pub use self::backend::{SimBackend, make_vote_signature, trust_batch};
+pub use self::backend::{SimBackend, make_signer, make_vote_signature, trust_batch};
 use self::bulk::BulkGossip;
 pub use self::content::{AppendRecord, Content};
 pub use self::disk::{Disk, HolderFiles};
 pub(crate) use self::events::ActorTimer;
 use self::events::{Event, EventQueue};
+use self::holder::TicketCache;
+pub(crate) use self::holder::commit_to_ticket;
 pub use self::network::Network;
 pub use self::node::Node;
 use crate::config::{Detail, WorldConfig};
@@ -54,6 +57,7 @@ pub struct World {
     genesis: Arc<Genesis>,
     genesis_state: State,
     events: EventQueue,
+    tickets: TicketCache,
     peer_indices: BTreeMap<PeerId, NodeIndex>,
     operator_indices: BTreeMap<OperatorId, NodeIndex>,
     /// The nodes whose engines have had an input since they were last polled.
@@ -87,6 +91,7 @@ impl World {
             genesis: Arc::new(genesis),
             genesis_state,
             events: EventQueue::default(),
+            tickets: TicketCache::default(),
             peer_indices: nodes.iter().map(|node| node.peer_id).zip(0..).collect(),
             operator_indices: nodes.iter().map_while(|node| node.operator_id).zip(0..).collect(),
             active_nodes: BTreeSet::new(),
@@ -98,8 +103,9 @@ impl World {
             config,
         };
         for volume in world.genesis_state.list_volumes().filter(|volume| volume.saved_prefix.chunk_count > 0) {
-            for holder_id in volume.holder_ids() {
-                let files = &mut world.nodes[world.operator_indices[&holder_id]].disk.files;
+            for replica in &volume.replicas {
+                let files = &mut world.nodes[world.operator_indices[&replica.operator_id]].disk.files;
+                files.replica_roots.insert(replica.version.replica_root);
                 files.sealed_prefixes.insert(volume.saved_prefix.deal_root);
             }
         }
@@ -162,6 +168,7 @@ impl World {
 
     pub(crate) fn set_final_block(&mut self, block: &ChainBlock) {
         self.final_state = block.state().clone();
+        self.tickets.prune_below(block.header().height);
         self.backend.prune_below(block.header().height.saturating_sub(MEMOIZED_BLOCK_COUNT));
     }
 
@@ -170,6 +177,7 @@ impl World {
         let event = self.events.pop_until(end_ms)?;
         if let Event::Direct { receiver: index, .. }
         | Event::Gossip { receiver: index, .. }
+        | Event::Holder { index, .. }
         | Event::EngineTimeout { index } = event
             && let Some(deferred_events) = self.nodes[index].process.as_mut().and_then(|it| it.deferred_events.as_mut())
         {
@@ -183,6 +191,7 @@ impl World {
             }
             Event::Gossip { sender, receiver, gossip } => self.receive_gossip(sender, receiver, &gossip),
             Event::EngineTimeout { index } => self.fire_timeout(index),
+            Event::Holder { index, process_id, input } => self.handle_holder_input(index, process_id, input),
             Event::OverlayUpdate => self.update_overlay(),
             Event::BulkTick => {
                 if let Some(bulk_gossip) = &mut self.bulk_gossip {
@@ -233,7 +242,10 @@ impl World {
             self.events.schedule(delay_ms, Event::EngineTimeout { index });
         }
         let view = process.engine.poll_view()?;
-        Some((process.view.replace(view.clone()), view))
+        let previous = process.view.replace(view.clone());
+        view.recent_blocks.iter().rev().all(|block| self.content.record_block(block));
+        self.give_view_to_holder(index, &view);
+        Some((previous, view))
     }
 
     /// Performs an action as node `index`.

@@ -1,15 +1,17 @@
 //! One simulated node, and the faults that act on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_consensus::{ChainView, Engine, EngineConfig, Message, PeerId, SigningMark};
 use zinvault_ledger::crypto::Keyring;
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::light::TrustedVoters;
-use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, derive_operator_keyring};
+use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, build_profile, derive_operator_keyring};
 
 use super::disk::Disk;
 use super::events::Event;
+use super::holder::HolderProcess;
 use super::{NodeIndex, SimBackend, World};
 use crate::report::Property;
 
@@ -17,6 +19,8 @@ use crate::report::Property;
 pub(super) struct Process {
     pub engine: Engine<SimBackend>,
     pub view: Option<Arc<ChainView>>,
+    /// `None` on an observer, and before the first view.
+    pub holder: Option<HolderProcess>,
     /// The peers that the engine has been told are connected.
     pub connected_peers: Vec<NodeIndex>,
     /// The time of the one timeout event that is not obsolete.
@@ -44,6 +48,10 @@ pub struct Node {
     pub mark: Option<SigningMark>,
     /// The `chain.checkpoint` setting for the next start.
     pub checkpoint: Option<TrustedVoters>,
+    /// The bytes a second that the machine seals, whatever its operator declares.
+    pub sealing_rate: u64,
+    /// The repairs that fetch from this node, by fetching node and volume, each with the time at which it lapses.
+    pub(super) served_fetches: BTreeMap<(NodeIndex, VolumeId), u64>,
     clock_offset_ms: i64,
     pub(super) process: Option<Process>,
 }
@@ -61,6 +69,8 @@ impl Node {
             disk: Disk::default(),
             mark: Some(SigningMark::default()),
             checkpoint: None,
+            sealing_rate: build_profile(index).sealing_rate,
+            served_fetches: BTreeMap::new(),
             clock_offset_ms: 0,
             process: None,
         }
@@ -69,6 +79,11 @@ impl Node {
     /// Returns the node's monotonic clock at the virtual time `now_ms`.
     pub fn read_clock_ms(&self, now_ms: u64) -> u64 {
         GENESIS_TIMESTAMP_MS + now_ms
+    }
+
+    /// Returns the node's Unix clock at the virtual time `now_ms`.
+    pub fn read_unix_ms(&self, now_ms: u64) -> u64 {
+        self.read_clock_ms(now_ms).saturating_add_signed(self.clock_offset_ms)
     }
 
     /// Returns whether the process exists and is not paused.
@@ -126,6 +141,7 @@ impl World {
         Some(Process {
             engine,
             view: None,
+            holder: None,
             connected_peers: Vec::new(),
             timeout_ms: None,
             deferred_events: None,

@@ -1,7 +1,8 @@
-//! Runs one [`CopyTask`] as a pipeline: read or fetch, seal on the pool, append, and commit at intervals.
+//! Runs one [`SealingTask`] as a pipeline: read or fetch, seal on the pool, append, and commit at intervals.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::Either;
@@ -11,8 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zinvault_consensus::ChainView;
-use zinvault_holder::admission::get_bulk_threshold;
-use zinvault_holder::sealing::{CopyKind, CopyTask};
+use zinvault_holder::sealing::{SealingTask, TaskKind, UploadTicket, WorkClass, get_commit_interval_ms};
 use zinvault_ledger::ids::CHUNK_BYTES;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::Hash;
@@ -20,40 +20,29 @@ use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, VersionWriter};
 
 use super::Sealer;
-use super::copy_plan::{Base, CopyPlan, PlannedSegment, SegmentSource, plan_copy};
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
-use super::pool::WorkClass;
+use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
 use crate::transfer::{SegmentRange, SegmentStream, VolumeSource};
 
-/// A long job commits this often in each sealing window, so that every block can record recent progress.
-const COMMITS_PER_WINDOW: u32 = 2;
 /// The units of about 1 MiB that a job has outstanding for each thread. They keep the pool busy during a commit.
 const UNITS_PER_THREAD: usize = 3;
 
-/// The lowest leaf hash among the tickets that a version contains.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct UploadTicket {
-    pub challenge: Hash,
-    pub leaf: Hash,
-    pub position: u64,
-}
-
 /// A durable version that a job has produced.
 #[derive(Clone)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pub version: Arc<StoredVersion>,
     pub ticket: Option<UploadTicket>,
 }
 
-pub(super) struct CopyJob {
+pub(super) struct SealingJob {
     pub sealer: Arc<Sealer>,
     /// The tip whose state gave the task, and whose challenge is the salt.
     pub view: Arc<ChainView>,
-    pub task: CopyTask,
+    pub task: SealingTask,
     /// Set for every second attempt after a failure. It avoids stored chunks of other forks, and asks more peers.
     pub is_retry: bool,
     /// Makes the job commit what it has and return.
@@ -61,7 +50,7 @@ pub(super) struct CopyJob {
     pub progress_sender: mpsc::Sender<Progress>,
 }
 
-impl CopyJob {
+impl SealingJob {
     /// Runs the job, and returns the bytes that it sealed for the next block's deadline.
     pub async fn run(self) -> anyhow::Result<u64> {
         let volume = self.view.tip.state.get_volume(self.task.volume_id).context("the volume is not on the ledger")?;
@@ -69,28 +58,24 @@ impl CopyJob {
         let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, &source)).await else {
             return Ok(0);
         };
-        let CopyPlan { base, segments } = plan?;
-        let bulk_threshold = get_bulk_threshold(self.sealer.parameters());
-        let class = if segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers)) {
-            WorkClass::Repair
-        } else if segments.iter().any(|segment| segment.entry.size > bulk_threshold) {
-            WorkClass::Bulk
-        } else {
-            WorkClass::Upload
-        };
+        let SealingPlan { base, segments } = plan?;
+        let needs_peers = segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers));
+        let max_file_bytes = segments.iter().map(|segment| segment.entry.size).max().unwrap_or(0);
+        let class = WorkClass::select(self.view.tip.state.parameters(), needs_peers, max_file_bytes);
+        let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, class));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();
-        self.write_units(base, &segments, self.seal_units(&source, &segments, class).boxed()).await?;
+        self.write_units(base, &segments, commit_interval, self.seal_units(&source, &segments, class).boxed()).await?;
         Ok(if class == WorkClass::Upload { missing_bytes } else { 0 })
     }
 
-    async fn build_plan(&self, volume: &Volume, source: &VolumeSource) -> anyhow::Result<CopyPlan> {
+    async fn build_plan(&self, volume: &Volume, source: &VolumeSource) -> anyhow::Result<SealingPlan> {
         let (context, volume_id) = (self.sealer.context.clone(), volume.id);
         let stored = run_blocking(move || context.replicas.get_volume(volume_id)).await?;
         let versions = stored.map(|stored| stored.versions().to_vec()).unwrap_or_default();
         let context = self.sealer.context.clone();
         let copy_proofs = async {
-            if versions.is_empty() && self.task.kind != CopyKind::Upload {
+            if versions.is_empty() && self.task.kind != TaskKind::Upload {
                 copy_saved_proofs(&self.sealer, &self.view, volume_id, 1).await;
             }
         };
@@ -98,7 +83,7 @@ impl CopyJob {
             tokio::join!(load_entries(&context, &self.view, volume, &self.task.target, &versions, source), copy_proofs);
         let (entries, task, challenge, allows_reuse) =
             (entries?, self.task.clone(), self.view.challenge, !self.is_retry);
-        Ok(run_blocking(move || plan_copy(&context, &task, challenge, &versions, &entries, allows_reuse)).await)
+        Ok(run_blocking(move || plan_segments(&context, &task, challenge, &versions, &entries, allows_reuse)).await)
     }
 
     /// Yields the sealed units in order. An error follows all units that precede its cause.
@@ -133,6 +118,7 @@ impl CopyJob {
         &self,
         mut base: Base,
         plan: &Arc<[PlannedSegment]>,
+        commit_interval: Duration,
         mut units: BoxStream<'_, anyhow::Result<SealedUnit>>,
     ) -> anyhow::Result<()> {
         let tickets = &self.task.ticket_positions;
@@ -140,7 +126,7 @@ impl CopyJob {
         let mut written_count = 0;
         let mut outcome = None;
         while outcome.is_none() {
-            let commit_time = Instant::now() + self.sealer.get_sealing_window() / COMMITS_PER_WINDOW;
+            let commit_time = Instant::now() + commit_interval;
             let mut writer = self.begin_version(&base).await?;
             while outcome.is_none() {
                 let next_unit = tokio::select! {

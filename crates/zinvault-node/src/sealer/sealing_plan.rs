@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinvault_holder::sealing::CopyTask;
+use zinvault_holder::sealing::SealingTask;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::DealId;
 use zinvault_seal::Hash;
@@ -114,21 +114,21 @@ pub(super) struct Base {
     pub chunk_count: u64,
 }
 
-pub(super) struct CopyPlan {
+pub(super) struct SealingPlan {
     pub base: Base,
     /// Everything after the base, in order.
     pub segments: Vec<PlannedSegment>,
 }
 
 /// Plans `task` under the salt `challenge`. Without `allows_reuse`, other forks' versions are not read.
-pub(super) fn plan_copy(
+pub(super) fn plan_segments(
     context: &NodeContext,
-    task: &CopyTask,
+    task: &SealingTask,
     challenge: Hash,
     versions: &[Arc<StoredVersion>],
     entries: &VolumeEntries,
     allows_reuse: bool,
-) -> CopyPlan {
+) -> SealingPlan {
     let tickets = &task.ticket_positions;
     let bases = versions.iter().filter_map(|version| measure_base(version, entries, tickets, challenge));
     let base = bases.max_by_key(|base| base.chunk_count).unwrap_or_default();
@@ -163,7 +163,7 @@ pub(super) fn plan_copy(
             segments.push(segment);
         }
     }
-    CopyPlan { base, segments }
+    SealingPlan { base, segments }
 }
 
 /// Measures how much of `version` the target can keep. Tickets that were sealed under another salt end that part.

@@ -1,8 +1,8 @@
 //! Checks the sealing, interim and retention plans against a real ledger.
 
 use zinvault_holder::interim::{list_candidates, plan_interim_tasks};
-use zinvault_holder::retention::{CopyRetention, compute_min_staged_expiry};
-use zinvault_holder::sealing::{CopyKind, RateEstimator, build_seal_record, plan_copy_tasks};
+use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
+use zinvault_holder::sealing::{RateEstimator, TaskKind, build_seal_record, plan_sealing_tasks};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
@@ -27,8 +27,8 @@ fn record_upload() -> (TestChain, VolumeId, [OperatorId; 3]) {
 fn an_upload_becomes_a_task_whose_partial_record_the_ledger_accepts() {
     let (chain, volume_id, [holder_id, ..]) = record_upload();
     let volume = chain.state.get_volume(volume_id).unwrap();
-    let [task] = &plan_copy_tasks(&chain.state, &holder_id)[..] else { panic!("expected one task") };
-    assert_eq!((task.kind, task.target), (CopyKind::Upload, volume.prefix));
+    let [task] = &plan_sealing_tasks(&chain.state, &holder_id)[..] else { panic!("expected one task") };
+    assert_eq!((task.kind, task.target), (TaskKind::Upload, volume.prefix));
     assert_eq!(task.ticket_positions, 0..FILE_CHUNK_COUNT);
 
     let root = Hash([1; 32]);
@@ -41,13 +41,13 @@ fn an_upload_becomes_a_task_whose_partial_record_the_ledger_accepts() {
 #[test]
 fn plaintext_is_kept_until_the_own_seal_is_recorded() {
     let (mut chain, _, [holder_id, ..]) = record_upload();
-    let deal_height = chain.state.height();
+    let (deal_height, deal_tick) = (chain.state.height(), chain.state.tick());
     chain.offline_ids.insert(holder_id);
     chain.run_until(|state| state.height() == deal_height + 5);
-    assert_eq!(compute_min_staged_expiry(&chain.state, &holder_id), deal_height);
+    assert_eq!(compute_min_staged_expiry(&chain.state, &holder_id), deal_tick);
     chain.offline_ids.clear();
     chain.run_block(Vec::new());
-    assert_eq!(compute_min_staged_expiry(&chain.state, &holder_id), chain.state.height() + 1);
+    assert_eq!(compute_min_staged_expiry(&chain.state, &holder_id), chain.state.tick());
 }
 
 #[test]
@@ -60,15 +60,15 @@ fn a_lost_copy_is_repaired_and_kept_until_its_replacement_is_final() {
     chain.produce_block(vec![
         chain.sign_operator_action(holder_id, OperatorAction::ReportLoss { volume_id, replica_root }),
     ]);
-    assert_eq!(plan_copy_tasks(&chain.state, &holder_id)[0].kind, CopyKind::Repair { priority: 2 });
+    assert_eq!(plan_sealing_tasks(&chain.state, &holder_id)[0].kind, TaskKind::Repair { priority: 2 });
     chain.run_until(|state| state.get_volume(volume_id).unwrap().find_replica(&holder_id).is_none());
 
     let (tip, operator_id) = (&chain.state, &holder_id);
-    let retention = CopyRetention { finalized: &saved_state, tip, operator_id, volume_id, last_active_height: 0 };
-    let recently_active = CopyRetention { last_active_height: saved_state.height(), ..retention };
-    assert!(!retention.may_remove_copy());
-    assert!(CopyRetention { finalized: tip, ..retention }.may_remove_copy());
-    assert!(!CopyRetention { finalized: tip, ..recently_active }.may_remove_copy());
+    let retention = ReplicaRetention { finalized: &saved_state, tip, operator_id, volume_id, last_active_height: 0 };
+    let recently_active = ReplicaRetention { last_active_height: saved_state.height(), ..retention };
+    assert!(!retention.may_remove_replica());
+    assert!(ReplicaRetention { finalized: tip, ..retention }.may_remove_replica());
+    assert!(!ReplicaRetention { finalized: tip, ..recently_active }.may_remove_replica());
 
     let other_root = Hash([1; 32]);
     assert!(retention.must_keep_version(&replica_root, FILE_CHUNK_COUNT));

@@ -1,7 +1,7 @@
 //! What an operator has to seal at a tip, and the seal records that it may sign there.
 //!
-//! Uploads, repairs, the draining of a leaving operator and the rebuilding of a lost copy are all the same task:
-//! extend the own copy of a volume to the volume's length. Tasks are read from the state at every tip, so no reorg can
+//! Uploads, repairs, the draining of a leaving operator and the rebuilding of a lost replica are all the same task:
+//! extend the own replica of a volume to the volume's length. Tasks are read from the state at every tip, so no reorg can
 //! drop one.
 
 use std::ops::Range;
@@ -15,61 +15,72 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::Hash;
 
-/// The most repairs that an operator runs at one time. More would delay the most urgent ones.
-pub const MAX_CONCURRENT_REPAIRS: usize = 4;
+use crate::interim;
 
-/// Why a copy has to grow. The order is that of urgency.
+/// If half of all operators were unreachable, these many candidates include an interim holder for 255 of 256 volumes.
+const MAX_INTERIM_SOURCES: usize = 8;
+
+/// Why a replica has to grow. The order is that of urgency.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CopyKind {
+pub enum TaskKind {
     /// The operator has acknowledged the missing files.
     Upload,
     /// The missing files come from other holders. See [`Volume::get_repair_priority`].
     Repair { priority: u8 },
 }
 
-/// Extends the operator's copy of one volume.
+/// Extends the operator's replica of one volume.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct CopyTask {
+pub struct SealingTask {
     pub volume_id: VolumeId,
-    pub kind: CopyKind,
-    /// The content of the finished copy.
+    pub kind: TaskKind,
+    /// The content of the finished replica.
     pub target: VolumePrefix,
     /// The positions that are tickets if they are sealed under the tip's challenge. They start at a file boundary.
     pub ticket_positions: Range<u64>,
 }
 
 /// Lists the tasks that `state` assigns to the operator, the most urgent first.
-pub fn plan_copy_tasks(state: &State, operator_id: &OperatorId) -> Vec<CopyTask> {
+pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<SealingTask> {
     let ticket_ranges = state.list_ticket_ranges(operator_id);
     let build_task = |volume: &Volume| {
         let replica = volume.find_replica(operator_id)?;
         let is_upload = replica.is_holder() && replica.version.sealed_chunk_count >= volume.saved_prefix.chunk_count;
         let tickets =
             ticket_ranges.iter().find(|range| (range.kind, range.volume_id) == (TicketKind::Upload, volume.id));
-        Some(CopyTask {
+        Some(SealingTask {
             volume_id: volume.id,
             kind: if is_upload {
-                CopyKind::Upload
+                TaskKind::Upload
             } else {
-                CopyKind::Repair { priority: volume.get_repair_priority() }
+                TaskKind::Repair { priority: volume.get_repair_priority() }
             },
             target: volume.prefix,
             ticket_positions: tickets.map_or(0..0, |range| range.positions.clone()),
         })
     };
-    let mut tasks: Vec<CopyTask> = state.list_unsealed_volumes(operator_id).filter_map(build_task).collect();
+    let mut tasks: Vec<SealingTask> = state.list_unsealed_volumes(operator_id).filter_map(build_task).collect();
     // A repair's deadline allows only for the backlog assigned before it, so any other order would miss deadlines.
     let find_deadline_ms = |volume_id| state.get_volume(volume_id)?.find_replica(operator_id)?.seal_deadline_ms;
     tasks.sort_by_cached_key(|task| {
-        (task.kind, find_deadline_ms(task.volume_id).filter(|_| task.kind != CopyKind::Upload))
+        (task.kind, find_deadline_ms(task.volume_id).filter(|_| task.kind != TaskKind::Upload))
     });
     tasks
 }
 
-/// Builds the record that states a durable copy with `replica_root` over `sealed_chunk_count` chunks.
+/// Lists the operators that may have `volume`: its holders and replacements, and optionally its interim candidates.
+pub fn list_sources(state: &State, volume: &Volume, includes_interim_copies: bool) -> Vec<OperatorId> {
+    let mut operator_ids: Vec<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
+    if includes_interim_copies {
+        operator_ids.extend(interim::list_candidates(state, volume).take(MAX_INTERIM_SOURCES));
+    }
+    operator_ids
+}
+
+/// Builds the record that states a durable replica with `replica_root` over `sealed_chunk_count` chunks.
 ///
-/// `has_deals` tells whether the copy's deal entries start with a prefix, which audits against the record require.
-/// Returns `None` if the ledger would not accept a record for that copy.
+/// `has_deals` tells whether the replica's deal entries start with a prefix, which audits against the record require.
+/// Returns `None` if the ledger would not accept a record for that replica.
 pub fn build_seal_record(
     volume: &Volume,
     operator_id: &OperatorId,
@@ -91,34 +102,4 @@ pub fn build_seal_record(
 /// Returns the time after a block's timestamp by which seal records must be signed to reach the next producer.
 pub fn get_sealing_window_ms(parameters: &Parameters) -> u64 {
     parameters.min_delay_ms.saturating_sub(parameters.delay_bound_ms).max(parameters.min_delay_ms.div_ceil(2))
-}
-
-/// Tracks the rate at which a node really seals uploads, which load on its machine may push below the declared one.
-#[derive(Debug, Clone)]
-pub struct RateEstimator {
-    window_ms: u64,
-    min_rate: u64,
-    rate_limit: u64,
-}
-
-impl RateEstimator {
-    /// Starts without a limit.
-    pub fn new(parameters: &Parameters) -> Self {
-        Self {
-            window_ms: get_sealing_window_ms(parameters),
-            min_rate: parameters.min_sealing_rate,
-            rate_limit: u64::MAX,
-        }
-    }
-
-    /// Records that one block's uploads of `sealed_bytes` took `duration_ms`, and returns the limit in bytes a second.
-    pub fn record_block(&mut self, sealed_bytes: u64, duration_ms: u64, declared_rate: u64) -> u64 {
-        let rate = self.rate_limit.min(declared_rate);
-        let measured_rate = sealed_bytes.saturating_mul(1000) / duration_ms.max(1);
-        // Sealing even a single chunk may be late after a disk stall, which says nothing about the load.
-        let is_overloaded = duration_ms > self.window_ms && sealed_bytes > self.min_rate / 1000 * self.window_ms;
-        let next_rate = if is_overloaded { rate / 2 } else { rate + rate / 16 };
-        self.rate_limit = next_rate.max(measured_rate).max(self.min_rate);
-        self.rate_limit
-    }
 }

@@ -1,0 +1,69 @@
+//! What all duties of one holder share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use zinvault_consensus::ChainView;
+use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{Signable, Signed};
+use zinvault_ledger::state::State;
+
+use crate::{Action, Signer};
+
+pub(crate) struct Context {
+    pub operator_id: OperatorId,
+    pub signer: Box<dyn Signer>,
+    /// The monotonic time of the latest input.
+    pub now_ms: u64,
+    /// The latest view, which may not be synced.
+    pub view: Arc<ChainView>,
+    /// The monotonic time that corresponds to the timestamp of the tip. Clock skew shifts it.
+    pub tip_time_ms: u64,
+    pub free_disk_bytes: u64,
+    pub actions: VecDeque<Action>,
+    /// The earliest time that [`Self::is_due`] has found in the future since the duties last began to advance.
+    pub timeout_ms: u64,
+}
+
+impl Context {
+    pub fn tip(&self) -> &State {
+        &self.view.tip.state
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        self.tip().parameters()
+    }
+
+    pub fn time_unit_ms(&self) -> u64 {
+        self.parameters().time_unit_ms()
+    }
+
+    /// Returns the monotonic time `delay_ms` from now. It is always in the future, so that no timer spins.
+    pub fn add_delay(&self, delay_ms: u64) -> u64 {
+        self.now_ms.saturating_add(delay_ms.max(1))
+    }
+
+    /// Returns whether `time_ms` has been reached. If not, the duties advance again at that time.
+    pub fn is_due(&mut self, time_ms: u64) -> bool {
+        if time_ms > self.now_ms {
+            self.timeout_ms = self.timeout_ms.min(time_ms);
+        }
+        time_ms <= self.now_ms
+    }
+
+    /// Returns the monotonic time `delay_ms` from now, at which the duties advance again.
+    pub fn schedule_after(&mut self, delay_ms: u64) -> u64 {
+        let time_ms = self.add_delay(delay_ms);
+        self.timeout_ms = self.timeout_ms.min(time_ms);
+        time_ms
+    }
+
+    pub fn push_action(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn sign_record<T: Signable>(&self, body: T) -> Signed<T> {
+        Signed { signer: self.signer.sign_digest(&body.compute_digest(self.tip().network_id())), body }
+    }
+}

@@ -1,0 +1,180 @@
+//! Routes a holder's inputs to its duties, and collects their actions.
+//!
+//! A duty is a struct with up to three kinds of methods. `handle_tip` sees each new synced tip with the operator's
+//! volumes that changed. Other `handle_*` methods take the results of its actions. `advance` runs after every group of
+//! inputs, starts what is due, and sets its timers with [`Context::is_due`], so it must be cheap if nothing is due.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use zinvault_consensus::ChainView;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::records::OperatorAction;
+
+use crate::audit::{Answers, Inventory, SpotChecks};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::sealing::Sealing;
+use crate::{Action, Event, Signer};
+
+/// The disk is reported as full below this fraction of a volume, and as free again at a whole volume.
+const FULL_THRESHOLD_DIVISOR: u64 = 8;
+
+/// The settings of one holder.
+pub struct HolderConfig {
+    pub operator_id: OperatorId,
+    pub signer: Box<dyn Signer>,
+    /// Selects the chunks of spot checks. It must be unpredictable to other operators, and new at every start.
+    pub secret_seed: [u8; 32],
+}
+
+/// One operator's storage decisions. Every `now_ms` is the time of one monotonic clock with any origin.
+///
+/// After one or more inputs, call [`Self::poll_action`] until it returns `None`, and then [`Self::poll_timeout`].
+pub struct Holder {
+    context: Context,
+    /// The last synced view whose tip the duties have handled.
+    handled_view: Option<Arc<ChainView>>,
+    has_new_input: bool,
+    sealing: Sealing,
+    spot_checks: SpotChecks,
+    answers: Answers,
+    inventory: Inventory,
+    outbox: Outbox,
+}
+
+impl Holder {
+    /// Creates a holder that has no free disk space until the first [`Event::DiskMeasured`].
+    pub fn new(now_ms: u64, config: HolderConfig, view: Arc<ChainView>) -> Self {
+        let HolderConfig { operator_id, signer, secret_seed } = config;
+        let context = Context {
+            operator_id,
+            signer,
+            now_ms,
+            view,
+            tip_time_ms: now_ms,
+            free_disk_bytes: 0,
+            actions: VecDeque::new(),
+            timeout_ms: now_ms,
+        };
+        Self {
+            handled_view: None,
+            has_new_input: true,
+            sealing: Sealing::new(&context),
+            spot_checks: SpotChecks::new(secret_seed),
+            answers: Answers::default(),
+            inventory: Inventory::default(),
+            outbox: Outbox::default(),
+            context,
+        }
+    }
+
+    /// Takes the engine's latest view. Views may be skipped. `unix_ms` only tells the age of the tip.
+    pub fn handle_view(&mut self, now_ms: u64, unix_ms: u64, view: Arc<ChainView>) {
+        self.handle_timeout(now_ms);
+        self.context.tip_time_ms = now_ms.saturating_sub(unix_ms.saturating_sub(view.tip.state.timestamp_ms()));
+        self.context.view = view;
+    }
+
+    /// Takes the result of an action, or a measurement.
+    pub fn handle_event(&mut self, now_ms: u64, event: Event) {
+        self.handle_timeout(now_ms);
+        let Self { context, sealing, outbox, .. } = self;
+        match event {
+            Event::VersionSealed(version) => sealing.handle_version(version),
+            Event::SealingFinished { volume_id, result } => sealing.handle_task_result(context, volume_id, result),
+            Event::RefreshWindowFailed { challenge } => sealing.refresh.handle_window_failure(context, challenge),
+            Event::RefreshFinished { volume_id, result } => sealing.handle_refresh_result(volume_id, result),
+            Event::SpotCheckFinished { check, result } => {
+                self.spot_checks.handle_result(context, outbox, &check, result);
+            }
+            Event::AnswerBuilt { obligation_id, result } => {
+                self.answers.handle_result(context, outbox, &mut self.inventory, obligation_id, result);
+            }
+            Event::VersionsSearched { missing_versions } => {
+                self.inventory.handle_result(context, outbox, missing_versions);
+            }
+            Event::OperatorsProbed { reachable_ids } => sealing.handle_probe_result(context, &reachable_ids),
+            Event::DiskMeasured { free_bytes } => {
+                context.free_disk_bytes = free_bytes;
+                report_disk_status(context, outbox);
+            }
+        }
+    }
+
+    /// Notes that time has passed. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.context.now_ms = self.context.now_ms.max(now_ms);
+        self.has_new_input = true;
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if std::mem::take(&mut self.has_new_input) {
+            self.advance_duties();
+        }
+        self.context.actions.pop_front()
+    }
+
+    /// Returns the time at which to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> u64 {
+        self.context.timeout_ms
+    }
+
+    /// Returns the bytes a second above which sealing has recently been late.
+    pub fn get_rate_limit(&self) -> u64 {
+        self.sealing.get_rate_limit()
+    }
+
+    /// Returns the bytes that staged files and replicas may still take.
+    pub fn get_free_disk_bytes(&self) -> u64 {
+        self.context.free_disk_bytes
+    }
+
+    /// Returns the number of interim copies that were sealed during the current stall.
+    pub fn get_interim_copy_count(&self) -> usize {
+        self.sealing.stall_monitor.finished_count
+    }
+
+    fn advance_duties(&mut self) {
+        self.context.timeout_ms = u64::MAX;
+        self.sealing.advance(&mut self.context);
+        if !self.context.view.is_synced() {
+            return;
+        }
+        if let Some(changed_ids) = self.take_changed_volumes() {
+            self.spot_checks.handle_tip(&mut self.context, &changed_ids);
+            self.inventory.handle_tip(&self.context, &changed_ids);
+            self.answers.handle_tip();
+        }
+        let Self { context, outbox, .. } = self;
+        // It first drops the answers that no longer apply, so that they are built again.
+        outbox.advance(context);
+        self.spot_checks.advance(context);
+        self.answers.advance(context, outbox);
+        self.inventory.advance(context);
+    }
+
+    /// If the tip is new, returns the volumes that changed and that the operator is or was assigned to.
+    fn take_changed_volumes(&mut self) -> Option<BTreeSet<VolumeId>> {
+        let Context { view, operator_id, .. } = &self.context;
+        match self.handled_view.replace(view.clone()) {
+            Some(previous) if previous.tip.block == view.tip.block => None,
+            Some(previous) => Some(view.tip.state.list_changed_volumes(&previous.tip.state, operator_id)),
+            None => Some(view.tip.state.list_operator_volumes(operator_id).map(|volume| volume.id).collect()),
+        }
+    }
+}
+
+/// Tells the ledger when the operator can take no more replicas, and when it can again.
+fn report_disk_status(context: &Context, outbox: &mut Outbox) {
+    let Some(operator) = context.tip().get_operator(&context.operator_id).filter(|_| context.view.is_synced()) else {
+        return;
+    };
+    let (free_bytes, volume_bytes) = (context.free_disk_bytes, context.parameters().volume_bytes);
+    let margin_bytes = if operator.is_disk_full { volume_bytes } else { volume_bytes / FULL_THRESHOLD_DIVISOR };
+    let is_full = free_bytes < operator.usage.backlog_bytes.saturating_add(margin_bytes);
+    if is_full != operator.is_disk_full && outbox.push_record(OperatorAction::SetDiskFull(is_full)) {
+        tracing::warn!(free_bytes, is_full, "reporting a change of the disk status to the ledger");
+    }
+}

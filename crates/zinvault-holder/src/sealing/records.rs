@@ -1,0 +1,179 @@
+//! The seal records and the upload ticket that the operator signs in one round.
+//!
+//! A round signs at most one record per volume, because two records that replace the same root exclude each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_consensus::ChainView;
+use zinvault_consensus::LocalTicket;
+use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
+use zinvault_ledger::block::{TicketKind, TicketProof};
+use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::deal::VolumePrefix;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::records::{SealBatch, SealRecord};
+use zinvault_seal::Hash;
+
+use super::scheduler::Scheduler;
+use super::{build_seal_record, get_sealing_window_ms};
+use crate::Action;
+use crate::context::Context;
+
+/// A finished version waits at most this fraction of the sealing window for the round's other uploads.
+const GROUPING_DIVISOR: u64 = 6;
+
+/// The lowest leaf hash among the tickets that a version contains.
+#[derive(Debug, Clone, Copy)]
+pub struct UploadTicket {
+    pub challenge: Hash,
+    pub leaf: Hash,
+    pub position: u64,
+}
+
+/// A durable version of one of the operator's replicas.
+#[derive(Clone)]
+pub struct SealedVersion {
+    pub volume_id: VolumeId,
+    pub replica_root: Hash,
+    pub chunk_count: u64,
+    /// Tells, without I/O, whether the version's deal entries start with a prefix.
+    pub has_deals: Arc<dyn Fn(&VolumePrefix) -> bool + Send + Sync>,
+    pub ticket: Option<UploadTicket>,
+}
+
+impl std::fmt::Debug for SealedVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} chunks of volume {} under root {}", self.chunk_count, self.volume_id, self.replica_root)
+    }
+}
+
+/// The best upload ticket of a round so far.
+#[derive(Debug, Clone)]
+pub struct TicketOffer {
+    pub view: Arc<ChainView>,
+    /// The record of the version that contains the ticket.
+    pub record: SealRecord,
+    /// The length of the prefix to which the ticket's deal proof must lead.
+    pub deal_count: u32,
+    pub position: u64,
+    seal_batch: VerifiedBatch,
+}
+
+impl TicketOffer {
+    /// Completes the ticket with the `proof` of its chunk.
+    pub fn into_ticket(self, proof: ChunkProof) -> LocalTicket {
+        let proof = TicketProof { kind: TicketKind::Upload, volume_id: self.record.volume_id, proof };
+        let (parent_hash, challenge) = (self.view.tip.block.hash, self.view.challenge);
+        LocalTicket { parent_hash, challenge, proof, seal_batch: Some(self.seal_batch) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SealRecords {
+    /// The records of this round.
+    records: BTreeMap<VolumeId, SealRecord>,
+    best_leaf: Option<Hash>,
+    /// The records that the engine is probably still gossiping, each with the time at which it is signed again.
+    submitted_records: BTreeMap<VolumeId, (SealRecord, u64)>,
+    /// Until this time a version that is still growing is not recorded, so that its one record covers the most.
+    partial_record_ms: u64,
+    /// Until this time the progress of unfinished repairs is not recorded again.
+    repair_progress_ms: u64,
+    /// When the versions may next allow a record.
+    search_ms: Option<u64>,
+    /// When the records that wait for the round's other uploads are signed without them.
+    grouping_end_ms: Option<u64>,
+}
+
+impl SealRecords {
+    pub fn start_round(&mut self, context: &Context, previous_view: &ChainView) {
+        let window_ms = get_sealing_window_ms(context.parameters());
+        // The cap limits the effect of clock skew.
+        let tip_age_ms = context.now_ms.saturating_sub(context.tip_time_ms).min(window_ms / 3);
+        self.partial_record_ms = context.add_delay((window_ms / 6).saturating_mul(5).saturating_sub(tip_age_ms));
+        self.records.clear();
+        (self.best_leaf, self.search_ms) = (None, Some(0));
+        // A reorg may have removed a batch from the pool.
+        let previous_tip = previous_view.tip.block;
+        let is_extension =
+            context.view.find_recent_block(previous_tip.height).is_some_and(|block| block.hash == previous_tip.hash);
+        self.submitted_records.retain(|_, (_, resubmit_ms)| is_extension && context.now_ms < *resubmit_ms);
+    }
+
+    pub fn handle_new_version(&mut self) {
+        self.search_ms = Some(0);
+    }
+
+    /// Signs the new records that `versions` allow, as soon as the round's uploads are sealed.
+    pub fn advance<'a>(
+        &mut self,
+        context: &mut Context,
+        versions: impl Iterator<Item = &'a SealedVersion>,
+        scheduler: &Scheduler,
+    ) {
+        if self.search_ms.take_if(|time_ms| context.is_due(*time_ms)).is_none() && self.grouping_end_ms.is_none() {
+            return;
+        }
+        let free_count = MAX_BATCH_RECORDS.saturating_sub(self.records.len());
+        let new_records: Vec<_> =
+            versions.filter_map(|it| Some((self.build_record(context, it)?, it.ticket))).take(free_count).collect();
+        if new_records.is_empty() {
+            self.grouping_end_ms = None;
+            return;
+        }
+        let max_end_ms = context.add_delay(get_sealing_window_ms(context.parameters()) / GROUPING_DIVISOR);
+        if !scheduler.is_sealing_new_uploads() || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
+            self.grouping_end_ms = None;
+            self.submit_records(context, new_records);
+        }
+    }
+
+    /// Builds the record of `version` if it is due, and otherwise schedules a search for the time when it is.
+    fn build_record(&mut self, context: &mut Context, version: &SealedVersion) -> Option<SealRecord> {
+        let volume = context.tip().get_volume(version.volume_id).filter(|it| !self.records.contains_key(&it.id))?;
+        let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
+        let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
+        let has_ticket = version.ticket.is_some_and(|ticket| ticket.challenge == context.view.challenge);
+        let due_ms = match self.submitted_records.get(&volume.id) {
+            Some((submitted, resubmit_ms)) if *submitted == record && !has_ticket => *resubmit_ms,
+            _ if *chunk_count >= volume.prefix.chunk_count => 0,
+            _ if *chunk_count >= volume.saved_prefix.chunk_count => self.partial_record_ms,
+            _ => self.partial_record_ms.max(self.repair_progress_ms),
+        };
+        let is_due = context.is_due(due_ms);
+        if !is_due {
+            self.search_ms = Some(self.search_ms.map_or(due_ms, |search_ms| search_ms.min(due_ms)));
+        }
+        is_due.then_some(record)
+    }
+
+    /// Submits a batch with all records of the round, and a better ticket if there is one.
+    fn submit_records(&mut self, context: &mut Context, new_records: Vec<(SealRecord, Option<UploadTicket>)>) {
+        let view = context.view.clone();
+        let repeat_ms = context.add_delay(context.time_unit_ms() / 2);
+        let mut winner = None;
+        for (record, ticket) in new_records {
+            let Some(volume) = view.tip.state.get_volume(record.volume_id) else { continue };
+            context.push_action(Action::RetainVersions { volume_id: volume.id, tip_height: view.tip.block.height });
+            self.records.insert(volume.id, record);
+            self.submitted_records.insert(volume.id, (record, repeat_ms));
+            if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
+                self.repair_progress_ms = repeat_ms;
+            }
+            if let Some(ticket) = ticket.filter(|ticket| ticket.challenge == view.challenge)
+                && self.best_leaf.is_none_or(|best_leaf| ticket.leaf < best_leaf)
+            {
+                self.best_leaf = Some(ticket.leaf);
+                winner = Some((record, volume.prefix.deal_count, ticket.position));
+            }
+        }
+        let (challenge, records) = (view.tip.state.latest_challenge(), self.records.values().copied().collect());
+        let body = SealBatch { operator_id: context.operator_id, challenge, records };
+        let seal_batch = context.signer.trust_batch(Batch::Seals(context.sign_record(body)));
+        context.push_action(Action::SubmitBatch(seal_batch.clone()));
+        if let Some((record, deal_count, position)) = winner {
+            context.push_action(Action::OfferTicket(TicketOffer { view, record, deal_count, position, seal_batch }));
+        }
+    }
+}

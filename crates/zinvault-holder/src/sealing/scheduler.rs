@@ -1,0 +1,134 @@
+//! Decides which sealing tasks run, and when a failed one runs again.
+
+use std::collections::BTreeMap;
+
+use zinvault_ledger::deal::VolumePrefix;
+use zinvault_ledger::ids::VolumeId;
+
+use super::{SealingTask, TaskKind, plan_sealing_tasks};
+use crate::Action;
+use crate::context::Context;
+
+/// The most repairs that an operator runs at one time. More would delay the most urgent ones.
+const MAX_CONCURRENT_REPAIRS: usize = 4;
+/// The first delay before a failed task runs again, as a divisor of the time unit.
+const BACKOFF_DIVISOR: u64 = 10;
+/// That delay doubles up to this many times.
+const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+
+struct RunningTask {
+    task: SealingTask,
+    start_ms: u64,
+    is_of_current_round: bool,
+    is_cancelled: bool,
+}
+
+struct Backoff {
+    failure_count: u32,
+    retry_ms: u64,
+}
+
+/// Runs at most one task per volume.
+#[derive(Default)]
+pub(super) struct Scheduler {
+    /// The round's tasks that have not started, the most urgent first.
+    waiting_tasks: Vec<SealingTask>,
+    running_tasks: BTreeMap<VolumeId, RunningTask>,
+    backoffs: BTreeMap<VolumeId, Backoff>,
+    /// The targets that are sealed but not recorded. Their tasks only look the version up, and need no repair slot.
+    finished_targets: BTreeMap<VolumeId, VolumePrefix>,
+}
+
+impl Scheduler {
+    pub fn is_running(&self, volume_id: VolumeId) -> bool {
+        self.running_tasks.contains_key(&volume_id)
+    }
+
+    /// Returns whether an upload task that started in this round is still running.
+    pub fn is_sealing_new_uploads(&self) -> bool {
+        self.running_tasks.values().any(|running| running.is_of_current_round && running.task.kind == TaskKind::Upload)
+    }
+
+    /// Replaces the waiting tasks by those of the tip, and cancels the running ones that left the chain.
+    pub fn start_round(&mut self, context: &mut Context) {
+        self.waiting_tasks = plan_sealing_tasks(context.tip(), &context.operator_id);
+        let has_task = |volume_id: VolumeId| self.waiting_tasks.iter().any(|task| task.volume_id == volume_id);
+        self.backoffs.retain(|volume_id, _| has_task(*volume_id));
+        self.finished_targets.retain(|volume_id, _| has_task(*volume_id));
+        for (&volume_id, running) in &mut self.running_tasks {
+            running.is_of_current_round = false;
+            context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
+            let target = &running.task.target;
+            let is_on_chain = (context.tip().get_volume(volume_id))
+                .is_some_and(|volume| volume.has_prefix(target) || target.deal_count < volume.saved_prefix.deal_count);
+            if !(is_on_chain && has_task(volume_id) || running.is_cancelled) {
+                running.is_cancelled = true;
+                context.push_action(Action::CancelSealing { volume_id });
+            }
+        }
+    }
+
+    /// Replaces the waiting tasks that the ledger does not assign.
+    pub fn replace_interim_tasks(&mut self, context: &Context, mut new_tasks: Vec<SealingTask>) {
+        self.waiting_tasks.retain(|task| {
+            context.tip().get_volume(task.volume_id).is_some_and(|it| it.needs_sealing_by(&context.operator_id))
+        });
+        new_tasks.retain(|task| !self.is_running(task.volume_id));
+        self.waiting_tasks.append(&mut new_tasks);
+        self.waiting_tasks.sort_by_key(|task| task.kind);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let Self { waiting_tasks, running_tasks, backoffs, finished_targets } = self;
+        let mut repair_count = running_tasks.values().filter(|running| running.task.kind != TaskKind::Upload).count();
+        waiting_tasks.retain(|task| {
+            let (volume_id, is_repair) = (task.volume_id, task.kind != TaskKind::Upload);
+            let backoff = backoffs.get(&volume_id);
+            // A volume whose holders are all gone fails again and again, and must not occupy every slot.
+            let repair_limit = if backoff.is_some() { MAX_CONCURRENT_REPAIRS / 2 } else { MAX_CONCURRENT_REPAIRS };
+            let needs_slot = is_repair && finished_targets.get(&volume_id) != Some(&task.target);
+            if (needs_slot && (repair_count >= repair_limit || context.free_disk_bytes == 0))
+                || running_tasks.contains_key(&volume_id)
+                || backoff.is_some_and(|backoff| !context.is_due(backoff.retry_ms))
+            {
+                return true;
+            }
+            repair_count = repair_count.saturating_add(is_repair.into());
+            let is_retry = backoff.is_some_and(|backoff| backoff.failure_count % 2 == 1);
+            context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
+            context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });
+            let (task, start_ms) = (task.clone(), context.now_ms);
+            running_tasks
+                .insert(volume_id, RunningTask { task, start_ms, is_of_current_round: true, is_cancelled: false });
+            false
+        });
+    }
+
+    /// Returns the task and its duration if it has reached its target.
+    pub fn handle_result(
+        &mut self,
+        context: &Context,
+        volume_id: VolumeId,
+        result: Result<(), String>,
+    ) -> Option<(SealingTask, u64)> {
+        let RunningTask { task, start_ms, .. } = self.running_tasks.remove(&volume_id).filter(|it| !it.is_cancelled)?;
+        let previous_failure_count = self.backoffs.remove(&volume_id).map_or(0, |backoff| backoff.failure_count);
+        let Err(error) = result else {
+            self.finished_targets.insert(volume_id, task.target);
+            return Some((task, context.now_ms.saturating_sub(start_ms)));
+        };
+
+        self.finished_targets.remove(&volume_id);
+        let failure_count = previous_failure_count.saturating_add(1);
+        if failure_count.is_power_of_two() {
+            tracing::warn!(volume_id, failure_count, "cannot extend the replica: {error}");
+        }
+        let factor = 2u64.pow(previous_failure_count.min(MAX_BACKOFF_DOUBLINGS));
+        let retry_ms = context.add_delay((context.time_unit_ms() / BACKOFF_DIVISOR).saturating_mul(factor));
+        self.backoffs.insert(volume_id, Backoff { failure_count, retry_ms });
+        if !self.waiting_tasks.iter().any(|waiting| waiting.volume_id == volume_id) {
+            self.waiting_tasks.push(task);
+        }
+        None
+    }
+}

@@ -1,0 +1,42 @@
+//! How running tasks share the sealing threads, and how often they make their progress durable.
+
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+
+use super::get_sealing_window_ms;
+use crate::admission::get_bulk_threshold;
+
+/// A queue of the sealing threads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WorkClass {
+    /// Uploads whose seal records are due in the next block.
+    Upload,
+    /// Uploads with a bulk file, and the missed windows of a refresh.
+    Bulk,
+    Repair,
+}
+
+impl WorkClass {
+    /// The order in which busy queues are served. Uploads keep half of the threads during a repair.
+    pub const SERVICE_CYCLE: [Self; 10] = {
+        use WorkClass::{Bulk, Repair, Upload};
+        [Upload, Repair, Upload, Repair, Upload, Repair, Upload, Repair, Upload, Bulk]
+    };
+
+    /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
+    pub fn select(parameters: &Parameters, needs_peers: bool, max_file_bytes: u64) -> Self {
+        match (needs_peers, max_file_bytes > get_bulk_threshold(parameters)) {
+            (true, _) => Self::Repair,
+            (false, true) => Self::Bulk,
+            (false, false) => Self::Upload,
+        }
+    }
+}
+
+/// Returns the time between the commits of a long task. Every block can record the recent progress of an upload.
+pub fn get_commit_interval_ms(state: &State, class: WorkClass) -> u64 {
+    let parameters = state.parameters();
+    let period_ms =
+        if class == WorkClass::Repair { parameters.time_unit_ms() } else { get_sealing_window_ms(parameters) };
+    period_ms.div_ceil(2)
+}

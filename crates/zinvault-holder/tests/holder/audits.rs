@@ -1,0 +1,179 @@
+//! Spot checks, demands and loss reports, with some holders failing their checks.
+
+use std::collections::BTreeMap;
+
+use zinvault_holder::audit::{CheckFailure, SpotCheck};
+use zinvault_holder::{Action, Event};
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
+
+use crate::support::{TestHolder, ViewedChain, list_batches};
+
+struct AuditedChain {
+    viewed: ViewedChain,
+    holders: BTreeMap<OperatorId, TestHolder>,
+}
+
+fn list_checks(actions: &[Action]) -> Vec<SpotCheck> {
+    let find_check = |action: &Action| match action {
+        Action::RunSpotCheck { check, .. } => Some(check.clone()),
+        _ => None,
+    };
+    actions.iter().filter_map(find_check).collect()
+}
+
+fn finish_check(check: SpotCheck, has_passed: bool) -> Event {
+    let failure = CheckFailure { cause: "a chunk is missing".to_owned(), report: None };
+    Event::SpotCheckFinished { check, result: has_passed.then_some(()).ok_or(failure) }
+}
+
+impl AuditedChain {
+    fn start(operator_count: usize) -> Self {
+        let viewed = ViewedChain::start(Parameters::dev().to_version1(), operator_count);
+        Self { holders: viewed.start_holders(), viewed }
+    }
+
+    fn state(&self) -> &State {
+        &self.viewed.chain.state
+    }
+
+    /// Runs the checks that are due, which fail for offline holders and wherever `has_chunk` is false.
+    fn collect_batches(&mut self, has_chunk: impl Fn(&SpotCheck, u64) -> bool) -> Vec<VerifiedBatch> {
+        let (view, offline_ids) = (self.viewed.build_view(), &self.viewed.chain.offline_ids);
+        let run_check = |check: SpotCheck| {
+            let has_chunks = check.positions.iter().all(|&position| has_chunk(&check, position));
+            let has_passed = has_chunks && !offline_ids.contains(&check.holder_id);
+            finish_check(check, has_passed)
+        };
+        let mut batches = Vec::new();
+        for (_, holder) in self.holders.iter_mut().filter(|(id, _)| !offline_ids.contains(id)) {
+            let mut actions = holder.give_view(view.clone());
+            actions.extend(holder.give_events(list_checks(&actions).into_iter().map(run_check)));
+            batches.extend(list_batches(&actions));
+        }
+        batches
+    }
+
+    fn run_block(&mut self) {
+        let batches = self.collect_batches(|_, _| true);
+        self.viewed.run_block(batches);
+    }
+
+    fn run_for_time_units(&mut self, unit_count: u64) {
+        let end_ms = self.state().timestamp_ms() + unit_count * self.state().parameters().time_unit_ms();
+        while self.state().timestamp_ms() < end_ms {
+            self.run_block();
+        }
+    }
+
+    fn is_suspended(&self, operator_id: &OperatorId) -> bool {
+        self.state().get_operator(operator_id).unwrap().is_suspended
+    }
+
+    fn count_demands(&self) -> usize {
+        let outcomes = self.viewed.blocks.iter().flat_map(|block| &block.applied.outcomes);
+        outcomes.filter(|outcome| matches!(outcome, Outcome::AuditOpened { demander: Some(_), .. })).count()
+    }
+
+    /// Returns one holder with the routine checks of its first minute, which include one of every co-holder's replica.
+    fn start_routine_checks(&mut self) -> (&mut TestHolder, Vec<SpotCheck>) {
+        let holder = self.holders.values_mut().next().unwrap();
+        holder.take_actions();
+        holder.now_ms += 60_000;
+        holder.holder.handle_timeout(holder.now_ms);
+        let checks = list_checks(&holder.take_actions());
+        (holder, checks)
+    }
+}
+
+#[test]
+fn both_co_holders_demand_the_missing_fifth_of_a_new_record_for_the_next_block() {
+    let mut audited = AuditedChain::start(7);
+    let (volume_id, [cheater_id, ..]) = audited.viewed.record_upload(100 << 10);
+    audited.run_block();
+    let batches = audited.collect_batches(|check, position| check.holder_id != cheater_id || position < 80);
+    audited.viewed.produce_block(batches);
+    let obligations: Vec<_> = audited.state().list_obligations(&cheater_id).collect();
+    assert_eq!(obligations.len(), 2);
+    assert!(obligations.iter().all(|(id, obligation)| *id == volume_id && obligation.positions.last() >= Some(&80)));
+}
+
+#[test]
+fn a_volume_whose_holders_all_die_on_an_idle_network_is_detected_and_they_can_resume() {
+    let mut audited = AuditedChain::start(12);
+    let holder_ids = audited.state().get_volume(0).unwrap().holder_ids();
+    audited.viewed.chain.offline_ids.extend(holder_ids);
+    audited.run_for_time_units(45);
+    assert!(holder_ids.iter().all(|id| audited.is_suspended(id)));
+    assert!(audited.count_demands() <= 3 * 4, "{} demands were recorded", audited.count_demands());
+
+    audited.viewed.chain.offline_ids.clear();
+    let batches = audited.collect_batches(|_, _| true);
+    audited.viewed.produce_block(batches);
+    assert!(!holder_ids.iter().any(|id| audited.is_suspended(id)));
+}
+
+#[test]
+fn a_reboot_of_twelve_time_units_draws_demands_but_fails_no_audit() {
+    let mut audited = AuditedChain::start(7);
+    let (_, [holder_id, ..]) = audited.viewed.record_upload(5_000);
+    audited.run_for_time_units(20);
+    assert_eq!(audited.count_demands(), 0);
+    audited.viewed.chain.offline_ids.insert(holder_id);
+    audited.run_for_time_units(12);
+    audited.viewed.chain.offline_ids.clear();
+    audited.run_for_time_units(30);
+    assert!(audited.count_demands() > 0);
+    assert_eq!(audited.state().get_operator(&holder_id).unwrap().failed_audit_count, 0);
+}
+
+#[test]
+fn a_demand_is_submitted_again_after_a_reorg_but_not_once_it_is_recorded() {
+    let mut audited = AuditedChain::start(7);
+    let mut fork = audited.viewed.clone();
+    audited.viewed.record_upload(9);
+    audited.run_block();
+    let (holder, checks) = audited.start_routine_checks();
+    let check = checks.into_iter().min_by_key(|check| check.volume_id).unwrap();
+    let batches = list_batches(&holder.give_events([finish_check(check, false)]));
+    audited.viewed.run_block(batches);
+    assert_eq!((audited.count_demands(), audited.collect_batches(|_, _| true).len()), (1, 0));
+
+    (0..4).for_each(|_| fork.run_block(Vec::new()));
+    audited.viewed = fork;
+    audited.run_for_time_units(20);
+    assert_eq!(audited.count_demands(), 1);
+}
+
+#[test]
+fn failed_routine_checks_yield_two_demands_per_tip_until_they_fail_five_times() {
+    let mut audited = AuditedChain::start(7);
+    let (holder, checks) = audited.start_routine_checks();
+    // Equal demands are sent once, so the last failures name no position.
+    let demand_counts = [2, 2, 2, 2, 0].map(|position_count| {
+        let truncate =
+            |check: &SpotCheck| SpotCheck { positions: check.positions[..position_count].to_vec(), ..*check };
+        list_batches(&holder.give_events(checks[..6].iter().map(|it| finish_check(truncate(it), false)))).len()
+    });
+    assert_eq!(demand_counts, [2, 0, 0, 0, 6]);
+}
+
+#[test]
+fn a_lost_replica_is_reported_and_an_unchanged_one_is_searched_only_once() {
+    let mut viewed = ViewedChain::start(Parameters::dev(), 7);
+    let (operator_id, mut holder) = viewed.start_holders().pop_first().unwrap();
+    let list_searched = |actions: Vec<Action>| -> Vec<_> {
+        let find_versions = |action| if let Action::FindVersions(versions) = action { versions } else { Vec::new() };
+        actions.into_iter().flat_map(find_versions).collect()
+    };
+    let versions = list_searched(holder.take_actions());
+    assert!(versions.len() > 1);
+    let actions = holder.give_events([Event::VersionsSearched { missing_versions: vec![versions[0]] }]);
+    viewed.produce_block(list_batches(&actions));
+    let replica = viewed.chain.state.get_volume(versions[0].0).unwrap().find_replica(&operator_id).unwrap();
+    assert_eq!(replica.version.sealed_chunk_count, 0);
+    assert_eq!(list_searched(holder.give_view(viewed.build_view())), []);
+}

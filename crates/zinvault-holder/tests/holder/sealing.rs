@@ -1,0 +1,102 @@
+//! When sealing tasks start, are cancelled and run again, and when their records are signed.
+
+use std::sync::Arc;
+
+use zinvault_holder::sealing::{SealedVersion, SealingTask, get_sealing_window_ms};
+use zinvault_holder::{Action, Event};
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::test_utils::derive_account_id;
+use zinvault_seal::Hash;
+
+use crate::support::{TestHolder, ViewedChain, list_batches};
+
+/// Blocks are much faster than the time unit, and a whole test fits in half of one.
+fn build_parameters() -> Parameters {
+    Parameters { time_unit_ms: 10_000, ..Parameters::dev() }
+}
+
+/// Records one file in each of two volumes of a holder that produces no block. Returns the chain before that too.
+fn start_two_uploads() -> ([ViewedChain; 2], TestHolder, Vec<SealingTask>) {
+    let mut viewed = ViewedChain::start(build_parameters(), 7);
+    let count_open_volumes = |id: &_| viewed.chain.state.list_operator_volumes(id).filter(|it| it.is_open()).count();
+    let (operator_id, mut holder) =
+        viewed.start_holders().into_iter().max_by_key(|(id, _)| count_open_volumes(id)).unwrap();
+    viewed.chain.offline_ids.insert(operator_id);
+    let parent = viewed.clone();
+    let volumes = parent.chain.state.list_operator_volumes(&operator_id).filter(|volume| volume.is_open()).take(2);
+    let uploads =
+        volumes.map(|it| viewed.chain.build_upload(derive_account_id(0), it.id, &[it.id as u8; 5_000])).collect();
+    viewed.produce_block(uploads);
+    let tasks = list_tasks(&holder.give_view(viewed.build_view()));
+    assert_eq!(tasks.len(), 2);
+    ([parent, viewed], holder, tasks)
+}
+
+fn list_tasks(actions: &[Action]) -> Vec<SealingTask> {
+    let find_task = |it: &Action| if let Action::StartSealing { task, .. } = it { Some(task.clone()) } else { None };
+    actions.iter().filter_map(find_task).collect()
+}
+
+fn finish_task(task: &SealingTask) -> [Event; 2] {
+    let SealingTask { volume_id, target, .. } = *task;
+    let has_deals = Arc::new(move |prefix: &_| *prefix == target);
+    let version = SealedVersion {
+        volume_id,
+        replica_root: Hash([1; 32]),
+        chunk_count: target.chunk_count,
+        has_deals,
+        ticket: None,
+    };
+    [Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(0) }]
+}
+
+/// Returns the number of records in each seal batch.
+fn count_records(actions: &[Action]) -> Vec<usize> {
+    let batches = list_batches(actions);
+    let count = |batch: &Batch| if let Batch::Seals(signed) = batch { Some(signed.body.records.len()) } else { None };
+    batches.iter().filter_map(|batch| count(batch.batch())).collect()
+}
+
+#[test]
+fn the_uploads_of_a_block_share_one_batch_that_waits_for_no_timer() {
+    let (_, mut holder, tasks) = start_two_uploads();
+    assert!(count_records(&holder.give_events(finish_task(&tasks[0]))).is_empty());
+    assert_eq!(count_records(&holder.give_events(finish_task(&tasks[1]))), [2]);
+}
+
+#[test]
+fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most() {
+    let ([_, viewed], mut holder, tasks) = start_two_uploads();
+    holder.give_events(finish_task(&tasks[0]));
+    let window_ms = get_sealing_window_ms(viewed.chain.state.parameters());
+    assert_eq!(count_records(&holder.advance_time(window_ms / 6)), [1]);
+}
+
+#[test]
+fn an_unrecorded_record_is_repeated_after_half_a_time_unit_and_not_at_every_block() {
+    let ([_, mut viewed], mut holder, tasks) = start_two_uploads();
+    holder.give_events(tasks.iter().flat_map(finish_task));
+    viewed.produce_block(Vec::new());
+    let tasks = list_tasks(&holder.give_view(viewed.build_view()));
+    assert!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))).is_empty());
+    assert_eq!(count_records(&holder.advance_time(5_000)), [2]);
+}
+
+#[test]
+fn a_failed_task_runs_again_after_a_doubling_delay() {
+    let (_, mut holder, tasks) = start_two_uploads();
+    for delay_ms in [1_000, 2_000, 4_000] {
+        let failure = Event::SealingFinished { volume_id: tasks[0].volume_id, result: Err("no source".to_owned()) };
+        assert_eq!(list_tasks(&[holder.give_events([failure]), holder.advance_time(delay_ms - 1)].concat()), []);
+        assert_eq!(list_tasks(&holder.advance_time(1)), tasks[..1]);
+    }
+}
+
+#[test]
+fn a_reorg_cancels_the_tasks_of_the_dropped_block() {
+    let ([mut fork, _], mut holder, _) = start_two_uploads();
+    fork.produce_block(Vec::new());
+    let actions = holder.give_view(fork.build_view());
+    assert_eq!(actions.iter().filter(|action| matches!(action, Action::CancelSealing { .. })).count(), 2);
+}

@@ -1,0 +1,85 @@
+//! Performs the holder's sealing actions. Each returns the event that the holder expects.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use zinvault_consensus::ChainView;
+use zinvault_holder::Event;
+use zinvault_holder::sealing::{SealedVersion, SealingTask, TicketOffer};
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::ids::VolumeId;
+use zinvault_seal::Hash;
+
+use super::sealing_job::{Progress, SealingJob};
+use super::{Sealer, refresh};
+use crate::run_blocking;
+
+impl From<Progress> for SealedVersion {
+    fn from(Progress { version, ticket }: Progress) -> Self {
+        Self {
+            volume_id: version.volume_id(),
+            replica_root: version.root(),
+            chunk_count: version.chunk_count(),
+            has_deals: Arc::new(move |prefix| version.deals().starts_with(prefix)),
+            ticket,
+        }
+    }
+}
+
+impl Sealer {
+    pub fn start_task(
+        self: Arc<Self>,
+        task: SealingTask,
+        view: Arc<ChainView>,
+        is_retry: bool,
+        progress_sender: mpsc::Sender<Progress>,
+    ) -> impl Future<Output = Event> {
+        let (volume_id, cancellation, start_time) = (task.volume_id, CancellationToken::new(), Instant::now());
+        self.cancellations.lock().insert(volume_id, cancellation.clone());
+        let job = SealingJob { sealer: self.clone(), view, task, is_retry, cancellation, progress_sender };
+        async move {
+            let result = job.run().await.map_err(|error| format!("{error:#}"));
+            self.cancellations.lock().remove(&volume_id);
+            if result.as_ref().is_ok_and(|&upload_bytes| upload_bytes > 0) {
+                self.sealing_seconds.observe(start_time.elapsed().as_secs_f64());
+            }
+            Event::SealingFinished { volume_id, result }
+        }
+    }
+
+    pub fn cancel_task(&self, volume_id: VolumeId) {
+        if let Some(cancellation) = self.cancellations.lock().get(&volume_id) {
+            cancellation.cancel();
+        }
+    }
+
+    pub async fn offer_ticket(self: Arc<Self>, offer: TicketOffer) {
+        run_blocking(move || match self.prove_ticket(&offer) {
+            Ok(proof) => self.context.chain.submit_ticket(offer.into_ticket(proof)),
+            Err(error) => tracing::warn!(%error, volume_id = offer.record.volume_id, "cannot prove an upload ticket"),
+        })
+        .await;
+    }
+
+    fn prove_ticket(&self, offer: &TicketOffer) -> anyhow::Result<ChunkProof> {
+        let version = self.context.replicas.find_version(offer.record.volume_id, &offer.record.to_version())?;
+        let version = version.context("the ticket's version is no longer stored")?;
+        Ok(version.build_chunk_proofs(offer.deal_count, &[offer.position])?.remove(0))
+    }
+
+    pub async fn seal_refresh_window(self: Arc<Self>, view: Arc<ChainView>) -> Option<Event> {
+        let challenge = view.challenge;
+        let error = run_blocking(move || refresh::seal_window(&self, &view)).await.err()?;
+        tracing::debug!("cannot seal the refresh window: {error:#}");
+        Some(Event::RefreshWindowFailed { challenge })
+    }
+
+    pub async fn finish_refresh(self: Arc<Self>, volume_id: VolumeId, recorded: ReplicaVersion, salt: Hash) -> Event {
+        let result = refresh::finish_refresh(self, volume_id, recorded, salt).await;
+        let result = result.map(|version| Progress { version, ticket: None }.into());
+        Event::RefreshFinished { volume_id, result: result.map_err(|error| format!("{error:#}")) }
+    }
+}

@@ -1,0 +1,39 @@
+//! The results and durations of spot checks and audit answers.
+
+use zinvault_holder::Event;
+use zinvault_holder::audit::{CheckFailure, SpotCheck};
+use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
+use zinvault_ledger::obligation::Obligation;
+use zinvault_ledger::records::AuditAnswer;
+
+use crate::world::{NodeIndex, World};
+
+/// The rate at which a disk is scanned, which is 200 MB/s.
+const SCAN_BYTES_PER_MS: u64 = 200_000;
+/// The time to read the chunk proofs of one check or answer.
+const PROOF_READ_MS: u64 = 3;
+
+impl World {
+    pub(super) fn run_spot_check(&mut self, index: NodeIndex, check: SpotCheck, timeout_ms: u64) {
+        let holder = self.get_operator_index(&check.holder_id);
+        let round_trip_ms = 2 * self.network.get_delay_ms(index, holder) + PROOF_READ_MS;
+        let (delay_ms, cause) = if !self.can_exchange(index, holder) || round_trip_ms > timeout_ms {
+            (timeout_ms, Some("the request timed out"))
+        } else {
+            let is_stored = self.nodes[holder].disk.files.has_version(&check.version);
+            (round_trip_ms, (!is_stored).then_some("the version is not stored"))
+        };
+        let result = cause.map_or(Ok(()), |cause| Err(CheckFailure { cause: cause.to_owned(), report: None }));
+        self.schedule_holder_event(index, delay_ms, Event::SpotCheckFinished { check, result });
+    }
+
+    pub(super) fn build_answer(&mut self, index: NodeIndex, volume_id: VolumeId, obligation: &Obligation) {
+        let obligation_id = obligation.id;
+        let answer = AuditAnswer { volume_id, obligation_id, samples: Vec::new(), hits: Vec::new() };
+        let is_stored = self.nodes[index].disk.files.has_version(&obligation.version);
+        let result = is_stored.then_some(answer).ok_or_else(|| "the version is not stored".to_owned());
+        let scanned_count = obligation.scan.as_ref().map_or(0, |scan| scan.positions.end - scan.positions.start);
+        let delay_ms = PROOF_READ_MS + scanned_count * CHUNK_BYTES / SCAN_BYTES_PER_MS;
+        self.schedule_holder_event(index, delay_ms, Event::AnswerBuilt { obligation_id, result });
+    }
+}

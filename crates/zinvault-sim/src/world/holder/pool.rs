@@ -1,0 +1,156 @@
+//! A node's sealing threads, which its running tasks share, and the uplinks of their sources.
+
+use zinvault_holder::Event;
+use zinvault_holder::sealing::{WorkClass, get_commit_interval_ms};
+use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
+
+use super::HolderInput;
+use super::sealing::{SYNC_DURATION_MS, VersionTemplate};
+use crate::world::{NodeIndex, World};
+
+/// The bytes per millisecond at which an operator serves repairs, which is 1 Gbit/s.
+const UPLINK_BYTES_PER_MS: u64 = 125_000;
+/// The round trips before the first fetched byte: one for the deal entries, and one for the first segment.
+const FETCH_ROUND_TRIPS: u64 = 2;
+
+struct Job {
+    template: VersionTemplate,
+    class: WorkClass,
+    /// The peers that may have the files. Empty if they are staged.
+    sources: Vec<NodeIndex>,
+    first_chunk: u64,
+    committed_chunk_count: u64,
+    /// The position, in bytes, up to which the replica is sealed.
+    sealed_bytes: u64,
+    /// The time from which the job progresses at `bytes_per_ms`.
+    rate_start_ms: u64,
+    bytes_per_ms: u64,
+    commit_ms: u64,
+    /// Set once the job has to commit what it has and end.
+    result: Option<Result<(), &'static str>>,
+}
+
+/// Between two steps, each job progresses at a constant rate.
+#[derive(Default)]
+pub(super) struct SealingPool {
+    jobs: Vec<Job>,
+    /// The time of the one step event that is not obsolete.
+    step_ms: Option<u64>,
+}
+
+impl World {
+    /// Starts sealing the template's target from `first_chunk` on.
+    pub(super) fn add_pool_job(
+        &mut self,
+        index: NodeIndex,
+        template: VersionTemplate,
+        class: WorkClass,
+        first_chunk: u64,
+        sources: Vec<NodeIndex>,
+    ) {
+        let link_delay_ms = sources.iter().map(|&source| self.network.get_delay_ms(index, source)).min();
+        let rate_start_ms = self.now_ms() + 2 * FETCH_ROUND_TRIPS * link_delay_ms.unwrap_or(0);
+        let job = Job {
+            template,
+            class,
+            sources,
+            first_chunk,
+            committed_chunk_count: first_chunk,
+            sealed_bytes: first_chunk * CHUNK_BYTES,
+            rate_start_ms,
+            bytes_per_ms: 0,
+            commit_ms: rate_start_ms + get_commit_interval_ms(&self.final_state, class),
+            result: None,
+        };
+        self.step_pool(index, |jobs| jobs.push(job));
+    }
+
+    pub(super) fn cancel_sealing(&mut self, index: NodeIndex, volume_id: VolumeId) {
+        self.step_pool(index, |jobs| {
+            jobs.iter_mut().filter(|job| job.template.volume_id == volume_id).for_each(|job| job.result = Some(Ok(())));
+        });
+    }
+
+    pub(super) fn handle_pool_step(&mut self, index: NodeIndex) {
+        let now_ms = self.now_ms();
+        if self.get_holder_process(index).and_then(|it| it.pool.step_ms).is_some_and(|step_ms| step_ms <= now_ms) {
+            self.step_pool(index, |_| ());
+        }
+    }
+
+    /// Applies `edit_jobs`, accounts for the time since the last step, and divides the rates anew.
+    fn step_pool(&mut self, index: NodeIndex, edit_jobs: impl FnOnce(&mut Vec<Job>)) {
+        let Some(process) = self.get_holder_process(index) else { return };
+        let SealingPool { mut jobs, step_ms: previous_step_ms } = std::mem::take(&mut process.pool);
+        edit_jobs(&mut jobs);
+        // A step is late only after a pause, in which nothing was sealed.
+        let end_ms = self.now_ms().min(previous_step_ms.unwrap_or(u64::MAX));
+        jobs.retain_mut(|job| {
+            let target_bytes = job.template.target.chunk_count * CHUNK_BYTES;
+            let new_bytes = end_ms.saturating_sub(job.rate_start_ms) * job.bytes_per_ms;
+            job.sealed_bytes = target_bytes.min(job.sealed_bytes + new_bytes);
+            job.rate_start_ms = job.rate_start_ms.max(self.now_ms());
+            job.result = job.result.or((job.sealed_bytes == target_bytes).then_some(Ok(())));
+            job.bytes_per_ms = self.reserve_uplink(index, job);
+            self.report_progress(index, job);
+            job.result.is_none()
+        });
+
+        let classes: Vec<_> = jobs.iter().map(|job| job.class).collect();
+        let busy_turn_count = WorkClass::SERVICE_CYCLE.iter().filter(|class| classes.contains(class)).count() as u64;
+        let mut step_ms = None;
+        for job in &mut jobs {
+            let count_equal = |classes: &[WorkClass]| classes.iter().filter(|it| **it == job.class).count() as u64;
+            let class_rate = self.nodes[index].sealing_rate * count_equal(&WorkClass::SERVICE_CYCLE) / busy_turn_count;
+            job.bytes_per_ms = job.bytes_per_ms.min(class_rate / count_equal(&classes) / 1_000).max(1);
+            let remaining_bytes = job.template.target.chunk_count * CHUNK_BYTES - job.sealed_bytes;
+            let end_ms = job.rate_start_ms + remaining_bytes.div_ceil(job.bytes_per_ms);
+            step_ms = Some(step_ms.unwrap_or(u64::MAX).min(end_ms).min(job.commit_ms));
+        }
+        if let Some(step_ms) = step_ms.filter(|_| step_ms != previous_step_ms) {
+            self.schedule_holder_input(index, step_ms - self.now_ms(), HolderInput::PoolStep);
+        }
+        self.get_holder_process(index).expect("a step stops no process").pool = SealingPool { jobs, step_ms };
+    }
+
+    /// Returns the rate at which the job's files arrive until its next commit. Fails the job if it has no source.
+    fn reserve_uplink(&mut self, index: NodeIndex, job: &mut Job) -> u64 {
+        let (key, now_ms) = ((index, job.template.volume_id), self.now_ms());
+        for &source in &job.sources {
+            self.nodes[source].served_fetches.retain(|other_key, end_ms| *other_key != key && *end_ms >= now_ms);
+        }
+        if job.class != WorkClass::Repair || job.result.is_some() {
+            return u64::MAX;
+        }
+        let has_files =
+            |peer| self.can_exchange(index, peer) && self.find_missing_part(peer, &job.template.target).is_staged;
+        let sources = job.sources.iter().copied().filter(|&peer| has_files(peer));
+        let Some(source) = sources.min_by_key(|&peer| self.nodes[peer].served_fetches.len()) else {
+            job.result = Some(Err("no reachable peer has the files"));
+            return 0;
+        };
+        let served_fetches = &mut self.nodes[source].served_fetches;
+        served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.class));
+        UPLINK_BYTES_PER_MS / served_fetches.len() as u64
+    }
+
+    /// Commits the job's progress if that is due, and reports its end.
+    fn report_progress(&mut self, index: NodeIndex, job: &mut Job) {
+        if job.result.is_none() && self.now_ms() < job.commit_ms {
+            return;
+        }
+        job.commit_ms = self.now_ms() + get_commit_interval_ms(&self.final_state, job.class);
+        let chunk_count = job.sealed_bytes / CHUNK_BYTES;
+        let previous_count = std::mem::replace(&mut job.committed_chunk_count, chunk_count);
+        if chunk_count > previous_count || chunk_count == job.template.target.chunk_count {
+            let version = self.commit_version(index, &job.template, chunk_count);
+            self.schedule_holder_event(index, SYNC_DURATION_MS, Event::VersionSealed(version));
+        }
+        if let Some(result) = job.result {
+            let upload_count = if job.class == WorkClass::Upload { chunk_count - job.first_chunk } else { 0 };
+            let result = result.map(|()| upload_count * CHUNK_BYTES).map_err(str::to_owned);
+            let event = Event::SealingFinished { volume_id: job.template.volume_id, result };
+            self.schedule_holder_event(index, SYNC_DURATION_MS, event);
+        }
+    }
+}
