@@ -25,3 +25,14 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
     std::fs::create_dir_all(directory)?;
     sync_directory(parent)
 }
+
+/// Like [`create_directory`], but a missing parent is an error, because it may be on a disk that is not mounted.
+pub fn create_leaf_directory(directory: &Path) -> io::Result<()> {
+    let is_dangling_link = directory.is_symlink() && !directory.try_exists()?;
+    let required = if is_dangling_link { &directory.read_link()? } else { get_parent_directory(directory) };
+    if is_dangling_link || !required.try_exists()? {
+        let message = format!("{} does not exist; check that its disk is mounted, or create it", required.display());
+        return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    }
+    create_directory(directory)
+}

@@ -2,6 +2,7 @@
 
 pub mod append_log;
 mod atomic;
+mod backup;
 mod directory;
 pub mod frame;
 mod group;
@@ -14,7 +15,8 @@ pub use atomic::{
     DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_new_file,
     remove_temporary_files, replace_file, replace_single_writer_file,
 };
-pub use directory::{create_directory, get_parent_directory, sync_directory};
+pub use backup::{restore_from_backup, write_backup};
+pub use directory::{create_directory, create_leaf_directory, get_parent_directory, sync_directory};
 pub use group::{FileWrite, write_file_group};
 pub use lock::{lock_directory, lock_path};
 pub use own_files::{DAMAGED_EXTENSION, is_random_name, list_own_files, parse_padded_number, set_damaged_file_aside};

@@ -14,7 +14,7 @@ pub fn lock_path(path: &Path) -> io::Result<File> {
 /// Creates `directory` and locks the file `lock` in it, like [`lock_path`].
 pub fn lock_directory(directory: &Path) -> io::Result<File> {
     create_directory(directory)?;
-    lock_file(File::create(directory.join("lock"))?)
+    lock_file(File::options().append(true).create(true).open(directory.join("lock"))?)
 }
 
 fn lock_file(file: File) -> io::Result<File> {

@@ -53,6 +53,7 @@ impl Gateway {
         let network = Network::read_genesis_file(&config.genesis)?;
         let accounts = Accounts::read_keys(&config.accounts)?;
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
+        zinvault_fs::create_leaf_directory(&config.data_dir).map_err(to_directory_error)?;
         let directory_lock = lock_directory(&config.data_dir).map_err(to_directory_error)?;
         let listener =
             bind_listener(config.listen).map_err(|cause| GatewayError::Listen { address: config.listen, cause })?;

@@ -6,6 +6,7 @@ mod audit;
 pub mod chain;
 pub mod config;
 mod context;
+mod data_directory;
 mod holder_driver;
 mod holder_handle;
 mod http;

@@ -12,12 +12,12 @@ use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_store::chain::ChainStore;
-use zinvault_store::durable;
-use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
+use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
 use zinvault_wire::server::bind_listener;
 
 use crate::config::{NodeConfig, Role};
+use crate::data_directory::{lock_data_directory, open_own_replicas};
 use crate::http::server::serve_http;
 use crate::metrics::Metrics;
 use crate::query::Catalog;
@@ -37,25 +37,28 @@ impl Node {
         let genesis = Arc::new(zinvault_config::read_genesis(&config.genesis)?);
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
-        durable::create_directory(&config.data_dir)?;
-        let locks = [lock_setting("data_dir", &config.data_dir)?, lock_setting("key_file", &config.key_file)?];
+        let locks = [lock_data_directory(&config.data_dir, &config.key_file)?, lock_key_file(&config.key_file)?];
         let listener = bind_listener(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
         let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
 
+        let derived_id = OperatorId::from_first_key(&keyring.public_key());
+        let operator_id = (config.role == Role::Operator).then(|| config.operator_id.unwrap_or(derived_id));
+        let replicas = Arc::new(open_own_replicas(
+            &config.data_dir,
+            keyring.public_key(),
+            ReplicaStoreConfig {
+                replica_directory: config.replica_directory(),
+                metadata_directory: config.data_dir.join("volumes"),
+                network_id,
+                operator_id: operator_id.unwrap_or(derived_id),
+                seal_rounds: genesis.parameters.seal_rounds(),
+                cache_bytes: DEFAULT_CACHE_BYTES,
+            },
+        )?);
         let retained_block_count = (!config.storage.archive).then_some(config.storage.retained_block_count.get());
         let (chain_store, stored_chain) = ChainStore::open(&config.chain_directory(), &genesis, retained_block_count)?;
         let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, stored_chain)?;
-        let derived_id = OperatorId::from_first_key(&keyring.public_key());
-        let operator_id = (config.role == Role::Operator).then(|| config.operator_id.unwrap_or(derived_id));
-        let replicas = Arc::new(ReplicaStore::open(ReplicaStoreConfig {
-            replica_directory: config.replica_directory(),
-            metadata_directory: config.data_dir.join("volumes"),
-            network_id,
-            operator_id: operator_id.unwrap_or(derived_id),
-            seal_rounds: genesis.parameters.seal_rounds(),
-            cache_bytes: DEFAULT_CACHE_BYTES,
-        })?);
         let catalog = Catalog::open(&config.data_dir, replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
@@ -105,9 +108,8 @@ impl Node {
     }
 }
 
-/// Locks the `path` that the configuration key `setting` names.
-fn lock_setting(setting: &str, path: &Path) -> Result<File> {
-    zinvault_fs::lock_path(path).with_context(|| format!("cannot lock {setting} {}", path.display()))
+fn lock_key_file(path: &Path) -> Result<File> {
+    zinvault_fs::lock_path(path).with_context(|| format!("cannot lock key_file {}", path.display()))
 }
 
 pub(crate) fn build_network_config(config: &NodeConfig, genesis: &Genesis, network_id: NetworkId) -> NetworkConfig {

@@ -9,6 +9,7 @@ use crate::NodeContext;
 /// Starts every service other than the chain, and returns all HTTP routes.
 pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Router> {
     let router = crate::http::build_router(context);
+    context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
     crate::query::spawn(context);
     let router = router.merge(crate::query::build_router(context));
     let Some(operator_id) = context.operator_id else {

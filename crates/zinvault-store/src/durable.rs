@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub use zinvault_fs::frame::{FRAME_HEADER_LENGTH, append_frame, read_frame};
 
@@ -31,6 +31,14 @@ pub fn replace_file(path: &Path, content: &[u8]) -> StoreResult<()> {
 /// Reads the whole file at `path`, or returns `None` if it does not exist.
 pub fn read_optional_file(path: &Path) -> StoreResult<Option<Vec<u8>>> {
     ignore_not_found(fs::read(path)).with_path("read", path)
+}
+
+/// See [`zinvault_fs::list_own_files`].
+pub fn list_own_files<T: Ord>(
+    directory: &Path,
+    parse_name: impl Fn(&str) -> Option<T>,
+) -> StoreResult<Vec<(T, PathBuf)>> {
+    zinvault_fs::list_own_files(directory, parse_name).with_path("list", directory)
 }
 
 /// Removes the file at `path` if it exists. The removal is not yet durable.

@@ -1,21 +1,20 @@
 //! The audit and repair history of volumes: one append-only log of proofs for each volume.
 //!
-//! A volume has a few events a day, so every call reads its whole log and nothing is cached. Damage cuts a log short,
-//! and the other holders supply the rest again.
+//! A volume has a few events a day, so every call reads its whole log and nothing is cached. The other holders supply
+//! any event that damage makes unreadable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use zinvault_ledger::codec;
+use zinvault_fs::append_log::Integrity;
+use zinvault_fs::parse_padded_number;
 use zinvault_ledger::history::{HistoryProof, OutcomePosition};
 use zinvault_ledger::ids::VolumeId;
 
-use crate::{IoContext, StoreError, StoreResult, durable};
-
-const MAX_PROOF_LENGTH: usize = 4096;
+use crate::log_file::{LoadedLog, encode_record, replace_log};
+use crate::{IoContext, StoreResult, durable};
 
 /// One volume's events, oldest first.
 pub type VolumeHistory = BTreeMap<OutcomePosition, HistoryProof>;
@@ -36,31 +35,38 @@ impl HistoryStore {
 
     /// Lists the volumes that have a log, in any order.
     pub fn list_volumes(&self) -> StoreResult<Vec<VolumeId>> {
-        let entries = std::fs::read_dir(&self.directory).with_path("list", &self.directory)?;
-        Ok(entries.filter_map(|entry| entry.ok()?.path().file_stem()?.to_str()?.parse().ok()).collect())
+        let parse_name = |name: &str| VolumeId::try_from(parse_padded_number(name.strip_suffix(".log")?, 0)?).ok();
+        Ok(durable::list_own_files(&self.directory, parse_name)?.into_iter().map(|(volume_id, _)| volume_id).collect())
     }
 
-    /// Reads a volume's events.
+    /// Reads a volume's events, and rewrites its log if that is damaged.
     pub fn read_history(&self, volume_id: VolumeId) -> StoreResult<VolumeHistory> {
-        Ok(read_log(&self.build_path(volume_id))?.0)
+        let (history, log) = read_log(&self.build_path(volume_id))?;
+        if log.integrity != Integrity::Intact
+            && let Err(error) = self.add_proofs(volume_id, [])
+        {
+            tracing::warn!(%error, volume_id, "cannot rewrite a damaged history");
+        }
+        Ok(history)
     }
 
     /// Adds verified `proofs`, in any order, and skips known ones. Visible, and durable after [`Self::sync`].
     pub fn add_proofs(&self, volume_id: VolumeId, proofs: impl IntoIterator<Item = HistoryProof>) -> StoreResult<()> {
         let (path, mut unsynced_volume_ids) = (self.build_path(volume_id), self.unsynced_volume_ids.lock());
-        let (mut history, intact_length) = read_log(&path)?;
-        let mut frames = Vec::new();
+        let (mut history, log) = read_log(&path)?;
+        log.integrity.log_fault(&path);
+        let mut records = Vec::new();
         for proof in proofs {
             history.entry(proof.position).or_insert_with(|| {
-                durable::append_frame(&mut frames, &codec::encode(&proof));
+                records.push(encode_record(&proof));
                 proof
             });
         }
+        let Some(mut writer) = log.writer else { return replace_log(&path, history.values()).map(drop) };
         // Known proofs count too: an earlier process may have died before it synced them.
         unsynced_volume_ids.insert(volume_id);
-        durable::create_directory(&self.directory)?;
-        let mut file = File::options().append(true).create(true).open(&path).with_path("open", &path)?;
-        file.set_len(intact_length).and_then(|()| file.write_all(&frames)).with_path("write", &path)
+        let file = File::options().write(true).open(&path).with_path("open", &path)?;
+        writer.append_records(file, records).map(drop).with_path("write", &path)
     }
 
     /// Makes all earlier additions durable.
@@ -90,17 +96,10 @@ impl HistoryStore {
     }
 }
 
-/// Returns the events before the first damaged frame, and their length in bytes.
-fn read_log(path: &Path) -> StoreResult<(VolumeHistory, u64)> {
-    let bytes = durable::read_optional_file(path)?.unwrap_or_default();
-    let (mut remaining, mut history, mut intact_length) = (&bytes[..], VolumeHistory::new(), 0);
-    while let Some(payload) = durable::read_frame(&mut remaining, MAX_PROOF_LENGTH).with_path("read", path)? {
-        let proof: HistoryProof =
-            codec::decode(&payload, MAX_PROOF_LENGTH).map_err(|error| StoreError::corrupt(path, error))?;
-        history.insert(proof.position, proof);
-        intact_length = (bytes.len() - remaining.len()) as u64;
-    }
-    Ok((history, intact_length))
+fn read_log(path: &Path) -> StoreResult<(VolumeHistory, LoadedLog)> {
+    let log = LoadedLog::read(path)?;
+    let proofs = log.decode_values(path).map(|proof| proof.map(|proof: HistoryProof| (proof.position, proof)));
+    Ok((proofs.collect::<StoreResult<_>>()?, log))
 }
 
 #[cfg(test)]
@@ -120,11 +119,12 @@ mod tests {
         let store = HistoryStore::open(directory.path()).unwrap();
         store.add_proofs(7, [3, 1, 2].map(build_proof)).unwrap();
         let bytes = std::fs::read(store.build_path(7)).unwrap();
-        std::fs::write(store.build_path(7), &bytes[..bytes.len() - 1]).unwrap();
-        assert!(store.read_history(7).unwrap().into_values().eq([1, 3].map(build_proof)));
+        std::fs::write(store.build_path(7), &bytes[..bytes.len() / 2]).unwrap();
+        assert!(store.read_history(7).unwrap().into_values().eq([1, 2].map(build_proof)));
 
-        store.add_proofs(7, [1, 2, 2].map(build_proof)).unwrap();
-        assert_eq!(std::fs::read(store.build_path(7)).unwrap(), bytes);
+        store.add_proofs(7, [1, 3, 3].map(build_proof)).unwrap();
+        assert!(store.read_history(7).unwrap().into_values().eq([1, 2, 3].map(build_proof)));
+        assert_eq!(std::fs::read(store.build_path(7)).unwrap().len(), bytes.len());
         assert_eq!(store.list_volumes().unwrap(), [7]);
         store.remove_volume(7).unwrap();
         store.sync().unwrap();

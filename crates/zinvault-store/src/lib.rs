@@ -9,7 +9,10 @@ pub mod durable;
 mod error;
 pub mod history;
 pub mod index;
+mod log_file;
 pub mod replica;
 pub mod staging;
+#[cfg(test)]
+mod tests;
 
 pub use error::{IoContext, StoreError, StoreResult};

@@ -115,6 +115,7 @@ impl LightClient {
     pub(super) fn load_data_directory(&self) {
         let mut operator_urls = self.network.list_founder_urls();
         if let Some(directory) = self.data_directory.as_ref().filter(|path| path.join(CHECKPOINT_FILE_NAME).exists()) {
+            zinvault_fs::restore_from_backup(&directory.join(CHECKPOINT_FILE_NAME));
             match read_checkpoint(&directory.join(CHECKPOINT_FILE_NAME), &self.network) {
                 Ok(checkpoint) => {
                     *self.checkpoint.lock() = Arc::new(checkpoint);
@@ -133,7 +134,8 @@ impl LightClient {
         let (checkpoint, operator_urls) = (self.get_checkpoint(), self.directory.get_operator_urls());
         let result = tokio::task::spawn_blocking(move || {
             replace_file(&directory.join(OPERATORS_FILE_NAME), &serde_json::to_vec(&operator_urls)?, DEFAULT_MODE)?;
-            write_checkpoint(&directory.join(CHECKPOINT_FILE_NAME), &checkpoint)
+            write_checkpoint(&directory.join(CHECKPOINT_FILE_NAME), &checkpoint)?;
+            zinvault_fs::write_backup(&directory.join(CHECKPOINT_FILE_NAME))
         });
         if let Ok(Err(error)) = result.await {
             tracing::warn!(%error, data_dir = ?self.data_directory, "cannot store the checkpoint");

@@ -84,7 +84,16 @@ async fn scrub_volume(context: &NodeContext, volume_id: VolumeId) -> (VolumeId, 
         }
         VolumeSource::new(&context.network, state, volume_id, &holder_ids)
     };
-    (volume_id, heal_volume(&context.replicas, volume_id, create_source).await)
+    let result = heal_volume(&context.replicas, volume_id, create_source).await;
+    let saved_prefix =
+        context.require_synced().ok().and_then(|view| Some(view.finalized.state.get_volume(volume_id)?.saved_prefix));
+    let replicas = context.replicas.clone();
+    if let Some(prefix) = saved_prefix.filter(|_| result.is_ok())
+        && let Err(error) = crate::run_blocking(move || replicas.remove_unreferenced_files(volume_id, &prefix)).await
+    {
+        tracing::warn!(%error, volume_id, "cannot delete unreferenced files");
+    }
+    (volume_id, result)
 }
 
 /// One pass over all volumes. The order is random, so that frequent restarts leave no volume unscanned.

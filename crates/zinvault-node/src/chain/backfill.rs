@@ -1,4 +1,4 @@
-//! Fetches the headers and finality proofs that a snapshot skipped, and serves them to other nodes.
+//! Fetches the headers and finality proofs that a snapshot skipped or damage destroyed, and serves them to other nodes.
 //!
 //! Receipts of old files need both. Consensus needs neither, so it does not wait for this.
 
@@ -42,6 +42,7 @@ struct Progress {
 pub(super) fn spawn(context: &Arc<NodeContext>) {
     context.spawn_service("backfill-server", serve_requests(context.clone()));
     context.spawn_service("backfill", fill_gaps(context.clone()));
+    context.spawn_service("history-healing", heal_history(context.clone()));
 }
 
 async fn serve_requests(context: Arc<NodeContext>) -> Result<()> {
@@ -104,6 +105,33 @@ async fn fill_gaps_below(context: &Arc<NodeContext>, final_height: Height) -> Re
     if set_count > progress.proven_set_count {
         fill_proofs(context, progress.proven_set_count, set_count).await?;
         update_progress(context, move |progress| progress.proven_set_count = set_count).await?;
+    }
+    Ok(())
+}
+
+async fn heal_history(context: Arc<NodeContext>) -> Result<()> {
+    loop {
+        tokio::time::sleep(context.time_unit() * 6).await;
+        if let Err(error) = refetch_missing_values(&context).await {
+            tracing::warn!("cannot heal the stored history: {error:#}");
+        }
+    }
+}
+
+/// Fetches what reads have missed in the part of the history that once had no gap.
+async fn refetch_missing_values(context: &Arc<NodeContext>) -> Result<()> {
+    let (store, progress) = (&context.chain_store, update_progress(context, |_| {}).await?);
+    for height in store.missing_headers.take_keys().into_iter().rev() {
+        // A header is checked by its child, so the walk starts at the next one that is stored.
+        let find_stored = move |_: &NodeContext, store: &ChainStore| {
+            Ok((height.max(1)..=progress.header_height + 1).find(|&key| matches!(store.read_header(key), Ok(Some(_)))))
+        };
+        if let Some(stored_height) = use_store(context, find_stored).await? {
+            fill_headers(context, height.max(1), stored_height).await?;
+        }
+    }
+    for &set_id in store.missing_proofs.take_keys().range(..progress.proven_set_count) {
+        fill_proofs(context, set_id, set_id + 1).await?;
     }
     Ok(())
 }

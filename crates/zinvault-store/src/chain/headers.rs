@@ -31,15 +31,23 @@ impl HeaderFiles {
         let files = Self { headers, nodes: PositionedFile::open_or_create(&directory.join("accumulator"))? };
         let genesis_id = NodeId { level: 0, index: 0 };
         match files.read_node(genesis_id)? {
-            None => files.write_node(genesis_id, network_id).and_then(|()| files.nodes.sync())?,
             Some(stored_id) if stored_id == network_id => {}
-            Some(stored_id) => {
+            Some(stored_id) if files.is_other_network(&stored_id, &network_id)? => {
                 let directory = directory.display();
                 let message = format!("{directory} holds network {stored_id}, but the genesis is of {network_id}");
                 return Err(StoreError::InvalidArgument(message));
             }
+            _ => files.write_node(genesis_id, network_id).and_then(|()| files.nodes.sync())?,
         }
         Ok(files)
+    }
+
+    /// Tells the id of another network from a damaged `network_id`.
+    fn is_other_network(&self, stored_id: &Hash, network_id: &NetworkId) -> StoreResult<bool> {
+        Ok(match self.read_header(1)? {
+            Some(signed) => signed.header.parent_hash != *network_id,
+            None => stored_id.0.iter().zip(&network_id.0).filter(|(stored, own)| stored == own).count() < 16,
+        })
     }
 
     pub fn write_header(&self, signed: &SignedHeader) -> StoreResult<()> {
@@ -60,7 +68,7 @@ impl HeaderFiles {
     pub fn write_node(&self, mut id: NodeId, mut node: Hash) -> StoreResult<()> {
         loop {
             self.nodes.write_bytes(get_node_offset(id), &node.0)?;
-            let Some(sibling) = self.read_node(NodeId { index: id.index ^ 1, ..id })? else {
+            let Some(sibling) = self.read_checked_node(NodeId { index: id.index ^ 1, ..id })? else {
                 return Ok(());
             };
             let (left, right) = if id.index.is_multiple_of(2) { (node, sibling) } else { (sibling, node) };
@@ -72,12 +80,42 @@ impl HeaderFiles {
         Ok(self.nodes.read_array(get_node_offset(id))?.map(Hash))
     }
 
+    /// Reads a node, and rewrites it if it contradicts the headers below it. Nodes have no checksum of their own.
+    fn read_checked_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
+        let stored = self.read_node(id)?;
+        if self.compute_node(id, Self::read_node)?.is_none_or(|computed| Some(computed) == stored) {
+            return Ok(stored);
+        }
+        let computed = self.compute_node(id, Self::read_checked_node)?;
+        if let Some(node) = computed.filter(|_| computed != stored) {
+            if stored.is_some() {
+                tracing::warn!(path = %self.nodes.path().display(), ?id, "rewriting a damaged accumulator node");
+            }
+            self.nodes.write_bytes(get_node_offset(id), &node.0)?;
+        }
+        Ok(computed)
+    }
+
+    /// Computes a node from its header or its children, if they are stored.
+    fn compute_node(
+        &self,
+        NodeId { level, index }: NodeId,
+        read_child: fn(&Self, NodeId) -> StoreResult<Option<Hash>>,
+    ) -> StoreResult<Option<Hash>> {
+        let Some(level) = level.checked_sub(1) else {
+            return Ok(self.read_header(index)?.map(|signed| signed.header.compute_hash()));
+        };
+        let [left, right] = [2 * index, 2 * index + 1].map(|index| read_child(self, NodeId { level, index }));
+        Ok(left?.zip(right?).map(|(left, right)| merkle::hash_parent(&left, &right)))
+    }
+
     pub fn build_path(&self, height: Height, anchor_height: Height) -> StoreResult<Option<Vec<Hash>>> {
         if anchor_height > MAX_HEIGHT {
             return Ok(None);
         }
         // `Err(None)` stands for a missing node.
-        let path = merkle::build_path(height, anchor_height, |id| self.read_node(id).map_err(Some)?.ok_or(None));
+        let path =
+            merkle::build_path(height, anchor_height, |id| self.read_checked_node(id).map_err(Some)?.ok_or(None));
         path.map(Some).or_else(|error| error.map_or(Ok(None), Err))
     }
 

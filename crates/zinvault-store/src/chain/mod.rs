@@ -14,6 +14,7 @@
 
 mod headers;
 mod journal;
+mod missing_keys;
 mod positioned_file;
 mod reserve;
 mod segment_map;
@@ -38,6 +39,7 @@ use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_seal::Hash;
 
+pub use missing_keys::MissingKeys;
 pub use value_file::ValueFile;
 pub use zinvault_consensus::ChainReader;
 
@@ -63,6 +65,10 @@ pub struct BlockRecord {
 
 /// The chain store. Reads may run concurrently with each other and with writes.
 pub struct ChainStore {
+    /// The heights for which a read found no header.
+    pub missing_headers: MissingKeys,
+    /// The ids of the voter sets for which a read found no proof.
+    pub missing_proofs: MissingKeys,
     snapshot_path: PathBuf,
     epoch_length: u64,
     retained_block_count: Option<u64>,
@@ -89,6 +95,8 @@ impl ChainStore {
     ) -> StoreResult<(Self, StoredChain)> {
         durable::create_directory(directory)?;
         let store = Self {
+            missing_headers: MissingKeys::default(),
+            missing_proofs: MissingKeys::default(),
             snapshot_path: directory.join("snapshot"),
             epoch_length: genesis.parameters.epoch_length,
             retained_block_count,
@@ -106,6 +114,13 @@ impl ChainStore {
         let final_blocks = store.load_final_blocks()?;
         let mut journal = store.journal.lock();
         journal.release_blocks(store.get_snapshot_height() + final_blocks.len() as u64);
+        while !journal.is_appendable {
+            store.blocks.sync()?;
+            match journal.compact() {
+                Err(error) if error.is_disk_full() && store.reserve.release_step()? => {}
+                result => result?,
+            }
+        }
         let chain = StoredChain { snapshot, final_blocks, journal: journal.live_records().to_vec() };
         drop(journal);
         Ok((store, chain))
@@ -251,7 +266,7 @@ impl ChainStore {
 
     /// Reads the final header at `height`. One that a snapshot skipped is `None` until it is fetched from a peer.
     pub fn read_header(&self, height: Height) -> StoreResult<Option<SignedHeader>> {
-        self.headers.read_header(height)
+        Ok(self.missing_headers.record_read(height, self.headers.read_header(height)?))
     }
 
     /// Builds the path of the final block at `height` under the `history_root` of the block at `anchor_height`.
@@ -291,7 +306,7 @@ impl ChainReader for ChainStore {
         let latest_proof = self.latest_proof.read().clone();
         match latest_proof.filter(|proof| proof.voters.set_id == set_id) {
             Some(proof) => Ok(Some(proof)),
-            None => self.proofs.read_value(set_id),
+            None => Ok(self.missing_proofs.record_read(set_id, self.proofs.read_value(set_id)?)),
         }
     }
 

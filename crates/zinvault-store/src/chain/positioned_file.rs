@@ -58,6 +58,10 @@ impl PositionedFile {
         &self.path
     }
 
+    pub fn as_file(&self) -> &File {
+        &self.file
+    }
+
     pub fn get_length(&self) -> StoreResult<u64> {
         Ok(self.file.metadata().with_path("get the length of", &self.path)?.len())
     }
@@ -89,6 +93,9 @@ impl PositionedFile {
     pub fn read_frame<T: BorshDeserialize>(&self, offset: u64) -> StoreResult<Option<(T, u64)>> {
         let mut reader = OffsetReader { file: &self.file, offset };
         let Some(payload) = durable::read_frame(&mut reader, MAX_VALUE_LENGTH).with_path("read", &self.path)? else {
+            if self.read_array::<FRAME_HEADER_LENGTH>(offset)?.is_some() {
+                tracing::warn!(path = %self.path.display(), offset, "ignoring a torn or damaged value");
+            }
             return Ok(None);
         };
         let value =

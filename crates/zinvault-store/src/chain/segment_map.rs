@@ -8,9 +8,10 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use zinvault_fs::parse_padded_number;
 
 use super::positioned_file::{PositionedFile, encode_frame};
-use crate::{IoContext, StoreResult, durable};
+use crate::{StoreResult, durable};
 
 const KEYS_PER_SEGMENT: u64 = 32;
 const OFFSET_LENGTH: u64 = 8;
@@ -79,11 +80,9 @@ impl SegmentMap {
 
     /// Deletes the segments whose keys are all below `end_key`.
     pub fn delete_below(&self, end_key: u64) -> StoreResult<()> {
-        for entry in std::fs::read_dir(&self.directory).with_path("list", &self.directory)? {
-            let entry = entry.with_path("list", &self.directory)?;
-            let first_key = entry.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
-            if first_key.is_some_and(|first_key| first_key < get_first_key(end_key)) {
-                durable::remove_optional_file(&entry.path())?;
+        for (first_key, path) in durable::list_own_files(&self.directory, |name| parse_padded_number(name, 12))? {
+            if first_key < get_first_key(end_key) {
+                durable::remove_optional_file(&path)?;
             }
         }
         Ok(())

@@ -72,7 +72,8 @@ fn restart_keeps_only_complete_finalizations_and_complete_journal_records() {
     fixture.finalize_blocks(&store, 1..=2);
     fixture.finalize_blocks(&store, 3..=5);
     drop(store);
-    fixture.remove_last_byte("journal");
+    // The last record is followed by the second copy of its frame, of 40 bytes.
+    (0..=40).for_each(|_| fixture.remove_last_byte("journal"));
     fixture.remove_last_byte("blocks/000000000000");
     std::fs::remove_file(fixture.directory.path().join("headers")).unwrap();
 
@@ -125,6 +126,10 @@ fn installed_snapshot_proves_new_blocks_at_once_and_old_ones_after_backfill() {
         .for_each(|(block, _)| store.write_old_header(&block.block.signed_header).unwrap());
     fixture.assert_history_paths(&store, 20);
 
+    let path = fixture.directory.path().join("snapshot");
+    crate::tests::flip_bits(&path, 97, |offset| {
+        assert!(fixture.open_store(None).1.snapshot.is_none(), "offset {offset}")
+    });
     fixture.remove_last_byte("snapshot");
     let (_, chain) = fixture.open_store(None);
     assert!(chain.snapshot.is_none() && chain.final_blocks.len() == 2);
@@ -147,6 +152,6 @@ fn torn_write_leaves_the_previous_value() {
     assert_eq!(value, None);
     (1..=4).for_each(|value| file.write_value(&value).unwrap());
     assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(4));
-    fixture.remove_last_byte("value");
+    std::fs::File::options().write(true).open(&path).unwrap().set_len(4096 + 20).unwrap();
     assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(3));
 }

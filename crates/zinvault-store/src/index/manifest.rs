@@ -8,8 +8,10 @@ use zinvault_ledger::codec;
 use zinvault_ledger::ids::Height;
 
 use super::coverage::Coverage;
-use super::run::{Run, RunInfo};
-use crate::durable::{append_frame, read_frame, read_optional_file, remove_optional_file, replace_file};
+use super::run::{Run, RunInfo, parse_run_name};
+use crate::durable::{
+    append_frame, list_own_files, read_frame, read_optional_file, remove_optional_file, replace_file,
+};
 use crate::{IoContext, StoreError, StoreResult};
 
 const FILE_NAME: &str = "manifest";
@@ -46,10 +48,9 @@ impl Manifest {
 
 /// Removes what an interrupted flush or merge left behind.
 pub(super) fn remove_unlisted_files(directory: &Path, runs: &[Arc<Run>]) -> StoreResult<()> {
-    for entry in std::fs::read_dir(directory).with_path("list", directory)? {
-        let entry = entry.with_path("list", directory)?;
-        if entry.file_name() != FILE_NAME && runs.iter().all(|run| run.path != entry.path()) {
-            remove_optional_file(&entry.path())?;
+    for (_, path) in list_own_files(directory, parse_run_name)? {
+        if runs.iter().all(|run| run.path != path) {
+            remove_optional_file(&path)?;
         }
     }
     Ok(())

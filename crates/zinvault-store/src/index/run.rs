@@ -64,6 +64,10 @@ fn build_run_path(directory: &Path, number: u64) -> PathBuf {
     directory.join(format!("{number:012}.run"))
 }
 
+pub(super) fn parse_run_name(name: &str) -> Option<u64> {
+    zinvault_fs::parse_padded_number(name.strip_suffix(".run")?, 12)
+}
+
 fn encode_entry(entry: IndexEntry) -> [u8; ENTRY_LENGTH] {
     (u128::from(entry.key.0) << 64 | u128::from(entry.volume_id) << 32 | u128::from(entry.deal_index)).to_le_bytes()
 }

@@ -1,14 +1,16 @@
 //! Hands out space at the end of a volume's packs and of its outboard file.
 //!
-//! The ends come from the log and not from file lengths, so an append to a truncated file leaves room for healing,
-//! and the bytes of an append that a crash interrupted are overwritten.
+//! An end is never before the log's, so an append to a truncated file leaves room for healing. Nor is it before the end
+//! of a loaded pack, whose last chunks may belong to a lost record. A refresh reclaims those that a crash left unused.
 
 use std::collections::BTreeMap;
 
+use zinvault_seal::CHUNK_LENGTH;
 use zinvault_seal::content::get_outboard_length;
 
 use super::extent::PackNumber;
 use super::volume::LogRecord;
+use crate::StoreResult;
 
 #[derive(Default)]
 pub(super) struct SpaceAllocator {
@@ -35,6 +37,15 @@ impl SpaceAllocator {
         for deal in &delta.new_deals {
             self.outboard_end = self.outboard_end.max(deal.outboard_offset + get_outboard_length(deal.entry.size));
         }
+    }
+
+    /// Marks all that the known packs hold as used. `get_length` returns a pack's length in bytes.
+    pub fn reserve_whole_packs(&mut self, get_length: impl Fn(PackNumber) -> StoreResult<u64>) -> StoreResult<()> {
+        for (&number, ends) in &mut self.packs {
+            ends.logged = ends.logged.max(get_length(number)?.div_ceil(CHUNK_LENGTH as u64));
+            ends.allocated = ends.logged;
+        }
+        Ok(())
     }
 
     /// Returns the index of the first of `chunk_count` unused chunks.

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zinvault_fs::{DAMAGED_EXTENSION, parse_padded_number};
 use zinvault_ledger::ids::VolumeId;
 
 use super::ReplicaStoreConfig;
@@ -48,35 +49,46 @@ impl VolumeFiles {
         DataFile { path: self.config().metadata_directory.join(format!("{}.log", self.volume_id)) }
     }
 
+    pub fn get_damaged_log(&self) -> DataFile {
+        DataFile { path: self.get_log().path.with_added_extension(DAMAGED_EXTENSION) }
+    }
+
+    /// Lists the numbers of the volume's packs on disk.
+    pub fn list_pack_files(&self) -> StoreResult<BTreeSet<PackNumber>> {
+        let parse_name =
+            |name: &str| FileName::parse(name).filter(|name| name.volume_id == self.volume_id)?.pack_number;
+        let files = durable::list_own_files(&self.config().replica_directory, parse_name)?;
+        Ok(files.into_iter().map(|(number, _)| number).collect())
+    }
+
+    pub fn queue_healing(&self) {
+        self.environment.damaged_volumes.lock().insert(self.volume_id);
+    }
+
     /// Queues the volume for healing and returns the error for the failed read.
     pub fn report_damage(&self, cause: impl std::fmt::Display) -> StoreError {
-        self.environment.damaged_volumes.lock().insert(self.volume_id);
+        self.queue_healing();
         StoreError::Damaged { volume_id: self.volume_id, reason: cause.to_string() }
     }
 }
 
-/// A file found in one of the store's directories.
-pub(super) struct ListedFile {
+/// The name of one of the store's files.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FileName {
     pub volume_id: VolumeId,
     /// `None` for a metadata file.
     pub pack_number: Option<PackNumber>,
-    pub allocated_bytes: u64,
 }
 
-/// Lists the files in `directory` whose names start with a volume id.
-pub(super) fn list_files(directory: &Path) -> StoreResult<Vec<ListedFile>> {
-    let describe_entry = |entry: fs::DirEntry| {
-        let name = entry.file_name().into_string().ok()?;
+impl FileName {
+    pub fn parse(name: &str) -> Option<Self> {
         let (volume_id, suffix) = name.split_once('.')?;
-        Some(ListedFile {
-            volume_id: volume_id.parse().ok()?,
-            pack_number: suffix.strip_suffix(".pack").and_then(|number| number.parse().ok()),
-            allocated_bytes: entry.metadata().ok()?.blocks() * 512,
-        })
-    };
-    let entries = durable::ignore_not_found(fs::read_dir(directory)).with_path("list", directory)?;
-    let files = entries.into_iter().flatten().filter_map(|entry| entry.map(describe_entry).transpose());
-    files.collect::<Result<_, _>>().with_path("list", directory)
+        let pack_number = match suffix {
+            "log" | "outboards" => None,
+            _ => Some(parse_padded_number(suffix.strip_suffix(".pack")?, 0)?),
+        };
+        Some(Self { volume_id: parse_padded_number(volume_id, 0)?.try_into().ok()?, pack_number })
+    }
 }
 
 /// A file that is read and written by offset.
@@ -128,7 +140,7 @@ impl DataFile {
         self.path.parent().map_or(Ok(()), durable::create_directory)
     }
 
-    fn open_for_writing(&self) -> StoreResult<File> {
+    pub fn open_for_writing(&self) -> StoreResult<File> {
         let existing = durable::ignore_not_found(OpenOptions::new().write(true).open(&self.path));
         if let Some(file) = existing.with_path("open", &self.path)? {
             return Ok(file);

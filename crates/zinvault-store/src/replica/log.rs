@@ -1,20 +1,20 @@
 //! A loaded volume: its current snapshot and the append-only log that it is replayed from.
 
-use std::io::BufReader;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use zinvault_ledger::codec;
+use zinvault_fs::append_log::{Integrity, LogWriter};
 use zinvault_seal::CHUNK_LENGTH;
 
 use super::allocator::SpaceAllocator;
 use super::extent::PackNumber;
 use super::files::{DataFile, VolumeFiles};
 use super::volume::{LogRecord, StoredVolume};
-use crate::durable::{self, FRAME_HEADER_LENGTH};
-use crate::{IoContext, StoreError, StoreResult};
+use crate::log_file::{LoadedLog, encode_record, replace_log};
+use crate::{IoContext, StoreResult, durable};
 
-const MAX_RECORD_LENGTH: usize = 512 << 20;
+/// A log is rewritten once it exceeds this multiple of its volume's memory.
+const COMPACTION_FACTOR: u64 = 6;
 
 pub(super) struct VolumeSlot {
     snapshot: RwLock<Arc<StoredVolume>>,
@@ -25,8 +25,12 @@ pub(super) struct VolumeSlot {
 
 #[derive(Default)]
 pub(super) struct LogState {
-    /// The length of the log file's valid records.
+    /// The length that the log file had after the last read or write.
     length: u64,
+    /// `None` if the next write must replace the file.
+    writer: Option<LogWriter>,
+    /// The file may hold records that the snapshot lacks, so a copy of it is kept.
+    may_hide_records: bool,
     /// The packs to which open writers append, once for each writer.
     pub pinned_packs: Vec<PackNumber>,
 }
@@ -39,23 +43,32 @@ pub(super) enum Durability {
 }
 
 impl VolumeSlot {
-    /// Replays the log up to its first invalid frame, which after a crash is the torn tail.
+    /// Replays every readable record, except versions whose base is lost. It changes no file.
     pub fn load(files: VolumeFiles) -> StoreResult<Self> {
         let file = files.get_log();
-        let mut volume = StoredVolume::new_empty(files);
-        let mut allocator = SpaceAllocator::default();
-        let length = read_frames(&file, |payload| {
-            let record = codec::decode(payload, MAX_RECORD_LENGTH);
-            let record = record.map_err(|error| StoreError::corrupt(&file.path, error))?;
-            volume.apply_record(&record).map(|()| allocator.reserve_record(&record))
-        })?;
-        let file_length = file.get_length()?;
-        if file_length > length {
-            tracing::warn!(path = %file.path.display(), length, file_length, "truncating the log at an invalid frame");
-            file.truncate(length)?;
+        let loaded = LoadedLog::read(&file.path)?;
+        let (mut volume, mut allocator) = (StoredVolume::new_empty(files), SpaceAllocator::default());
+        let mut integrity = loaded.integrity;
+        for record in loaded.decode_values(&file.path) {
+            let record = record?;
+            match volume.apply_record(&record) {
+                Ok(()) => allocator.reserve_record(&record),
+                Err(_) => integrity = Integrity::RecordsLost,
+            }
         }
-        let log = Mutex::new(LogState { length, ..LogState::default() });
-        Ok(Self { snapshot: RwLock::new(Arc::new(volume)), log, allocator: Mutex::new(allocator) })
+        if integrity != Integrity::Intact {
+            integrity.log_fault(&file.path);
+            volume.files.queue_healing();
+        }
+        let may_hide_records = integrity.may_hide_records();
+        if may_hide_records {
+            // A lost record may have made the refresh copy a version, which further windows would overwrite.
+            volume.apply_record(&LogRecord::ClearRefresh)?;
+        }
+        allocator.reserve_whole_packs(|number| volume.files.get_pack(number).get_length())?;
+        let writer = loaded.writer.filter(|_| !may_hide_records);
+        let log = LogState { length: file.get_length()?, writer, may_hide_records, pinned_packs: Vec::new() };
+        Ok(Self { snapshot: RwLock::new(Arc::new(volume)), log: Mutex::new(log), allocator: Mutex::new(allocator) })
     }
 
     pub fn get_snapshot(&self) -> Arc<StoredVolume> {
@@ -73,16 +86,18 @@ impl VolumeSlot {
         records.iter().try_for_each(|record| volume.apply_record(record))?;
         records.iter().for_each(|record| self.allocator.lock().reserve_record(record));
         let file = volume.files.get_log();
-        // A length that differs means that an earlier append failed, or that the file was truncated or deleted.
-        if file.get_length()? != log.length || log.length > 3 * volume.estimate_memory_bytes() {
-            rewrite_log(log, &volume)?;
-        } else {
-            let frames = encode_frames(records);
-            file.write_at(log.length, &frames)?;
+        // A length that differs means that the file was truncated or deleted.
+        let is_appendable =
+            file.get_length()? == log.length && log.length <= COMPACTION_FACTOR * volume.estimate_memory_bytes();
+        if let Some(mut writer) = log.writer.take().filter(|_| is_appendable) {
+            let new_records = records.iter().map(encode_record);
+            writer.append_records(file.open_for_writing()?, new_records).with_path("write", &file.path)?;
             if durability == Durability::Immediate {
                 file.sync()?;
             }
-            log.length += frames.len() as u64;
+            (log.length, log.writer) = (writer.length(), Some(writer));
+        } else {
+            rewrite_log(log, &volume)?;
         }
         let volume = Arc::new(volume);
         *self.snapshot.write() = volume.clone();
@@ -112,56 +127,55 @@ impl VolumeSlot {
         }
     }
 
-    /// Rewrites the log from memory if the file is damaged, and returns whether it was.
+    /// Rewrites the log from memory unless the file is intact and compact, and returns whether it was damaged.
     pub fn heal_log(&self) -> StoreResult<bool> {
         let mut log = self.log.lock();
         let volume = self.get_snapshot();
-        let is_damaged = read_frames(&volume.files.get_log(), |_| Ok(()))? != log.length;
+        let file = volume.files.get_log();
+        let loaded = LoadedLog::read(&file.path)?;
+        let is_damaged =
+            loaded.integrity != Integrity::Intact || log.may_hide_records || file.get_length()? != log.length;
         if is_damaged {
             rewrite_log(&mut log, &volume)?;
+        } else if !loaded.is_compact
+            && let Err(error) = rewrite_log(&mut log, &volume)
+        {
+            tracing::debug!(%error, "cannot compact a volume log");
         }
         Ok(is_damaged)
     }
 
+    /// Lists the packs that no version, refresh copy or writer uses, and the kept copy of a damaged log.
+    pub fn list_unreferenced_files(&self, log: &LogState) -> StoreResult<Vec<DataFile>> {
+        let volume = self.get_snapshot();
+        let numbers = &volume.files.list_pack_files()? - &volume.list_pack_numbers();
+        let numbers = numbers.into_iter().filter(|number| !log.pinned_packs.contains(number));
+        let damaged_log = Some(volume.files.get_damaged_log()).filter(|file| file.path.exists());
+        Ok(numbers.map(|number| volume.files.get_pack(number)).chain(damaged_log).collect())
+    }
+
     /// Deletes the volume's files, the log first, so that a crash leaves no version without its bytes.
     pub fn remove_files(&self, log: &mut LogState) -> StoreResult<()> {
-        let volume = self.get_snapshot();
-        let files = &volume.files;
+        let files = &self.get_snapshot().files;
         files.get_log().remove()?;
-        log.length = 0;
+        *log = LogState::default();
         *self.snapshot.write() = Arc::new(StoredVolume::new_empty(files.clone()));
         files.get_log().create_parent_directory()?;
         durable::sync_parent_directory(&files.get_log().path)?;
         files.get_outboards().remove()?;
-        volume.list_pack_numbers().into_iter().try_for_each(|number| files.get_pack(number).remove())
+        self.list_unreferenced_files(log)?.iter().try_for_each(DataFile::remove)
     }
-}
-
-/// Passes each valid frame's payload to `handle_payload`, and returns the total length of those frames.
-fn read_frames(file: &DataFile, mut handle_payload: impl FnMut(&[u8]) -> StoreResult<()>) -> StoreResult<u64> {
-    let mut reader = match file.open() {
-        Err(error) if error.is_not_found() => return Ok(0),
-        other => BufReader::with_capacity(1 << 16, other?),
-    };
-    let mut length = 0;
-    while let Some(payload) = durable::read_frame(&mut reader, MAX_RECORD_LENGTH).with_path("read", &file.path)? {
-        handle_payload(&payload)?;
-        length += (FRAME_HEADER_LENGTH + payload.len()) as u64;
-    }
-    Ok(length)
 }
 
 fn rewrite_log(log: &mut LogState, volume: &StoredVolume) -> StoreResult<()> {
-    let file = volume.files.get_log();
-    let frames = encode_frames(volume.list_records());
-    file.create_parent_directory()?;
-    durable::replace_file(&file.path, &frames)?;
-    log.length = frames.len() as u64;
+    let path = volume.files.get_log().path;
+    if log.may_hide_records
+        && let Some(bytes) = durable::read_optional_file(&path).ok().flatten()
+    {
+        durable::replace_file(&volume.files.get_damaged_log().path, &bytes)?;
+    }
+    log.writer = None;
+    let writer = replace_log(&path, volume.list_records())?;
+    (log.length, log.writer, log.may_hide_records) = (writer.length(), Some(writer), false);
     Ok(())
-}
-
-fn encode_frames(records: impl IntoIterator<Item = impl borsh::BorshSerialize>) -> Vec<u8> {
-    let mut frames = Vec::new();
-    records.into_iter().for_each(|record| durable::append_frame(&mut frames, &codec::encode(&record)));
-    frames
 }

@@ -11,6 +11,7 @@ mod extent;
 mod files;
 mod log;
 mod read;
+mod recovery;
 mod refresh;
 mod scrub;
 mod shared_tree;
@@ -22,7 +23,8 @@ mod version;
 mod volume;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,7 +37,7 @@ use zinvault_ledger::saved::SavedProof;
 use self::cache::VolumeCache;
 pub use self::deals::DealList;
 use self::extent::PackNumber;
-use self::files::{StoreEnvironment, VolumeFiles, list_files};
+use self::files::{FileName, StoreEnvironment, VolumeFiles};
 use self::log::{Durability, VolumeSlot};
 pub use self::read::{SealedChunks, VerifiedContent};
 pub use self::scrub::{Damage, split_positions};
@@ -76,8 +78,8 @@ pub struct ReplicaStore {
     environment: Arc<StoreEnvironment>,
     cache: VolumeCache,
     volume_ids: Mutex<BTreeSet<VolumeId>>,
-    /// The volumes of an earlier process that have not been loaded yet, with the packs found for them.
-    unrecovered_volumes: Mutex<BTreeMap<VolumeId, BTreeSet<PackNumber>>>,
+    /// The volumes of an earlier process that have not been loaded yet.
+    unrecovered_volumes: Mutex<BTreeSet<VolumeId>>,
     unsynced_volumes: Mutex<BTreeSet<VolumeId>>,
     next_pack_number: AtomicU64,
 }
@@ -85,19 +87,20 @@ pub struct ReplicaStore {
 impl ReplicaStore {
     /// Opens or creates the store. It only lists the directories: a volume's log is replayed on first use.
     pub fn open(config: ReplicaStoreConfig) -> StoreResult<Self> {
-        let mut volumes = BTreeMap::<VolumeId, BTreeSet<PackNumber>>::new();
+        let (mut volume_ids, mut last_pack_number) = (BTreeSet::new(), None);
         for directory in [&config.replica_directory, &config.metadata_directory] {
             durable::create_directory(directory)?;
-            for file in list_files(directory)? {
-                volumes.entry(file.volume_id).or_default().extend(file.pack_number);
+            for (name, _) in durable::list_own_files(directory, FileName::parse)? {
+                volume_ids.insert(name.volume_id);
+                last_pack_number = last_pack_number.max(name.pack_number);
             }
         }
         Ok(Self {
             cache: VolumeCache::new(config.cache_bytes),
             environment: Arc::new(StoreEnvironment { config, damaged_volumes: Mutex::default() }),
-            volume_ids: Mutex::new(volumes.keys().copied().collect()),
-            next_pack_number: AtomicU64::new(volumes.values().flatten().max().map_or(0, |number| number + 1)),
-            unrecovered_volumes: Mutex::new(volumes),
+            volume_ids: Mutex::new(volume_ids.clone()),
+            next_pack_number: AtomicU64::new(last_pack_number.map_or(0, |number| number + 1)),
+            unrecovered_volumes: Mutex::new(volume_ids),
             unsynced_volumes: Mutex::default(),
         })
     }
@@ -179,7 +182,7 @@ impl ReplicaStore {
         Ok(())
     }
 
-    /// Rewrites a volume's log if it was damaged after it was loaded, and returns whether it was.
+    /// Rewrites a volume's log unless it is intact and compact, and returns whether it was damaged.
     pub fn heal_log(&self, volume_id: VolumeId) -> StoreResult<bool> {
         self.find_slot(volume_id)?.map_or(Ok(false), |slot| slot.heal_log())
     }
@@ -193,8 +196,9 @@ impl ReplicaStore {
     pub fn get_usage(&self) -> StoreResult<DiskUsage> {
         let config = &self.environment.config;
         durable::create_directory(&config.replica_directory)?;
+        let list_files = |directory| durable::list_own_files(directory, FileName::parse);
         let files = list_files(&config.replica_directory)?.into_iter().chain(list_files(&config.metadata_directory)?);
-        let used_bytes = files.map(|file| file.allocated_bytes).sum();
+        let used_bytes = files.filter_map(|(_, path)| Some(path.metadata().ok()?.blocks() * 512)).sum();
         Ok(DiskUsage { used_bytes, available_bytes: durable::get_available_bytes(&config.replica_directory)? })
     }
 
@@ -216,12 +220,9 @@ impl ReplicaStore {
     fn load_slot(&self, volume_id: VolumeId) -> StoreResult<VolumeSlot> {
         let files = self.get_files(volume_id);
         let slot = VolumeSlot::load(files.clone())?;
-        let found_packs = self.unrecovered_volumes.lock().remove(&volume_id);
-        if let Some(found_packs) = found_packs {
+        if self.unrecovered_volumes.lock().remove(&volume_id) {
             // The earlier process may have died before it synced a version that this one will sign.
             sync_optional_log(&files)?;
-            let used_packs = slot.get_snapshot().list_pack_numbers();
-            found_packs.difference(&used_packs).try_for_each(|number| files.get_pack(*number).remove())?;
         }
         Ok(slot)
     }

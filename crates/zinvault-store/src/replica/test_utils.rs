@@ -13,15 +13,19 @@ use super::{ReplicaStore, ReplicaStoreConfig, SealedChunks, VersionWriter};
 
 /// Opens a store under `directory` with one sealing round.
 pub fn open_store(directory: &Path, cache_bytes: u64) -> ReplicaStore {
-    let config = ReplicaStoreConfig {
+    ReplicaStore::open(build_config(directory, cache_bytes)).unwrap()
+}
+
+/// Builds the configuration of [`open_store`].
+pub fn build_config(directory: &Path, cache_bytes: u64) -> ReplicaStoreConfig {
+    ReplicaStoreConfig {
         replica_directory: directory.join("replicas"),
         metadata_directory: directory.join("volumes"),
         network_id: Hash::ZERO,
         operator_id: OperatorId::ZERO,
         seal_rounds: 1,
         cache_bytes,
-    };
-    ReplicaStore::open(config).unwrap()
+    }
 }
 
 /// Derives the key under which such a store holds the file of `entry`.

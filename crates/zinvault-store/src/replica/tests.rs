@@ -1,5 +1,6 @@
 //! Compares stored versions with an in-memory model, across restarts, reorgs, damage and torn writes.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
@@ -194,9 +195,10 @@ fn a_torn_log_tail_loses_only_the_unfinished_version() {
     let mut fixture = Fixture::new();
     let files = seal_files(&[50_000, 30_000, 20_000], 1);
     let first = fixture.append_files(None, &files[..1]);
+    let first_length = fs::read(fixture.get_metadata_path("log")).unwrap().len();
     fixture.append_files(Some(&first), &files[2..]);
     let log = fs::read(fixture.get_metadata_path("log")).unwrap();
-    fs::write(fixture.get_metadata_path("log"), &log[..log.len() - 9]).unwrap();
+    fs::write(fixture.get_metadata_path("log"), &log[..first_length.midpoint(log.len()) - 9]).unwrap();
     fixture.reopen();
     assert_version_holds(&fixture.get_latest_version(), &files[..1]);
     fixture.append_files(Some(&fixture.get_latest_version()), &files[1..]);

@@ -1,4 +1,5 @@
-//! A staged file of its own: a deal frame, the file's bytes, then its outboard.
+//! A staged file of its own: a log whose first record has the file's bytes and its outboard as content.
+//! Later records extend the deal's expiry.
 
 use std::fs::File;
 use std::io::Write;
@@ -7,13 +8,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
+use zinvault_fs::append_log::{Integrity, LogWriter};
+use zinvault_ledger::codec;
 use zinvault_ledger::deal::Deal;
 use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentHasher, Subtree, get_outboard_length, verify_outboard};
 
-use super::{ContentMismatch, Location, StagedFile, encode_deal_frame};
+use super::recovery::RecoveredDeals;
+use super::{ContentMismatch, Location, StagedFile};
 use crate::background_sync::BackgroundSync;
+use crate::log_file::encode_record;
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 pub(super) const EXTENSION: &str = "file";
@@ -31,7 +37,7 @@ pub struct LargeFileWriter {
 impl LargeFileWriter {
     pub(super) fn create(directory: &Path, deal: Deal) -> StoreResult<Self> {
         let file = super::create_unique_file(directory, PARTIAL_EXTENSION)?;
-        file.as_file().write_all(&encode_deal_frame(&deal)).with_path("write", file.path())?;
+        LogWriter::begin_streamed_record(file.as_file()).with_path("write", file.path())?;
         Ok(Self { deal, file, hasher: ContentHasher::new(), background_sync: BackgroundSync::default() })
     }
 
@@ -67,13 +73,14 @@ pub struct VerifiedLargeFile {
 impl VerifiedLargeFile {
     pub(super) fn persist(mut self) -> StoreResult<StagedFile> {
         self.background_sync.join_sync().with_path("sync", self.file.path())?;
-        let mut partial_file = self.file.as_file();
-        let written = partial_file.write_all(&self.outboard).and_then(|()| partial_file.sync_data());
-        written.with_path("write", self.file.path())?;
-        let path = self.file.path().with_extension(EXTENSION);
+        let (mut partial_file, path) = (self.file.as_file(), self.file.path().with_extension(EXTENSION));
+        let writer = (partial_file.write_all(&self.outboard))
+            .and_then(|()| LogWriter::finish_streamed_record(&path, partial_file, codec::encode(&self.deal)))
+            .and_then(|written| partial_file.sync_data().map(|()| written));
+        let (writer, record) = writer.with_path("write", self.file.path())?;
         let file = self.file.persist(&path).map_err(|error| error.error).with_path("rename a file to", &path)?;
         durable::sync_parent_directory(&path).inspect_err(|_| super::delete_file(&path))?;
-        Ok(build_staged_file(self.deal, path, file))
+        Ok(build_staged_file(self.deal, path, file, record.content.start, Some(writer)))
     }
 }
 
@@ -82,6 +89,8 @@ pub(super) struct LargeFile {
     path: PathBuf,
     file: File,
     content_offset: u64,
+    /// `None` for a file of version 1, and after a failed append.
+    writer: Mutex<Option<LogWriter>>,
     is_removed: AtomicBool,
 }
 
@@ -107,9 +116,13 @@ impl LargeFile {
         Ok(outboard)
     }
 
-    /// Overwrites the deal frame. It lies within the first sector, which a disk writes atomically.
-    pub fn write_header(&self, deal: &Deal) -> StoreResult<()> {
-        self.file.write_all_at(&encode_deal_frame(deal), 0).with_path("write", &self.path)
+    /// Appends `deal` without syncing, or returns `false` if the file takes no more records.
+    pub fn append_deal(&self, deal: &Deal) -> StoreResult<bool> {
+        let mut stored_writer = self.writer.lock();
+        let Some(mut writer) = stored_writer.take() else { return Ok(false) };
+        writer.append_records(&self.file, [encode_record(deal)]).with_path("write", &self.path)?;
+        *stored_writer = Some(writer);
+        Ok(true)
     }
 
     pub fn sync(&self) -> StoreResult<()> {
@@ -135,18 +148,25 @@ impl Drop for LargeFile {
     }
 }
 
-/// Opens the complete file at `path`, or deletes it if its deal frame is damaged.
+/// Opens the complete file at `path`, or sets it aside if its first record is unreadable.
 pub(super) fn recover_large_file(path: PathBuf) -> StoreResult<Option<StagedFile>> {
-    let mut file = File::options().read(true).write(true).open(&path).with_path("open", &path)?;
-    let Some((deal, _)) = super::read_deal_frame(&mut file, &path)? else {
-        tracing::warn!(path = %path.display(), "deleting a staged file with a damaged header");
-        return durable::remove_optional_file(&path).map(|()| None);
+    let file = File::options().read(true).write(true).open(&path).with_path("open", &path)?;
+    let RecoveredDeals { deals, integrity, writer } = RecoveredDeals::read(&path, &file, false)?;
+    let (Some(&(_, content_offset)), Some(&(deal, _)), false) =
+        (deals.first(), deals.last(), integrity == Integrity::RecordsLost)
+    else {
+        return zinvault_fs::set_damaged_file_aside(&path).map(|()| None).with_path("rename", &path);
     };
-    Ok(Some(build_staged_file(deal, path, file)))
+    Ok(Some(build_staged_file(deal, path, file, content_offset, writer)))
 }
 
-fn build_staged_file(deal: Deal, path: PathBuf, file: File) -> StagedFile {
-    let content_offset = encode_deal_frame(&deal).len() as u64;
-    let large_file = LargeFile { path, file, content_offset, is_removed: AtomicBool::new(false) };
+fn build_staged_file(
+    deal: Deal,
+    path: PathBuf,
+    file: File,
+    content_offset: u64,
+    writer: Option<LogWriter>,
+) -> StagedFile {
+    let large_file = LargeFile { path, file, content_offset, writer: Mutex::new(writer), is_removed: false.into() };
     StagedFile { deal, location: Location::OwnFile(Arc::new(large_file)) }
 }

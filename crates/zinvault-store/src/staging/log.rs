@@ -1,8 +1,7 @@
-//! The log of small files. A record is a deal frame followed by the file's bytes, whose checksum is the file id.
+//! The log of small files. A record's payload is a deal, whose file id is the checksum of its content.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufReader, IoSlice, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,9 +9,12 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use zinvault_fs::append_log::{Integrity, LogWriter, NewRecord, Record};
+use zinvault_ledger::codec;
 use zinvault_ledger::deal::Deal;
 use zinvault_seal::content::{OutboardHasher, Subtree};
 
+use super::recovery::RecoveredDeals;
 use super::{Location, StagedFile, VerifiedSmallFile};
 use crate::{IoContext, StoreError, StoreResult, durable};
 
@@ -25,7 +27,7 @@ const MIN_COMPACTION_RATIO: u64 = 4;
 
 /// Estimates the space of a record. It is positive even for an empty file.
 fn estimate_record_length(deal: &Deal) -> u64 {
-    deal.size + size_of::<Deal>() as u64
+    deal.size + 3 * size_of::<Deal>() as u64
 }
 
 /// One file of the log. It is deleted when its last record has been removed and its last handle is dropped.
@@ -33,6 +35,10 @@ fn estimate_record_length(deal: &Deal) -> u64 {
 struct LogFile {
     path: PathBuf,
     file: File,
+    /// Unused in a recovered file.
+    writer: Mutex<LogWriter>,
+    /// Such a file is renamed instead of deleted.
+    has_lost_records: bool,
     /// The sum of [`estimate_record_length`] over the records that have not been removed.
     live_length: AtomicU64,
     /// `live_length` at the previous compaction.
@@ -47,10 +53,12 @@ struct LogFile {
 }
 
 impl LogFile {
-    fn new(path: PathBuf, file: File, live_length: u64, written_length: u64) -> Arc<Self> {
+    fn new(path: PathBuf, file: File, live_length: u64, written_length: u64, has_lost_records: bool) -> Arc<Self> {
         Arc::new(Self {
+            writer: Mutex::new(LogWriter::new(&path)),
             path,
             file,
+            has_lost_records,
             live_length: live_length.into(),
             previous_live_length: AtomicU64::new(0),
             written_length: written_length.into(),
@@ -63,7 +71,7 @@ impl LogFile {
     fn create(directory: &Path) -> StoreResult<Arc<Self>> {
         let kept_file = super::create_unique_file(directory, EXTENSION)?.keep();
         let (file, path) = kept_file.map_err(|error| error.error).with_path("create a file in", directory)?;
-        let log_file = Self::new(path, file, 0, 0);
+        let log_file = Self::new(path, file, 0, 0, false);
         durable::sync_directory(directory)?;
         Ok(log_file)
     }
@@ -74,13 +82,13 @@ impl LogFile {
             && self.written_length.load(Ordering::SeqCst) < MAX_LOG_FILE_LENGTH
     }
 
-    fn append_slices(&self, mut slices: &mut [IoSlice<'_>]) -> StoreResult<()> {
-        while !slices.is_empty() {
-            let length = self.record_failure((&self.file).write_vectored(slices)).with_path("write", &self.path)?;
-            self.written_length.fetch_add(length as u64, Ordering::SeqCst);
-            IoSlice::advance_slices(&mut slices, length);
-        }
-        Ok(())
+    /// Returns the records, and the length of the file with them.
+    fn append_files(&self, files: &[VerifiedSmallFile]) -> StoreResult<(Vec<Record>, u64)> {
+        let mut writer = self.writer.lock();
+        let records = files.iter().map(|file| NewRecord { payload: codec::encode(&file.deal), content: &file.content });
+        let records = self.record_failure(writer.append_records(&self.file, records)).with_path("write", &self.path)?;
+        self.written_length.store(writer.length(), Ordering::SeqCst);
+        Ok((records, writer.length()))
     }
 
     fn sync_prefix(&self, length: u64) -> StoreResult<()> {
@@ -103,8 +111,11 @@ impl LogFile {
 
 impl Drop for LogFile {
     fn drop(&mut self) {
-        if *self.live_length.get_mut() == 0 {
-            super::delete_file(&self.path);
+        match (*self.live_length.get_mut(), self.has_lost_records) {
+            (0, false) => super::delete_file(&self.path),
+            // After a failure, the next start tries again.
+            (0, true) => drop(zinvault_fs::set_damaged_file_aside(&self.path)),
+            _ => {}
         }
     }
 }
@@ -169,29 +180,22 @@ impl Log {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let frames: Vec<Vec<u8>> = files.iter().map(|file| super::encode_deal_frame(&file.deal)).collect();
-        let records = || frames.iter().zip(files);
-        let mut slices: Vec<IoSlice<'_>> =
-            records().flat_map(|(frame, file)| [IoSlice::new(frame), IoSlice::new(&file.content)]).collect();
-
         let mut active_file = self.active_file.lock();
         let log_file = match active_file.upgrade().filter(|log_file| log_file.is_appendable()) {
             Some(log_file) => log_file,
             None => LogFile::create(directory)?,
         };
         *active_file = Arc::downgrade(&log_file);
-        let mut offset = log_file.written_length.load(Ordering::SeqCst);
-        log_file.append_slices(&mut slices)?;
+        let (records, length) = log_file.append_files(files)?;
         drop(active_file);
 
-        let mut staged_files = Vec::with_capacity(files.len());
-        for (frame, file) in records() {
-            let content_offset = offset + frame.len() as u64;
-            let record = LogRecord { log_file: log_file.clone(), content_offset, outboard: file.outboard.clone() };
-            staged_files.push(StagedFile { deal: file.deal, location: Location::Log(record) });
-            offset = content_offset + file.deal.size;
-        }
-        log_file.sync_prefix(offset)?;
+        let build_staged_file = |(record, file): (Record, &VerifiedSmallFile)| {
+            let (content_offset, outboard) = (record.content.start, file.outboard.clone());
+            let record = LogRecord { log_file: log_file.clone(), content_offset, outboard };
+            StagedFile { deal: file.deal, location: Location::Log(record) }
+        };
+        let staged_files = records.into_iter().zip(files).map(build_staged_file).collect();
+        log_file.sync_prefix(length)?;
         let added_length = files.iter().map(|file| estimate_record_length(&file.deal)).sum();
         log_file.live_length.fetch_add(added_length, Ordering::SeqCst);
         Ok(staged_files)
@@ -203,21 +207,24 @@ pub(super) fn recover_log_file(path: PathBuf) -> StoreResult<Vec<StagedFile>> {
     let file = File::open(&path).with_path("open", &path)?;
     // The earlier process may have died before it synced records that will now replace a durable copy.
     file.sync_data().with_path("sync", &path)?;
-    let mut reader = BufReader::new(&file);
-    let (mut records, mut content, mut offset) = (Vec::new(), Vec::new(), 0);
-    while let Some((deal, frame_length)) = super::read_deal_frame(&mut reader, &path)? {
-        content.clear();
-        reader.by_ref().take(deal.size).read_to_end(&mut content).with_path("read", &path)?;
-        let mut hasher = OutboardHasher::default();
-        hasher.update(&content);
+    let file_length = file.metadata().with_path("inspect", &path)?.len();
+    let RecoveredDeals { deals, integrity, .. } = RecoveredDeals::read(&path, &file, true)?;
+    let mut records = Vec::new();
+    for (deal, offset) in deals.into_iter().filter(|(deal, offset)| offset.saturating_add(deal.size) <= file_length) {
+        let (mut content, mut hasher) = (vec![0; deal.size as usize], OutboardHasher::default());
+        match file.read_exact_at(&mut content, offset).with_path("read", &path) {
+            Err(error) if !error.is_data_loss() => return Err(error),
+            _ => hasher.update(&content),
+        }
         let (file_id, outboard) = hasher.finalize();
         if file_id == deal.file_id {
-            records.push((deal, offset + frame_length, Bytes::from(outboard)));
+            records.push((deal, offset, Bytes::from(outboard)));
+        } else {
+            tracing::warn!(path = %path.display(), file_id = %deal.file_id, "skipping a torn or damaged staged file");
         }
-        offset += frame_length + deal.size;
     }
     let live_length = records.iter().map(|(deal, ..)| estimate_record_length(deal)).sum();
-    let log_file = LogFile::new(path, file, live_length, offset);
+    let log_file = LogFile::new(path, file, live_length, file_length, integrity == Integrity::RecordsLost);
     let build_staged_file = |(deal, content_offset, outboard)| {
         let record = LogRecord { log_file: log_file.clone(), content_offset, outboard };
         StagedFile { deal, location: Location::Log(record) }

@@ -9,8 +9,9 @@
 
 mod large_file;
 mod log;
+mod recovery;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -18,7 +19,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use zinvault_ledger::codec;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, Tick};
 use zinvault_seal::Hash;
@@ -27,12 +27,13 @@ use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, hash_content};
 use self::large_file::LargeFile;
 pub use self::large_file::{LargeFileWriter, VerifiedLargeFile};
 use self::log::{CompactionSelection, Log, LogRecord};
-use crate::{IoContext, StoreError, StoreResult, durable};
+use crate::{IoContext, StoreResult, durable};
 
 /// The largest file that is handled in memory and stored in the log.
 pub const MAX_SMALL_FILE_SIZE: u64 = SEGMENT_LENGTH as u64;
 
-const MAX_DEAL_FRAME_LENGTH: usize = 256;
+/// A file's name is random, because it keys the checksums that tell records from clients' bytes.
+const RANDOM_NAME_LENGTH: usize = 16;
 /// The files that compaction holds in memory for one sync.
 const COMPACTION_BATCH_FILE_COUNT: usize = 64;
 
@@ -169,12 +170,15 @@ impl StagingStore {
     pub fn open(directory: &Path) -> StoreResult<Self> {
         durable::create_directory(directory)?;
         let mut files = Vec::new();
-        for entry in std::fs::read_dir(directory).with_path("list", directory)? {
-            let path = entry.with_path("list", directory)?.path();
-            match path.extension().and_then(|extension| extension.to_str()) {
-                Some(log::EXTENSION) => files.extend(log::recover_log_file(path)?),
-                Some(large_file::EXTENSION) => files.extend(large_file::recover_large_file(path)?),
-                Some(large_file::PARTIAL_EXTENSION) => durable::remove_optional_file(&path)?,
+        let parse_extension = |name: &str| {
+            let (stem, extension) = name.split_once('.')?;
+            zinvault_fs::is_random_name(stem, RANDOM_NAME_LENGTH).then(|| extension.to_owned())
+        };
+        for (extension, path) in durable::list_own_files(directory, parse_extension)? {
+            match extension.as_str() {
+                log::EXTENSION => files.extend(log::recover_log_file(path)?),
+                large_file::EXTENSION => files.extend(large_file::recover_large_file(path)?),
+                large_file::PARTIAL_EXTENSION => durable::remove_optional_file(&path)?,
                 _ => {}
             }
         }
@@ -212,7 +216,9 @@ impl StagingStore {
             return Ok(false);
         }
         if staged_deal.expiry_tick < deal.expiry_tick {
-            file.write_header(deal)?;
+            if !file.append_deal(deal)? {
+                return Ok(false);
+            }
             *staged_deal = *deal;
         }
         let file = file.clone();
@@ -290,26 +296,11 @@ impl StagingStore {
     }
 }
 
-/// Encodes the frame that precedes a file's bytes. Its length is the same for every deal.
-fn encode_deal_frame(deal: &Deal) -> Vec<u8> {
-    let mut frame = Vec::new();
-    durable::append_frame(&mut frame, &codec::encode(deal));
-    frame
-}
-
-/// Reads a deal frame and returns it with its length, or `None` if it is truncated or fails its checksum.
-fn read_deal_frame(reader: &mut impl std::io::Read, path: &Path) -> StoreResult<Option<(Deal, u64)>> {
-    let Some(payload) = durable::read_frame(reader, MAX_DEAL_FRAME_LENGTH).with_path("read", path)? else {
-        return Ok(None);
-    };
-    let deal = codec::decode(&payload, MAX_DEAL_FRAME_LENGTH).map_err(|error| StoreError::corrupt(path, error))?;
-    Ok(Some((deal, (durable::FRAME_HEADER_LENGTH + payload.len()) as u64)))
-}
-
 /// Creates a file with a unique name in `directory`, which is deleted on drop unless it is persisted.
 fn create_unique_file(directory: &Path, extension: &str) -> StoreResult<tempfile::NamedTempFile> {
     let suffix = format!(".{extension}");
-    let result = tempfile::Builder::new().prefix("").rand_bytes(16).suffix(&suffix).tempfile_in(directory);
+    let result =
+        tempfile::Builder::new().prefix("").rand_bytes(RANDOM_NAME_LENGTH).suffix(&suffix).tempfile_in(directory);
     result.with_path("create a file in", directory)
 }
 

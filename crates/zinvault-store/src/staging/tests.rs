@@ -6,17 +6,18 @@ use zinvault_ledger::ids::AccountId;
 use zinvault_seal::content::count_segments;
 
 use super::*;
+use crate::StoreError;
 
 const LARGE_FILE_SIZE: usize = 2 * SEGMENT_LENGTH + 5;
 
-fn generate_file(size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
+pub(crate) fn generate_file(size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
     let mut content = vec![0; size];
     ChaCha8Rng::seed_from_u64(size as u64).fill_bytes(&mut content);
     let ContentDigest { file_id, sha256, size, .. } = hash_content(&content);
     (Deal { account_id: AccountId::ZERO, file_id, sha256, size, sequence: 0, expiry_tick }, content)
 }
 
-fn stage_file(store: &StagingStore, size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
+pub(crate) fn stage_file(store: &StagingStore, size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
     let (deal, content) = generate_file(size, expiry_tick);
     if deal.size <= MAX_SMALL_FILE_SIZE {
         store.add_small_files(&[VerifiedSmallFile::new(deal, content.clone().into()).unwrap()]).unwrap();
@@ -70,7 +71,7 @@ fn recovery_discards_a_torn_record_and_a_partial_file() {
     std::mem::forget(store.create_large_file(generate_file(LARGE_FILE_SIZE, 10).0).unwrap());
     drop(store);
     let log_file = fs::File::options().write(true).open(&log_path).unwrap();
-    log_file.set_len(log_file.metadata().unwrap().len() - 1).unwrap();
+    log_file.set_len(log_file.metadata().unwrap().len() - 1000).unwrap();
 
     let store = StagingStore::open(directory.path()).unwrap();
     assert_eq!(read_file(&store, &intact_deal), Some(content));
