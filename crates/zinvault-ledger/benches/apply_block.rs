@@ -53,6 +53,7 @@ fn build_deal_batch(state: &State, genesis: &Genesis, volume: &Volume, deal_coun
         KeyedDeal { deal, signer: omit_signature(key) }
     };
     let acknowledgements = volume.holder_ids().map(|operator_id| Acknowledgement {
+        clock_ms: Some(0),
         operator_id,
         accepted_bitmap: vec![u8::MAX; deal_count.div_ceil(8)],
         signer: omit_operator_signature(state, &operator_id),
@@ -69,7 +70,7 @@ fn build_seal_batch(state: &State, operator_id: OperatorId) -> Batch {
         replica_root: volume.prefix.deal_root,
     };
     let records = state.list_unsealed_volumes(&operator_id).map(build_record).collect();
-    let body = SealBatch { operator_id, challenge: state.latest_challenge(), records };
+    let body = SealBatch { operator_id, challenge: state.latest_challenge(), records, attestations: Vec::new() };
     Batch::Seals(Signed { body, signer: omit_operator_signature(state, &operator_id) })
 }
 

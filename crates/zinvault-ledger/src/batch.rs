@@ -17,7 +17,7 @@ use crate::records::{
 
 /// The limit on the output of `codec::encode` for one batch.
 pub const MAX_BATCH_LENGTH: usize = 1 << 20;
-/// The most deals or seal records in one batch.
+/// The most deals, seal records or attestations in one batch.
 pub const MAX_BATCH_RECORDS: usize = 4_096;
 /// The most positions that a demand names.
 pub const MAX_DEMAND_POSITIONS: usize = 32;
@@ -47,14 +47,18 @@ impl Batch {
         match self {
             Self::Deals(batch) => {
                 let holders = batch.acknowledgements.each_ref().map(|ack| (ack.operator_id, &ack.accepted_bitmap));
-                hash_value("deals-leaf", &(DealBatch::hash_deals(batch.volume_id, &batch.deals), holders))
+                let content = (DealBatch::hash_deals(batch.volume_id, &batch.deals), holders);
+                match batch.compute_median_clock_ms() {
+                    Some(clock_ms) => hash_value("timed-deals-leaf", &(content, clock_ms)),
+                    None => hash_value("deals-leaf", &content),
+                }
             }
             Self::Seals(signed) => hash_value("seals-leaf", &signed.body),
             Self::Operator(Signed { body, .. }) => match &body.action {
                 OperatorAction::AnswerAudit(answer) => {
                     hash_value("answer-leaf", &(body.operator_id, answer.volume_id, answer.obligation_id))
                 }
-                OperatorAction::ReportBadChunk(report) => {
+                OperatorAction::ReportBadChunk(report) | OperatorAction::ReportFraud { report, .. } => {
                     hash_value("bad-chunk-leaf", &(body.operator_id, report.volume_id, report.holder_id))
                 }
                 _ => hash_value("operator-leaf", body),
@@ -127,7 +131,9 @@ fn validate_deal_batch(batch: &DealBatch) -> Result<(), FormatError> {
 }
 
 fn validate_seal_batch(batch: &SealBatch) -> Result<(), FormatError> {
-    check_length("records", batch.records.len(), 1, MAX_BATCH_RECORDS)?;
+    check_length("records", batch.records.len(), batch.attestations.is_empty().into(), MAX_BATCH_RECORDS)?;
+    check_length("attestations", batch.attestations.len(), 0, MAX_BATCH_RECORDS)?;
+    ensure!(batch.attestations.is_sorted(), FormatError::Unsorted { field: "attestations" });
     for record in &batch.records {
         let (sealed_chunk_count, chunk_count) = (record.sealed_chunk_count, record.prefix.chunk_count);
         ensure!(

@@ -16,7 +16,7 @@ pub struct Deal {
     /// The SHA-256 of the file.
     pub sha256: Hash,
     pub size: u64,
-    /// Zero at first, and one more for each renewal or new attempt after a voided deal.
+    /// Zero at first, and one more for each renewal, or for a new attempt after version 1 has voided the deal.
     pub sequence: u32,
     /// The last tick at which a block may include the deal.
     pub expiry_tick: Tick,

@@ -26,6 +26,8 @@ pub enum FormatError {
     OutOfRange { field: &'static str, value: u64, min: u64, max: u64 },
     #[error("{field} has a duplicate entry")]
     Duplicate { field: &'static str },
+    #[error("{field} is not in increasing order")]
+    Unsorted { field: &'static str },
     #[error("sealed_chunk_count is {sealed_chunk_count}, expected 1 to {chunk_count}")]
     SealOutsidePrefix { sealed_chunk_count: u64, chunk_count: u64 },
     #[error("a public key is not a group element of large order")]
@@ -112,6 +114,8 @@ pub enum BatchError {
     NotHolder { operator_id: OperatorId, volume_id: VolumeId },
     #[error("no deal of the batch applies: {0}")]
     NoDealApplies(DealError),
+    #[error("timestamp_ms is {timestamp_ms}, too far before the median {clock_ms} of the holders' clocks")]
+    Backdated { timestamp_ms: u64, clock_ms: u64 },
     #[error("the seal record names an accumulator that volume {volume_id} does not have")]
     UnknownPrefix { volume_id: VolumeId },
     #[error("the record names replica root {found}, but the ledger has {expected}")]
@@ -167,6 +171,7 @@ impl BatchError {
             | Self::SupplyOverflow { .. }
             | Self::NotHolder { .. }
             | Self::NoDealApplies(_)
+            | Self::Backdated { .. }
             | Self::UnknownPrefix { .. }
             | Self::WrongReplicaRoot { .. }
             | Self::PositionNotSealed { .. }

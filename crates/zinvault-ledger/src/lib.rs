@@ -1,6 +1,7 @@
 //! Zinvault's records, blocks and state transition, without I/O.
 
 pub mod account;
+pub mod attestation;
 pub mod batch;
 pub mod block;
 pub mod certificate;
@@ -21,6 +22,7 @@ pub mod outcome;
 pub mod parameters;
 mod random;
 pub mod records;
+mod replica;
 pub mod saved;
 pub mod signers;
 pub mod state;

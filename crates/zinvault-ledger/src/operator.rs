@@ -129,7 +129,7 @@ impl RefreshJob {
 pub struct Usage {
     /// The capacity in use. An open volume counts as full.
     pub reserved_bytes: u64,
-    /// The sealing work on record. A copy counts for at most one volume size.
+    /// The sealing work on record that is attested and saved. A copy counts for at most one volume size.
     pub sealed_bytes: u64,
     /// What is assigned and not yet recorded as sealed.
     pub backlog_bytes: u64,
@@ -145,6 +145,23 @@ pub struct HeartbeatRequest {
     /// In ledger time.
     pub time_ms: u64,
     pub is_answered: bool,
+}
+
+/// The slots for open volumes that an operator cannot use, because volumes of its have stalled.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct SlotFreeze {
+    pub slot_count: u64,
+    /// In ledger time.
+    pub end_ms: u64,
+    /// How often the duration has doubled.
+    pub doubling_count: u8,
+}
+
+impl SlotFreeze {
+    /// Counts the slots that are frozen at ledger time `now_ms`.
+    pub fn count_slots(&self, now_ms: u64) -> u64 {
+        if now_ms < self.end_ms { self.slot_count } else { 0 }
+    }
 }
 
 /// A bonded storage provider.
@@ -181,6 +198,7 @@ pub struct Operator {
     pub next_audit_ms: u64,
     /// The ledger time until which assignment prefers others, after the operator failed at a copy.
     pub probation_end_ms: u64,
+    pub freeze: SlotFreeze,
     pub refresh: Option<RefreshJob>,
     /// All that has been paid to the owner for storage.
     pub storage_earnings: Credits,
@@ -231,6 +249,7 @@ impl Operator {
             last_active_ms: now_ms,
             next_audit_ms: now_ms + period_ms / 4 + audit_offset_ms,
             probation_end_ms: 0,
+            freeze: SlotFreeze::default(),
             refresh: None,
             storage_earnings: 0,
             block_earnings: 0,

@@ -34,7 +34,7 @@ pub enum Outcome {
         first_deal_index: u32,
         prefix: VolumePrefix,
     },
-    /// The `deal_count` deals after `prefix` are removed and refunded.
+    /// Only in version 1: the `deal_count` deals after `prefix` are removed and refunded.
     DealsVoided {
         volume_id: VolumeId,
         prefix: VolumePrefix,
@@ -113,6 +113,12 @@ pub enum Outcome {
         amount: Credits,
         reference: String,
     },
+    /// The `deal_count` deals after `prefix` are removed and refunded, and may be recorded in other volumes.
+    DealsReleased {
+        volume_id: VolumeId,
+        prefix: VolumePrefix,
+        deal_count: u32,
+    },
 }
 
 impl Outcome {
@@ -133,6 +139,7 @@ impl Outcome {
             | Self::VolumeRemoved { volume_id }
             | Self::DealsAppended { volume_id, .. }
             | Self::DealsVoided { volume_id, .. }
+            | Self::DealsReleased { volume_id, .. }
             | Self::SealRecorded { volume_id, .. }
             | Self::AuditOpened { volume_id, .. }
             | Self::AuditPassed { volume_id, .. }

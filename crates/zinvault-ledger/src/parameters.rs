@@ -146,8 +146,12 @@ define_parameters! {
     deadline_ms: 200_000, 20_000, [1, MAX_DURATION_MS];
     /// Time after a suspension in which the holder of a volume with two other copies can return
     grace_ms: 80_000, 8_000, [0, MAX_DURATION_MS];
-    /// Time without sealing progress by any holder after which deals are voided
-    void_ms: 600_000, 60_000, [1, MAX_DURATION_MS];
+    /// Time without attested progress at `min_sealing_rate` after which a volume's unsaved deals are released
+    release_ms: 15_000, 1_500, [1, MAX_DURATION_MS];
+    /// Blocks that must also pass before a release
+    release_blocks: 12, 12, [2, 1_000_000];
+    /// Most that the block of a deal may precede the median of its holders' clocks
+    clock_tolerance_ms: 15_000, 1_500, [1, MAX_DURATION_MS];
     /// Repair backlog, at the declared rate, above which an operator is assigned repairs last
     repair_backlog_ms: 150_000, 15_000, [1, MAX_DURATION_MS];
     /// Time between an operator's scheduled audits
@@ -218,7 +222,7 @@ impl Parameters {
         self.version1.iter().try_for_each(version1::Parameters::validate)?;
         self.validate_ranges()?;
         check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length - 1)?;
-        check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, self.void_ms)?;
+        check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, MAX_DURATION_MS)?;
         let unit_ms = self.time_unit_ms;
         check_range("challenge_lifetime_ms", self.challenge_lifetime_ms, 2 * unit_ms, 1_000 * unit_ms)?;
         check_range("deal_lifetime_ms", self.deal_lifetime_ms, 2 * unit_ms, 10_000 * unit_ms)?;

@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
+use crate::attestation::Attestation;
 use crate::chunk_proof::{ChunkProof, ReplicaVersion};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
@@ -13,6 +14,7 @@ use crate::deal::{Deal, SignedDeal, VolumePrefix};
 use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::ObligationId;
 use crate::operator::{OperatorKeys, OperatorProfile};
+use crate::state::State;
 
 /// A signature and the key that it verifies under.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,27 +85,32 @@ impl KeyedDeal {
 }
 
 /// One holder's statement that it has checked some files of a [`DealBatch`] and has them on disk.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Acknowledgement {
     pub operator_id: OperatorId,
     /// One bit per deal, least significant bit first.
     pub accepted_bitmap: Vec<u8>,
+    /// The holder's Unix time, which limits how far a block can backdate the deals. `None` in version 1.
+    pub clock_ms: Option<u64>,
     pub signer: KeyedSignature,
 }
 
 impl Acknowledgement {
     /// Signs for the deals whose entry in `accepted` is true. `deals_hash` is [`DealBatch::hash_deals`].
     pub fn new(
-        network_id: &NetworkId,
+        tip: &State,
         keyring: &Keyring,
         operator_id: OperatorId,
         deals_hash: &Hash,
         accepted: &[bool],
+        unix_ms: u64,
     ) -> Self {
         let pack_byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
         let accepted_bitmap = accepted.chunks(8).map(pack_byte).collect();
-        let unsigned = Self { operator_id, accepted_bitmap, signer: KeyedSignature::default() };
-        Self { signer: KeyedSignature::new(keyring, &unsigned.to_check(network_id, deals_hash).digest), ..unsigned }
+        let clock_ms = (tip.protocol_version() > 1).then_some(unix_ms);
+        let unsigned = Self { operator_id, accepted_bitmap, clock_ms, signer: KeyedSignature::default() };
+        let digest = unsigned.to_check(tip.network_id(), deals_hash).digest;
+        Self { signer: KeyedSignature::new(keyring, &digest), ..unsigned }
     }
 
     /// Returns whether the holder accepts the deal at `deal_index`.
@@ -114,7 +121,10 @@ impl Acknowledgement {
     /// Returns the check of the holder's signature.
     pub fn to_check(&self, network_id: &NetworkId, deals_hash: &Hash) -> SignatureCheck {
         let content = (deals_hash, &self.operator_id, &self.accepted_bitmap);
-        self.signer.to_check(SigningDigest::new("acknowledgement", network_id, &content))
+        self.signer.to_check(match self.clock_ms {
+            Some(clock_ms) => SigningDigest::new("timed-acknowledgement", network_id, &(content, clock_ms)),
+            None => SigningDigest::new("acknowledgement", network_id, &content),
+        })
     }
 }
 
@@ -132,6 +142,13 @@ impl DealBatch {
         hash_value("deal-batch", &(volume_id, deals.iter().map(|keyed| &keyed.deal).collect::<Vec<_>>()))
     }
 
+    /// Returns the median of the holders' clocks, which lies between two honest ones.
+    pub fn compute_median_clock_ms(&self) -> Option<u64> {
+        let mut clocks_ms = self.acknowledgements.each_ref().map(|holder| holder.clock_ms);
+        clocks_ms.sort_unstable();
+        clocks_ms[REPLICA_COUNT / 2]
+    }
+
     /// Lists the deals that all three holders accept.
     pub fn list_acknowledged_deals(&self) -> impl Iterator<Item = &KeyedDeal> {
         let is_acknowledged = |index| self.acknowledgements.iter().all(|holder| holder.is_accepted(index));
@@ -147,7 +164,8 @@ pub struct SealRecord {
     pub prefix: VolumePrefix,
     /// At most `prefix.chunk_count`, and at least the count on the ledger.
     pub sealed_chunk_count: u64,
-    /// The copy's root on the ledger, which is zero before its first record.
+    /// The copy's root on the ledger, which is zero before its first record. A record that extends a holder's copy
+    /// over unsaved deals applies whatever the root is, so it need not wait for the record before it.
     pub previous_root: Hash,
     /// The Merkle root over the first `sealed_chunk_count` leaves.
     pub replica_root: Hash,
@@ -161,13 +179,15 @@ impl SealRecord {
     }
 }
 
-/// One operator's seal records, at most one per volume. A block skips those that do not apply.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// One operator's seal records, at most one per volume, and its attestations. A block skips those that do not apply.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SealBatch {
     pub operator_id: OperatorId,
     /// A recent challenge, normally `State::latest_challenge`. The batch is valid only on chains that have it.
     pub challenge: Hash,
     pub records: Vec<SealRecord>,
+    /// In increasing order. Empty in version 1.
+    pub attestations: Vec<Attestation>,
 }
 
 impl Signable for SealBatch {
@@ -199,7 +219,6 @@ pub struct AuditAnswer {
 pub struct BadChunkReport {
     pub volume_id: VolumeId,
     pub holder_id: OperatorId,
-    /// The copy's current root, or one that an open obligation names.
     pub replica_root: Hash,
     /// The holder's proof, with `chunk.content_path` replaced by the correct path of `plaintext`.
     pub proof: ChunkProof,
@@ -212,6 +231,7 @@ pub struct BadChunkReport {
 pub enum OperatorAction {
     DemandAudit(AuditDemand),
     AnswerAudit(AuditAnswer),
+    /// Only in version 1.
     ReportBadChunk(Box<BadChunkReport>),
     /// Withdraws the operator's own copy with this root, and the obligations on it. It may then seal a new copy.
     ReportLoss {
@@ -224,6 +244,16 @@ pub enum OperatorAction {
     SetDiskFull(bool),
     /// Obliges operators that failed a spot check to show that they are alive.
     RequestHeartbeats(Vec<OperatorId>),
+    /// Proves fraud in `version`, which is on the ledger or was replaced there within `deadline_ms`.
+    ReportFraud {
+        version: ReplicaVersion,
+        report: Box<BadChunkReport>,
+    },
+    /// States that a co-holder acknowledges no uploads. Two such reports close the volume.
+    ReportSilentHolder {
+        volume_id: VolumeId,
+        holder_id: OperatorId,
+    },
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -19,7 +19,8 @@ pub struct RecordedSeal {
     pub height: Height,
 }
 
-/// States that three seal records cover the start of a volume, and that no audit demand holds them back.
+/// States that three seal records cover the start of a volume, each attested by both other holders. In version 1 it
+/// states only that no audit demand holds them back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Saved {
     pub volume_id: VolumeId,

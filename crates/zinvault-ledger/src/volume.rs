@@ -4,119 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 use zinvault_seal::merkle::Accumulator;
 
-use crate::chunk_proof::ReplicaVersion;
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::BatchError;
-use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
-use crate::obligation::Obligation;
+use crate::ids::{AccountId, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::parameters::Parameters;
+pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
 use crate::saved::RecordedSeal;
+use crate::state::State;
 
 /// A file above this size starts a new [`Append`], so that the files before it do not wait for its sealing.
 const LARGE_FILE_BYTES: u64 = 4 << 20;
+const MAX_FORMER_HOLDERS: usize = 3 * REPLICA_COUNT;
 
-/// Why a copy does not count.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SuspensionReason {
-    /// Ends with `OperatorAction::Resume`.
-    OperatorSilent,
-    /// Ends with a late answer.
-    MissedAudit,
-    /// Ends with a seal record for the whole volume.
-    MissedSeal,
-    /// Ends with a seal record for the whole volume.
-    Lost,
-    /// The second loss within one audit period. Ends like `Lost`, but only while no replacement is assigned.
-    LostRepeatedly,
-    /// Never ends.
-    BadChunk,
-}
-
-/// An operator's role in a volume.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ReplicaStatus {
-    /// A holder in good standing.
-    Active,
-    /// A holder in good standing whose operator is leaving.
-    Draining,
-    /// A holder whose copy has not counted from `since_ms` of ledger time on.
-    Suspended { reason: SuspensionReason, since_ms: u64 },
-    /// A replacement that is not a holder yet.
-    Repairing,
-    /// A holder in good standing whose operator is silent in a mass failure. Its replacement already seals, but takes
-    /// over only after a suspension.
-    Unresponsive,
-}
-
-/// One operator's copy of a volume.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Replica {
-    pub operator_id: OperatorId,
-    pub status: ReplicaStatus,
-    /// What the last seal record states.
-    pub version: ReplicaVersion,
-    /// The height of the last seal record.
-    pub seal_height: Height,
-    /// The height at which the copy was assigned.
-    pub assigned_height: Height,
-    /// The ledger time by which a copy that is shorter than the volume must progress. `None` once it has passed.
-    pub seal_deadline_ms: Option<u64>,
-    /// A cause of suspension that only sealing or replacement removes.
-    pub fault: Option<SuspensionReason>,
-    /// The ledger time of the last reported loss.
-    pub last_loss_ms: Option<u64>,
-    pub obligations: Vec<Obligation>,
-    /// The height at which a demand was last answered. Demands signed below it are stale.
-    pub answer_height: Height,
-    /// The credits that this copy has yet to earn.
-    pub escrow: Credits,
-    /// The block timestamp up to which the copy has been paid.
-    pub paid_until_ms: u64,
-}
-
-impl Replica {
-    /// Creates an empty copy.
-    pub(crate) fn new(operator_id: OperatorId, status: ReplicaStatus, assigned_height: Height) -> Self {
-        Self {
-            operator_id,
-            status,
-            version: ReplicaVersion::default(),
-            seal_height: 0,
-            assigned_height,
-            seal_deadline_ms: None,
-            fault: None,
-            last_loss_ms: None,
-            obligations: Vec::new(),
-            answer_height: 0,
-            escrow: 0,
-            paid_until_ms: 0,
-        }
-    }
-
-    /// Returns the ledger time at which a suspended holder's grace period ends, if its suspension has one.
-    pub(crate) fn find_grace_end_ms(&self, parameters: &Parameters) -> Option<u64> {
-        let ReplicaStatus::Suspended { reason, since_ms } = self.status else { return None };
-        let has_grace = !matches!(reason, SuspensionReason::BadChunk | SuspensionReason::LostRepeatedly);
-        has_grace.then(|| since_ms + parameters.grace_ms)
-    }
-
-    /// Returns whether the operator is one of the volume's three holders.
-    pub fn is_holder(&self) -> bool {
-        self.status != ReplicaStatus::Repairing
-    }
-
-    /// Returns whether the operator is a holder and its copy is not suspended.
-    pub fn is_in_good_standing(&self) -> bool {
-        matches!(self.status, ReplicaStatus::Active | ReplicaStatus::Draining | ReplicaStatus::Unresponsive)
-    }
-}
-
-/// Consecutive deals of one block that are not saved yet. They are saved or voided together.
+/// Consecutive deals of one block that are not saved yet. They are saved or released together.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Append {
     pub height: Height,
@@ -124,23 +26,35 @@ pub struct Append {
     pub ledger_time_ms: u64,
     /// The position of the first deal's first chunk.
     pub first_chunk: u64,
-    /// The accumulator before these deals, to which voiding returns.
+    /// The accumulator before these deals, to which a release returns.
     pub previous_accumulator: Accumulator,
     /// The volume's content after these deals.
     pub prefix: VolumePrefix,
     /// What each account paid. It enters escrow when the deals are saved.
     pub charges: BTreeMap<AccountId, Credits>,
-    /// The first three seal records of the current holders that all cover these deals.
+    /// The ids that a release frees. Empty for deals that version 1 recorded.
+    pub deal_ids: Vec<DealId>,
+    /// The time that the deals keep if they are released and recorded again.
+    pub first_recorded_ms: u64,
+    /// Only in version 1: the first three seal records of the current holders that all cover these deals.
     pub seals: Option<[RecordedSeal; REPLICA_COUNT]>,
     /// For each of `seals`, whether a demand has replaced it by the version that the holder must prove.
     pub is_demanded: [bool; REPLICA_COUNT],
+}
+
+/// The block at which a volume's attested chunks last grew fast enough, with its ledger time and their number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProgressMark {
+    pub height: Height,
+    pub time_ms: u64,
+    pub chunk_count: u64,
 }
 
 /// A sequence of files that three operators hold.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Volume {
     pub id: VolumeId,
-    /// All recorded deals. It shrinks only when deals are voided.
+    /// All recorded deals. It shrinks only when deals are released.
     pub prefix: VolumePrefix,
     pub accumulator: Accumulator,
     /// The deals for which a `Saved` outcome has been emitted.
@@ -149,14 +63,19 @@ pub struct Volume {
     pub appends: Vec<Arc<Append>>,
     /// The three holders, followed by their replacements if there are any.
     pub replicas: Vec<Replica>,
+    /// The replaced holders, oldest first, which stay sources until the volume has three good copies.
+    pub former_holder_ids: Vec<OperatorId>,
+    pub progress: Option<ProgressMark>,
+    /// Since the last deal, which holder has reported which other one for acknowledging no uploads.
+    pub silence_reports: Vec<(OperatorId, OperatorId)>,
     /// In ledger time.
     pub opened_ms: u64,
     pub closed_height: Option<Height>,
     /// The tick of that block. Storing the volume sets it.
     pub closed_tick: Option<Tick>,
-    /// Whether deals have been voided. Their positions are never used again.
+    /// Whether deals have been released or voided. Their positions are never used again.
     pub is_truncated: bool,
-    /// The ledger time at which the deals that no copy covers are voided.
+    /// Only in version 1: the ledger time at which the deals that no copy covers are voided.
     pub void_deadline_ms: Option<u64>,
     /// The block timestamp at which the last deal's term ends and the volume is removed.
     pub expires_at_ms: u64,
@@ -172,6 +91,9 @@ impl Volume {
             saved_prefix: VolumePrefix::default(),
             appends: Vec::new(),
             replicas: holder_ids.map(|holder_id| Replica::new(holder_id, ReplicaStatus::Active, height)).into(),
+            former_holder_ids: Vec::new(),
+            progress: None,
+            silence_reports: Vec::new(),
             opened_ms,
             closed_height: None,
             closed_tick: None,
@@ -181,22 +103,29 @@ impl Volume {
         }
     }
 
-    /// Appends `entries`, which start at the volume's end, at ledger time `now_ms`.
-    pub(crate) fn append_entries(&mut self, entries: &[DealEntry], now_ms: u64) {
+    /// Appends `entries`, which start at the volume's end, in the tip of `state`.
+    pub(crate) fn append_entries(&mut self, entries: &[DealEntry], state: &State) {
+        self.silence_reports.clear();
         let is_large = |entry: &DealEntry| entry.size > LARGE_FILE_BYTES;
         for run in entries.chunk_by(|_, next| !is_large(next)) {
             let first = &run[0];
             let extended = self.appends.pop_if(|last| last.height == first.height && !is_large(first));
             let mut append = extended.map(Arc::unwrap_or_clone).unwrap_or_else(|| Append {
                 height: first.height,
-                ledger_time_ms: now_ms,
+                ledger_time_ms: state.ledger_time_ms(),
                 first_chunk: first.first_chunk,
                 previous_accumulator: self.accumulator.clone(),
                 prefix: self.prefix,
                 charges: BTreeMap::new(),
+                deal_ids: Vec::new(),
+                first_recorded_ms: 0,
                 seals: None,
                 is_demanded: [false; REPLICA_COUNT],
             });
+            if state.protocol_version() > 1 {
+                append.deal_ids.extend(run.iter().map(DealEntry::compute_deal_id));
+                append.first_recorded_ms = state.timestamp_ms();
+            }
             for entry in run {
                 self.accumulator.push(entry.compute_leaf());
                 *append.charges.entry(entry.account_id).or_default() += entry.price;
@@ -207,6 +136,23 @@ impl Volume {
             self.prefix.deal_root = self.accumulator.compute_root();
             append.prefix = self.prefix;
             self.appends.push(Arc::new(append));
+        }
+    }
+
+    /// Removes the appends from `first_index` on with their deals, and returns them.
+    pub(crate) fn truncate_appends(&mut self, first_index: usize) -> Vec<Arc<Append>> {
+        let removed = self.appends.split_off(first_index);
+        if let Some(first) = removed.first() {
+            self.accumulator.clone_from(&first.previous_accumulator);
+            self.prefix = self.appends.last().map_or(self.saved_prefix, |last| last.prefix);
+            self.is_truncated = true;
+        }
+        removed
+    }
+
+    pub(crate) fn add_former_holder(&mut self, operator_id: OperatorId) {
+        if self.former_holder_ids.len() < MAX_FORMER_HOLDERS && !self.former_holder_ids.contains(&operator_id) {
+            self.former_holder_ids.push(operator_id);
         }
     }
 
@@ -278,16 +224,24 @@ impl Volume {
         std::array::from_fn(|index| self.replicas[index].operator_id)
     }
 
+    /// Lists every operator that may have the volume's bytes, holders in good standing first.
+    pub fn list_source_ids(&self) -> Vec<OperatorId> {
+        let mut replicas = Vec::from_iter(&self.replicas);
+        replicas.sort_by_key(|replica| !replica.is_in_good_standing());
+        let former_ids = self.former_holder_ids.iter().rev().filter(|id| self.find_replica(id).is_none());
+        replicas.iter().map(|replica| &replica.operator_id).chain(former_ids).copied().collect()
+    }
+
     /// Finds the copy of a holder or a replacement.
     pub fn find_replica(&self, operator_id: &OperatorId) -> Option<&Replica> {
         self.replicas.iter().find(|replica| replica.operator_id == *operator_id)
     }
 
-    /// Lists the holders in good standing whose recorded copies cover the first `chunk_count` chunks.
+    /// Lists the holders in good standing whose attested copies cover the first `chunk_count` chunks.
     pub fn list_good_copies(&self, chunk_count: u64) -> impl Iterator<Item = &Replica> {
         self.holders()
             .iter()
-            .filter(move |holder| holder.is_in_good_standing() && holder.version.sealed_chunk_count >= chunk_count)
+            .filter(move |holder| holder.is_in_good_standing() && holder.attested_chunk_count() >= chunk_count)
     }
 
     /// Counts the holders in good standing whose copies cover every saved file.

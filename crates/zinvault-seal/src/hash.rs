@@ -36,6 +36,12 @@ macro_rules! define_byte_array {
             }
         }
 
+        impl From<$name> for [u8; $length] {
+            fn from(value: $name) -> Self {
+                value.0
+            }
+        }
+
         impl Default for $name {
             fn default() -> Self {
                 Self::ZERO

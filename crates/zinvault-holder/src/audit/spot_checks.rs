@@ -189,7 +189,7 @@ impl SpotChecks {
             return;
         };
         if let Some(report) = report {
-            outbox.push_record(OperatorAction::ReportBadChunk(report));
+            outbox.push_record(OperatorAction::from_fraud(context.tip().protocol_version(), check.version, report));
         }
         if let Some(demand) = self.build_demand(check, context.tip()) {
             tracing::info!(volume_id, %holder_id, ?kind, %cause, "demanding an audit after a failed spot check");

@@ -169,7 +169,7 @@ impl SealRecords {
             }
         }
         let (challenge, records) = (view.tip.state.latest_challenge(), self.records.values().copied().collect());
-        let body = SealBatch { operator_id: context.operator_id, challenge, records };
+        let body = SealBatch { operator_id: context.operator_id, challenge, records, attestations: Vec::new() };
         let seal_batch = context.signer.trust_batch(Batch::Seals(context.sign_record(body)));
         context.push_action(Action::SubmitBatch(seal_batch.clone()));
         if let Some((record, deal_count, position)) = winner {

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
-use super::deal_window::DealWindow;
+use super::id_window::IdWindow;
 use super::merkle_map::{MapKey, MapProof, MapValue, MerkleMap};
+use super::recent_ids::RecentIds;
 use super::{Constants, Globals, State};
 use crate::account::Account;
 use crate::codec::{self, DecodeError, hash_value};
@@ -74,10 +75,10 @@ impl<K: MapKey, V: MapValue> StateProof<K, V> {
 
 impl State {
     fn compute_root_parts(&self) -> RootParts {
-        let (version, window_hash) = (self.protocol_version(), self.deal_window.compute_hash());
+        let version = self.protocol_version();
         let rest_hash = match version {
-            1 => hash_value("state-globals", &(AsVersion1(&self.globals), window_hash)),
-            _ => hash_value("state-globals", &(&self.globals, window_hash)),
+            1 => hash_value("state-globals", &(AsVersion1(&self.globals), self.recent_ids.deals.compute_hash())),
+            _ => hash_value("state-globals", &(&self.globals, self.recent_ids.compute_hash())),
         };
         [
             self.accounts.compute_root(version),
@@ -118,17 +119,17 @@ impl State {
 
     /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let Self { globals, accounts, operators, volumes, deal_window, .. } = self;
+        let Self { globals, accounts, operators, volumes, recent_ids, .. } = self;
         if self.protocol_version() == 1 {
             let maps = (AsVersion1(accounts), AsVersion1(operators), AsVersion1(volumes));
-            return codec::encode(&(AsVersion1(globals), maps, deal_window));
+            return codec::encode(&(AsVersion1(globals), maps, &recent_ids.deals));
         }
-        codec::encode(&(globals, accounts, operators, volumes, deal_window))
+        codec::encode(&(globals, accounts, operators, volumes, recent_ids))
     }
 
     /// Decodes a snapshot and checks that it is the state after `header`, which the caller has verified.
     pub fn from_snapshot(genesis: &Genesis, header: &Header, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (globals, accounts, operators, volumes, deal_window) = if header.protocol_version == 1 {
+        let (globals, accounts, operators, volumes, recent_ids) = if header.protocol_version == 1 {
             let Version1Snapshot(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
             parts.0.parameters = genesis.parameters.clone().into();
             parts
@@ -137,7 +138,7 @@ impl State {
         };
         let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
         let mut state =
-            Self { constants, tip_hash, globals, accounts, operators, volumes, deal_window, index: Default::default() };
+            Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index: Default::default() };
         check_root(&state.compute_root_parts(), header.state_root)?;
         state.rebuild_index();
         Ok(state)
@@ -161,7 +162,7 @@ impl State {
 }
 
 type SnapshotParts =
-    (Globals, MerkleMap<AccountId, Account>, MerkleMap<OperatorId, Operator>, MerkleMap<VolumeId, Volume>, DealWindow);
+    (Globals, MerkleMap<AccountId, Account>, MerkleMap<OperatorId, Operator>, MerkleMap<VolumeId, Volume>, RecentIds);
 
 struct Version1Snapshot(SnapshotParts);
 
@@ -169,6 +170,6 @@ impl BorshDeserialize for Version1Snapshot {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (globals, accounts) = (Globals::read_version1(reader)?, MerkleMap::read_version1(reader)?);
         let (operators, volumes) = (MerkleMap::read_version1(reader)?, MerkleMap::read_version1(reader)?);
-        Ok(Self((globals, accounts, operators, volumes, DealWindow::deserialize_reader(reader)?)))
+        Ok(Self((globals, accounts, operators, volumes, IdWindow::deserialize_reader(reader)?.into())))
     }
 }

@@ -37,9 +37,9 @@ impl State {
             supply: genesis.compute_supply().ok_or(GenesisError::SupplyOverflow)?,
             ..Globals::default()
         };
-        let (accounts, operators, volumes, deal_window, index) = Default::default();
+        let (accounts, operators, volumes, recent_ids, index) = Default::default();
         let tip_hash = constants.network_id;
-        let mut state = Self { constants, tip_hash, globals, accounts, operators, volumes, deal_window, index };
+        let mut state = Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index };
         state.add_founders(genesis);
         for &GenesisAccount { key, balance } in &genesis.accounts {
             state.accounts.insert(AccountId::from_first_key(&key), Account { balance, ..Account::new(key) });
@@ -66,7 +66,7 @@ impl State {
             let get_holder_id =
                 |offset: usize| genesis.founders[(index + offset) % genesis.founders.len()].compute_id();
             let mut volume = Volume::new(deals.volume_id, std::array::from_fn(get_holder_id), 0, 0);
-            volume.append_entries(&deals.entries, 0);
+            volume.append_entries(&deals.entries, self);
             volume.closed_height = Some(0);
             for replica in &mut volume.replicas {
                 replica.seal_deadline_ms = Some(FOUNDING_DEADLINE_FACTOR * genesis.parameters.deadline_ms());

@@ -8,6 +8,7 @@ use super::State;
 use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
+use crate::transition::find_scan_time_ms;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
 /// A set of copies that can be listed by operator.
@@ -90,7 +91,14 @@ fn is_busy(volume: &Volume) -> bool {
 }
 
 fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
-    if volume.needs_repairer() || volume.appends.first().is_some_and(|append| append.seals.is_some()) {
+    let is_waiting_for_blocks = match parameters.protocol_version() {
+        _ if !crate::transition::ENFORCES_ATTESTATIONS => {
+            volume.appends.first().is_some_and(|append| append.seals.is_some())
+        }
+        1 => volume.appends.first().is_some_and(|append| append.seals.is_some()),
+        _ => volume.has_releasable_deals(),
+    };
+    if volume.needs_repairer() || is_waiting_for_blocks {
         return Some(0);
     }
     let closing_ms = volume.opened_ms + parameters.volume_age_ms;
@@ -104,5 +112,6 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
         let pending_obligations = replica.obligations.iter().filter(|obligation| !obligation.is_overdue);
         pending_obligations.map(|obligation| obligation.deadline_ms).chain(replica.seal_deadline_ms).chain(grace_end_ms)
     });
-    replica_timers.chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
+    let scan_timers = volume.replicas.iter().filter_map(|replica| find_scan_time_ms(volume, replica, parameters));
+    replica_timers.chain(scan_timers).chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
 }

@@ -2,10 +2,11 @@
 
 mod clock;
 mod commitment;
-mod deal_window;
 mod founding;
+mod id_window;
 mod index;
 mod merkle_map;
+mod recent_ids;
 mod usage;
 
 use std::collections::VecDeque;
@@ -19,10 +20,11 @@ pub(crate) use self::clock::Clock;
 pub use self::commitment::{
     AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
 };
-use self::deal_window::DealWindow;
 use self::index::{ReplicaSet, VolumeIndex};
 use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
+pub(crate) use self::recent_ids::NewIds;
+use self::recent_ids::RecentIds;
 pub(crate) use self::usage::compute_queue_distance;
 use crate::account::Account;
 use crate::deal::Deal;
@@ -84,7 +86,7 @@ pub struct State {
     pub(crate) operators: MerkleMap<OperatorId, Operator>,
     /// Written only through `put_volume` and `remove_volume`, which maintain `index` and each operator's usage.
     volumes: MerkleMap<VolumeId, Volume>,
-    pub(crate) deal_window: DealWindow,
+    pub(crate) recent_ids: RecentIds,
     index: VolumeIndex,
 }
 
@@ -301,9 +303,9 @@ impl State {
         timers.chain(expiries).map(|&(_, volume_id)| volume_id)
     }
 
-    /// Returns whether the deal was recorded within the last two deal lifetimes. It may have been voided since.
+    /// Returns whether the deal was recorded within the last two deal lifetimes, and has not been released.
     pub fn has_recent_deal(&self, deal_id: &DealId) -> bool {
-        self.deal_window.contains(deal_id)
+        self.recent_ids.deals.contains(deal_id)
     }
 
     /// Checks that the tip's child could charge for `deal`, and returns the price.

@@ -17,9 +17,14 @@ pub(crate) fn compute_queue_distance(assigned_bytes: u64, capacity_bytes: u64) -
 fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Parameters) -> Option<(Usage, u64)> {
     let replica = volume.find_replica(operator_id)?;
     let (chunk_count, sealed_chunk_count) = (volume.prefix.chunk_count, replica.version.sealed_chunk_count);
+    let weighted_chunk_count = match parameters.protocol_version() {
+        _ if !replica.is_holder() => 0,
+        1 => sealed_chunk_count,
+        _ => replica.attested_chunk_count().min(volume.saved_prefix.chunk_count),
+    };
     let usage = Usage {
         reserved_bytes: (chunk_count * CHUNK_BYTES).max(if volume.is_open() { parameters.volume_bytes } else { 0 }),
-        sealed_bytes: if replica.is_holder() { parameters.compute_counted_bytes(sealed_chunk_count) } else { 0 },
+        sealed_bytes: parameters.compute_counted_bytes(weighted_chunk_count),
         backlog_bytes: chunk_count.saturating_sub(sealed_chunk_count) * CHUNK_BYTES,
         open_volume_count: volume.is_open().into(),
         founding_copy_count: (volume.is_founding() && replica.assigned_height == 0).into(),
@@ -39,6 +44,18 @@ impl State {
     pub(crate) fn remove_volume(&mut self, volume_id: VolumeId) {
         let old = self.volumes.remove(volume_id);
         self.account_for_change(old.as_deref(), None);
+    }
+
+    /// Sums each operator's `sealed_bytes` anew, after a change of the rule for them.
+    pub(crate) fn recount_sealed_bytes(&mut self) {
+        for operator_id in Vec::from_iter(self.list_operators().map(|operator| operator.id)) {
+            let measure_volume = |volume| measure_copy(volume, &operator_id, self.parameters());
+            let usages = self.list_operator_volumes(&operator_id).filter_map(measure_volume);
+            let sealed_bytes = usages.map(|(usage, _)| usage.sealed_bytes).sum();
+            if let Some(operator) = self.operators.get_mut(operator_id) {
+                operator.usage.sealed_bytes = sealed_bytes;
+            }
+        }
     }
 
     fn account_for_change(&mut self, old: Option<&Volume>, new: Option<&Volume>) {

@@ -26,6 +26,8 @@ pub struct TestChain {
     pub holdings: Holdings,
     /// The operators that produce no blocks and send no records.
     pub offline_ids: BTreeSet<OperatorId>,
+    /// The operators that perform every duty except attesting.
+    pub non_attester_ids: BTreeSet<OperatorId>,
     keyrings: BTreeMap<PublicKey, Keyring>,
 }
 
@@ -45,6 +47,7 @@ impl TestChain {
             state: State::from_genesis(&genesis).expect("the genesis document is valid"),
             holdings: Holdings::new(&genesis),
             offline_ids: BTreeSet::new(),
+            non_attester_ids: BTreeSet::new(),
             keyrings: keyrings.map(|keyring| (keyring.public_key(), keyring)).collect(),
             genesis,
         }
@@ -136,11 +139,14 @@ impl TestChain {
         self.produce_block_from(self.run_lottery(), batches)
     }
 
-    /// Like [`TestChain::produce_block`], and every online operator also seals, answers and resumes.
+    /// Like [`TestChain::produce_block`], and every online operator also seals, attests, answers and resumes.
     pub fn run_block(&mut self, mut batches: Vec<VerifiedBatch>) -> BuiltBlock {
         let template = self.run_lottery();
         for operator_id in self.list_online_ids() {
             batches.extend(self.perform_duties(operator_id, template.ticket.proof.chunk.salt));
+        }
+        for operator_id in self.list_online_ids().into_iter().filter(|id| !self.non_attester_ids.contains(id)) {
+            batches.extend(self.attest_versions(operator_id, &batches));
         }
         self.produce_block_from(template, batches)
     }

@@ -96,6 +96,16 @@ impl Holdings {
         record
     }
 
+    /// Returns whether `version` is stored, and each of its chunks decodes to the file's bytes.
+    pub fn is_sealed(&self, operator_id: &OperatorId, volume_id: VolumeId, version: &ReplicaVersion) -> bool {
+        let is_chunk_sealed = |(position, chunk): (u64, &SealedChunk)| {
+            let (_, entry) = self.find_entry(volume_id, position);
+            let key = derive_seal_key(&self.network_id, operator_id, &entry);
+            chunk.verify(&key, entry.size, position - entry.first_chunk, self.seal_rounds).is_ok()
+        };
+        self.copies_by_root.get(&version.replica_root).is_some_and(|copy| (0..).zip(&copy.0).all(is_chunk_sealed))
+    }
+
     /// Proves one chunk of a stored copy.
     pub fn prove_chunk(&self, volume_id: VolumeId, version: &ReplicaVersion, position: u64) -> ChunkProof {
         let (chunks, tree) = &*self.copies_by_root[&version.replica_root];

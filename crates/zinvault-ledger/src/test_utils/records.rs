@@ -4,13 +4,14 @@ use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentDigest, hash_content};
 
 use super::{TestChain, derive_treasury_keyring};
+use crate::attestation::Attestation;
 use crate::batch::{Batch, VerifiedBatch};
 use crate::crypto::{Keyring, PublicKey};
 use crate::deal::Deal;
 use crate::ids::{AccountId, Credits, OperatorId, VolumeId};
 use crate::records::{
     AccountAction, AccountRecord, Acknowledgement, DealBatch, Deposit, KeyedDeal, KeyedSignature, OperatorAction,
-    OperatorRecord, SealBatch, SealRecord, Signable, SignedDeposit,
+    OperatorRecord, SealBatch, SealRecord, Signable, Signed, SignedDeposit,
 };
 
 impl TestChain {
@@ -47,7 +48,14 @@ impl TestChain {
     pub fn acknowledge_deals(&self, volume_id: VolumeId, deals: Vec<KeyedDeal>) -> DealBatch {
         let (deals_hash, accepted) = (DealBatch::hash_deals(volume_id, &deals), vec![true; deals.len()]);
         let acknowledgements = self.state.get_volume(volume_id).expect("the volume exists").holder_ids().map(|id| {
-            Acknowledgement::new(self.state.network_id(), self.get_operator_keyring(&id), id, &deals_hash, &accepted)
+            Acknowledgement::new(
+                &self.state,
+                self.get_operator_keyring(&id),
+                id,
+                &deals_hash,
+                &accepted,
+                self.state.timestamp_ms(),
+            )
         });
         DealBatch { volume_id, deals, acknowledgements }
     }
@@ -75,8 +83,45 @@ impl TestChain {
 
     /// Signs seal records.
     pub fn sign_seals(&self, operator_id: OperatorId, records: Vec<SealRecord>) -> VerifiedBatch {
-        let batch = SealBatch { operator_id, challenge: self.state.latest_challenge(), records };
+        self.sign_seal_batch(operator_id, records, Vec::new())
+    }
+
+    /// Signs seal records and attestations.
+    pub fn sign_seal_batch(
+        &self,
+        operator_id: OperatorId,
+        records: Vec<SealRecord>,
+        mut attestations: Vec<Attestation>,
+    ) -> VerifiedBatch {
+        attestations.sort_unstable();
+        let batch = SealBatch { operator_id, challenge: self.state.latest_challenge(), records, attestations };
         self.verify_batch(Batch::Seals(batch.sign(self.state.network_id(), self.get_operator_keyring(&operator_id))))
+    }
+
+    /// Attests the correctly sealed versions of online co-holders that are recorded, or that `batches` would record.
+    pub fn attest_versions(&self, operator_id: OperatorId, batches: &[VerifiedBatch]) -> Option<VerifiedBatch> {
+        let mut versions = Vec::new();
+        for batch in batches {
+            if let Batch::Seals(Signed { body, .. }) = batch.batch() {
+                versions.extend(body.records.iter().map(|it| (it.volume_id, body.operator_id, it.to_version())));
+            }
+        }
+        for volume in self.state.list_operator_volumes(&operator_id) {
+            for replica in &volume.replicas {
+                versions.extend(replica.unattested().iter().map(|it| (volume.id, replica.operator_id, it.version)));
+            }
+        }
+        versions.retain(|(volume_id, holder_id, version)| {
+            self.state.get_volume(*volume_id).is_some_and(|volume| volume.holder_ids().contains(&operator_id))
+                && *holder_id != operator_id
+                && !self.offline_ids.contains(holder_id)
+                && self.holdings.is_sealed(holder_id, *volume_id, version)
+        });
+        let attestations = Vec::from_iter(versions.iter().map(|&(volume_id, holder_id, version)| Attestation {
+            volume_id,
+            version_id: version.compute_id(&holder_id),
+        }));
+        (!attestations.is_empty()).then(|| self.sign_seal_batch(operator_id, Vec::new(), attestations))
     }
 
     /// Signs an operator's action.

@@ -26,6 +26,7 @@ struct Candidate {
     capacity_bytes: u64,
     free_bytes: u64,
     open_volume_count: u64,
+    frozen_slot_count: u64,
     backlog_bytes: u64,
     sealing_rate: u64,
     /// Whether the operator is on probation or unresponsive.
@@ -34,7 +35,12 @@ struct Candidate {
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
 /// leaves fewer than [`MIN_BAND_WIDTH`] operators at or below it. Many small identities cannot move it.
-pub(crate) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
+pub(crate) fn find_reference_position(queue: Vec<(u64, u64)>) -> u64 {
+    find_weighted_median(queue, MIN_BAND_WIDTH)
+}
+
+/// Finds the lowest value that half of the capacity, and at least `min_count` of the pairs, do not exceed.
+fn find_weighted_median(mut queue: Vec<(u64, u64)>, min_count: usize) -> u64 {
     queue.sort_unstable_by_key(|&(position, _)| position);
     let total_bytes: u128 = queue.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
     let mut cumulative_bytes = 0;
@@ -42,7 +48,7 @@ pub(crate) fn find_reference_position(mut queue: Vec<(u64, u64)>) -> u64 {
         cumulative_bytes += u128::from(capacity_bytes);
         2 * cumulative_bytes >= total_bytes
     });
-    median_index.map_or(0, |index| queue[index.max(MIN_BAND_WIDTH - 1).min(queue.len() - 1)].0)
+    median_index.map_or(0, |index| queue[index.max(min_count - 1).min(queue.len() - 1)].0)
 }
 
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
@@ -99,6 +105,7 @@ impl Transition<'_> {
             capacity_bytes,
             free_bytes: capacity_bytes.saturating_sub(operator.usage.reserved_bytes),
             open_volume_count: operator.usage.open_volume_count,
+            frozen_slot_count: operator.freeze.count_slots(self.now_ms()),
             backlog_bytes: operator.usage.backlog_bytes,
             sealing_rate: operator.profile.sealing_rate,
             is_unreliable: self.now_ms() < operator.probation_end_ms || self.unresponsive_ids.contains(&operator.id),
@@ -132,10 +139,16 @@ impl Transition<'_> {
 
         let mut band: Vec<_> = candidates.iter().filter(|candidate| candidate.free_bytes >= volume_bytes).collect();
         prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_unreliable);
+        // Only frozen slots above the median count, so a fault that stalls all volumes freezes nobody.
+        let frozen_counts = band.iter().map(|candidate| (candidate.frozen_slot_count, candidate.capacity_bytes));
+        let median_frozen_count = find_weighted_median(frozen_counts.collect(), REPLICA_COUNT);
+        let count_frozen = |candidate: &Candidate| candidate.frozen_slot_count.saturating_sub(median_frozen_count);
+        band.retain(|candidate| count_frozen(candidate) < count_slots(candidate));
         let reference = restrict_to_band(&mut band);
         band.retain(|candidate| {
             let limit = count_slots(candidate) + self.count_catch_up_slots(candidate, reference);
-            candidate.open_volume_count < limit.min(target_count / 2).max(count_slots(candidate))
+            candidate.open_volume_count + count_frozen(candidate)
+                < limit.min(target_count / 2).max(count_slots(candidate))
         });
         let is_needed = (self.state.count_open_volumes() as u64) < target_count + catch_up_count
             || band.iter().any(|candidate| candidate.open_volume_count == 0);

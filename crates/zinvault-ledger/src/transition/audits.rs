@@ -65,7 +65,6 @@ impl Transition<'_> {
     }
 
     /// Opens an audit of the whole recorded copy of the replacement at `index`.
-    #[expect(dead_code)]
     pub(crate) fn open_scan_audit(&mut self, volume: &mut Volume, index: usize) {
         let replica = &mut volume.replicas[index];
         let chunk_count = replica.version.sealed_chunk_count;
@@ -139,6 +138,7 @@ impl Transition<'_> {
         };
 
         let obligation = replica.obligations.remove(index);
+        replica.pass_scan(&obligation);
         self.update_storage_estimate(replica, &obligation, Some(highest_hash));
         let payment = match obligation.demander {
             None => self.take_storage_payment(replica, volume.expires_at_ms),

@@ -48,7 +48,7 @@ pub struct BuiltBlock {
 fn get_priority(batch: &Batch) -> u8 {
     match batch {
         Batch::Operator(signed) => match signed.body.action {
-            OperatorAction::ReportBadChunk(_) => 0,
+            OperatorAction::ReportBadChunk(_) | OperatorAction::ReportFraud { .. } => 0,
             OperatorAction::AnswerAudit(_) | OperatorAction::Resume => 2,
             _ => 3,
         },

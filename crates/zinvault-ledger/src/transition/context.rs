@@ -11,11 +11,11 @@ use crate::block::{MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof, compute_proo
 use crate::crypto::PublicKey;
 use crate::error::{BatchError, ensure};
 use crate::header::Header;
-use crate::ids::{DealId, Height, OperatorId, Tick, VolumeId};
+use crate::ids::{Height, OperatorId, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::{AppendedDeals, Outcome};
 use crate::parameters::Parameters;
-use crate::state::State;
+use crate::state::{NewIds, State};
 use crate::volume::Volume;
 
 /// How much of a block's limits its batches use.
@@ -32,8 +32,9 @@ pub(crate) struct Transition<'a> {
     pub(crate) state: State,
     pub(crate) outcomes: Vec<Outcome>,
     pub(crate) appended: BTreeMap<VolumeId, AppendedDeals>,
-    /// This block's deals, each with the last tick at which its id counts as a replay.
-    pub(crate) new_deal_ids: BTreeMap<DealId, Tick>,
+    pub(crate) new_ids: NewIds,
+    /// Set while a batch is checked for a future block, so that `state` has the parent's timestamp.
+    pub(crate) is_timestamp_unknown: bool,
     /// The volumes to reconcile at the end of the block.
     pub(crate) dirty_volume_ids: BTreeSet<VolumeId>,
     /// The silent operators of a mass failure, which assignment avoids.
@@ -43,9 +44,20 @@ pub(crate) struct Transition<'a> {
 
 impl<'a> Transition<'a> {
     pub(crate) fn new(parent: &'a State) -> Self {
-        let (outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size) = Default::default();
+        let (outcomes, appended, new_ids, is_timestamp_unknown, dirty_volume_ids, unresponsive_ids, body_size) =
+            Default::default();
         let (parameters, state) = (parent.parameters(), parent.clone());
-        Self { parameters, state, outcomes, appended, new_deal_ids, dirty_volume_ids, unresponsive_ids, body_size }
+        Self {
+            parameters,
+            state,
+            outcomes,
+            appended,
+            new_ids,
+            is_timestamp_unknown,
+            dirty_volume_ids,
+            unresponsive_ids,
+            body_size,
+        }
     }
 
     /// Advances to the block of `header`, whose commitments are not read.
@@ -103,10 +115,10 @@ impl<'a> Transition<'a> {
         self.expire_challenges();
 
         debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));
-        let Self { mut state, outcomes, appended, new_deal_ids, .. } = self;
-        state.deal_window.advance(state.min_child_tick(), new_deal_ids);
+        let Self { mut state, outcomes, appended, new_ids, .. } = self;
+        state.recent_ids.advance(state.min_child_tick(), new_ids);
         if state.protocol_version() > 1 && state.tick() > state.get_tick_at(state.height() - 1) {
-            state.deal_window.merge_segments();
+            state.recent_ids.compact(state.min_child_tick());
         }
         let record_leaves = batches.iter().map(VerifiedBatch::record_leaf);
         let header = Header {

@@ -3,6 +3,7 @@
 use super::Transition;
 use crate::deal::{Deal, DealEntry};
 use crate::error::{BatchError, DealError, ensure};
+use crate::ids::Tick;
 use crate::outcome::AppendedDeals;
 use crate::records::{DealBatch, KeyedDeal};
 use crate::volume::Volume;
@@ -23,6 +24,9 @@ impl Transition<'_> {
                 BatchError::NotHolder { operator_id, volume_id }
             );
         }
+        let (timestamp_ms, clock_ms) = (self.state.timestamp_ms(), batch.compute_median_clock_ms().unwrap_or(0));
+        let is_backdated = timestamp_ms.saturating_add(self.parameters.clock_tolerance_ms) < clock_ms;
+        ensure!(self.is_timestamp_unknown || !is_backdated, BatchError::Backdated { timestamp_ms, clock_ms });
 
         let mut entries: Vec<DealEntry> = Vec::with_capacity(batch.deals.len());
         let mut reported_error = DealError::NotAcknowledged;
@@ -38,7 +42,7 @@ impl Transition<'_> {
         ensure!(!entries.is_empty(), BatchError::NoDealApplies(reported_error));
 
         let first_deal_index = volume.prefix.deal_count;
-        volume.append_entries(&entries, self.now_ms());
+        volume.append_entries(&entries, &self.state);
         let prefix = volume.prefix;
         let empty = AppendedDeals { volume_id, first_deal_index, entries: Vec::new(), prefix };
         let appended = self.appended.entry(volume_id).or_insert(empty);
@@ -48,19 +52,24 @@ impl Transition<'_> {
         Ok(())
     }
 
+    /// Computes the last tick at which the ledger remembers a deal for `size` bytes that this block records or releases.
+    pub(crate) fn compute_last_replay_tick(&self, size: u64) -> Tick {
+        self.state.tick() + REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size)
+    }
+
     fn charge_deal(&mut self, keyed: &KeyedDeal, volume: &Volume, first_chunk: u64) -> Result<DealEntry, DealError> {
         let Deal { account_id, file_id, sha256, size, sequence, .. } = keyed.deal;
         let (deal_id, height, tick) = (keyed.deal.compute_id(), self.height(), self.state.tick());
-        ensure!(!self.new_deal_ids.contains_key(&deal_id), DealError::Replay);
+        ensure!(!self.new_ids.deals.contains_key(&deal_id), DealError::Replay);
         let (price, account) = self.state.check_deal_at(&keyed.deal, &deal_id, tick)?;
         ensure!(account.key == keyed.signer.key, DealError::WrongKey { key: keyed.signer.key });
         ensure!(volume.can_append(size, tick, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
 
         self.get_account_mut(&account_id).balance -= price;
-        let window_length = REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size);
-        self.new_deal_ids.insert(deal_id, tick + window_length);
-        let recorded_at_ms = self.state.timestamp_ms();
-        let expires_at_ms = recorded_at_ms.saturating_add(self.parameters.retention_ms);
+        self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));
+        let timestamp_ms = self.state.timestamp_ms();
+        let recorded_at_ms = self.state.recent_ids.find_first_recorded_ms(&deal_id).unwrap_or(timestamp_ms);
+        let expires_at_ms = timestamp_ms.saturating_add(self.parameters.retention_ms);
         Ok(DealEntry {
             account_id,
             file_id,

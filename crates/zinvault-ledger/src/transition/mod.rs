@@ -5,6 +5,7 @@
 
 mod accounts;
 mod assignment;
+mod attestations;
 mod audits;
 mod builder;
 mod candidate;
@@ -19,19 +20,21 @@ mod heartbeats;
 mod money;
 mod operators;
 mod reconcile;
+mod release;
 mod repair;
 mod saving;
 mod seal_records;
-mod seals;
+pub(crate) mod seals;
+mod stalls;
 
 use zinvault_seal::merkle;
 
+pub(crate) use self::attestations::find_scan_time_ms;
 pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_block};
 pub use self::candidate::{verify_candidate, verify_ticket_record};
 pub(crate) use self::context::Transition;
 pub use self::epoch::RestartError;
-pub use self::saving::SAVED_DELAY_BLOCKS;
-pub(crate) use self::saving::pin_demanded_seals;
+pub(crate) use self::saving::to_recorded_seal;
 use crate::batch::{Batch, VerifiedBatch};
 use crate::block::Block;
 use crate::error::{BatchError, BlockError, ensure};
@@ -40,6 +43,9 @@ use crate::outcome::{AppendedDeals, Outcome};
 use crate::records::OperatorAction;
 use crate::saved::SavedProof;
 use crate::state::State;
+
+/// Whether version 2 counts only attested copies. It is set once holders attest.
+pub(crate) const ENFORCES_ATTESTATIONS: bool = false;
 
 /// The result of applying a block.
 #[derive(Debug, Clone)]
@@ -128,6 +134,7 @@ impl State {
     pub fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
         let mut transition = Transition::new(self);
         transition.state.globals.height += 1;
+        transition.is_timestamp_unknown = true;
         transition.apply_batch(batch)
     }
 

@@ -88,6 +88,7 @@ impl Transition<'_> {
     /// Settles a copy that leaves the ledger, and returns the escrow that it did not earn.
     pub(crate) fn settle_copy(&mut self, mut replica: Replica, expires_at_ms: u64) -> Credits {
         self.cancel_obligations(&mut replica);
+        self.remember_replaced_version(&replica);
         if replica.is_in_good_standing() {
             let payment = self.take_storage_payment(&mut replica, expires_at_ms);
             self.pay_holder(&replica.operator_id, payment);

@@ -27,7 +27,13 @@ impl Transition<'_> {
                 self.apply_demand(Demander::Operator(operator_id), demand, signing_height)?;
             }
             OperatorAction::AnswerAudit(ref answer) => self.apply_answer(operator_id, answer, is_answer_trusted)?,
-            OperatorAction::ReportBadChunk(ref report) => self.apply_bad_chunk_report(&operator_id, report)?,
+            OperatorAction::ReportBadChunk(ref report) => self.apply_fraud_report(&operator_id, None, report)?,
+            OperatorAction::ReportFraud { version, ref report } => {
+                self.apply_fraud_report(&operator_id, Some(version), report)?
+            }
+            OperatorAction::ReportSilentHolder { volume_id, holder_id } => {
+                self.apply_silence_report(operator_id, volume_id, holder_id)?
+            }
             OperatorAction::ReportLoss { volume_id, replica_root } => {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
             }

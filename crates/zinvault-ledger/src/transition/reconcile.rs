@@ -44,17 +44,31 @@ impl Transition<'_> {
     }
 
     fn reconcile_volume(&mut self, volume: &mut Volume) {
-        self.void_unsealed_deals(volume);
-        self.fail_overdue_obligations(volume);
-        self.update_seal_deadlines(volume);
+        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+            self.void_unsealed_deals(volume);
+            self.fail_overdue_obligations(volume);
+            self.update_seal_deadlines(volume);
+        } else {
+            self.count_attestations(volume);
+            self.fail_overdue_obligations(volume);
+            self.update_faults(volume);
+        }
         for holder in &mut volume.replicas[..REPLICA_COUNT] {
             self.update_holder_status(volume.id, holder);
         }
         self.advance_repairs(volume);
-        self.save_sealed_deals(volume);
+        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+            self.save_sealed_deals(volume);
+        } else {
+            self.save_attested_deals(volume);
+            self.release_stalled_deals(volume);
+            self.audit_unattested_copies(volume);
+        }
         if volume.is_open() && self.should_close(volume) {
-            volume.closed_height = Some(self.height());
-            self.outcomes.push(Outcome::VolumeClosed { volume_id: volume.id });
+            self.close_volume(volume);
+        }
+        if volume.count_good_copies() == REPLICA_COUNT {
+            volume.former_holder_ids.clear();
         }
     }
 
@@ -100,7 +114,11 @@ impl Transition<'_> {
     }
 
     fn remove_volume(&mut self, mut volume: Volume) {
-        self.void_appends(&mut volume, 0);
+        if self.is_version1() {
+            self.void_appends(&mut volume, 0);
+        } else {
+            self.release_deals(&mut volume);
+        }
         for replica in volume.replicas {
             self.state.globals.producer_pool += self.settle_copy(replica, volume.expires_at_ms);
         }

@@ -28,7 +28,7 @@ impl Transition<'_> {
     /// Drops replacements that cannot finish, promotes finished ones, and drops those that are no longer needed.
     pub(crate) fn advance_repairs(&mut self, volume: &mut Volume) {
         let chunk_count = volume.prefix.chunk_count;
-        let is_finished = |repairer: &Replica| repairer.version.sealed_chunk_count >= chunk_count.max(1);
+        let is_finished = |repairer: &Replica| repairer.attested_chunk_count() >= chunk_count.max(1);
         while let Some(index) = find_repairer(volume, |repairer| self.is_disqualified(repairer, is_finished(repairer)))
         {
             if self.find_suspension_reason(&volume.replicas[index]) == Some(SuspensionReason::MissedAudit) {
@@ -116,6 +116,9 @@ impl Transition<'_> {
         holder.status = ReplicaStatus::Active;
         holder.paid_until_ms = self.state.timestamp_ms();
         holder.escrow = self.settle_copy(replaced, volume.expires_at_ms);
+        if !self.is_version1() {
+            volume.add_former_holder(replaced_id);
+        }
         self.outcomes.push(Outcome::RepairCompleted { volume_id: volume.id, operator_id, replaced_id });
         self.require_burial();
     }
@@ -123,6 +126,7 @@ impl Transition<'_> {
     fn cancel_repair(&mut self, volume: &mut Volume, index: usize) {
         let mut repairer = volume.replicas.remove(index);
         self.cancel_obligations(&mut repairer);
+        self.remember_replaced_version(&repairer);
         self.outcomes.push(Outcome::RepairCancelled { volume_id: volume.id, operator_id: repairer.operator_id });
     }
 

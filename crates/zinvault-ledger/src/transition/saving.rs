@@ -1,117 +1,43 @@
-//! The two ends of a recorded deal: it is saved, or it is voided and refunded.
-
-use std::sync::Arc;
+//! Saves the deals that three attested copies cover.
 
 use super::Transition;
-use crate::deal::VolumePrefix;
-use crate::ids::REPLICA_COUNT;
+use crate::attestation::RecordedVersion;
+use crate::chunk_proof::ReplicaVersion;
 use crate::outcome::Outcome;
 use crate::saved::{RecordedSeal, Saved};
-use crate::volume::{Append, Replica, Volume};
+use crate::volume::{Replica, Volume};
 
-/// The blocks after a seal record in which a demand holds back its receipts.
-pub const SAVED_DELAY_BLOCKS: u64 = 2;
-
-fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
-    RecordedSeal {
-        operator_id: holder.operator_id,
-        replica_root: holder.version.replica_root,
-        sealed_chunk_count: holder.version.sealed_chunk_count,
-        height: holder.seal_height,
-    }
-}
-
-/// Gives seals to exactly those appends that three holders in good standing cover.
-fn update_append_seals(volume: &mut Volume) {
-    let get_covered_count =
-        |holder: &Replica| if holder.is_in_good_standing() { holder.version.sealed_chunk_count } else { 0 };
-    let covered_count = volume.holders().iter().map(get_covered_count).min().unwrap_or(0);
-    let seals: [_; REPLICA_COUNT] = std::array::from_fn(|index| to_recorded_seal(&volume.replicas[index]));
-    let get_ids = |seals: [RecordedSeal; REPLICA_COUNT]| seals.map(|seal| seal.operator_id);
-    for append in &mut volume.appends {
-        let current_seals = (append.prefix.chunk_count <= covered_count).then_some(seals);
-        if append.seals.map(get_ids) != current_seals.map(get_ids) {
-            let append = Arc::make_mut(append);
-            (append.seals, append.is_demanded) = (current_seals, [false; REPLICA_COUNT]);
-        }
-    }
-}
-
-/// Makes waiting receipts name the version of copy `index` that a new demand obliges its holder to prove.
-///
-/// Otherwise a holder could record a faked root, replace it, and answer for the replacement. Each seal is replaced only
-/// once, because a replacement restarts the delay and repeated demands must not defer receipts without limit.
-pub(crate) fn pin_demanded_seals(volume: &mut Volume, index: usize) {
-    let Some(seal) = volume.holders().get(index).map(to_recorded_seal) else { return };
-    for append in volume.appends.iter_mut().filter(|append| !append.is_demanded[index]).map(Arc::make_mut) {
-        if let Some(seals) = &mut append.seals {
-            (seals[index], append.is_demanded[index]) = (seal, true);
-        }
-    }
+/// Returns what a receipt states of the holder's copy.
+pub(crate) fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
+    let RecordedVersion { version: ReplicaVersion { replica_root, sealed_chunk_count, .. }, height } =
+        holder.attested();
+    RecordedSeal { operator_id: holder.operator_id, replica_root, sealed_chunk_count, height }
 }
 
 impl Transition<'_> {
-    pub(crate) fn save_sealed_deals(&mut self, volume: &mut Volume) {
-        update_append_seals(volume);
-        while let Some(saved) = volume.appends.first().and_then(|append| self.build_saved(volume, append)) {
-            let append = volume.appends.remove(0);
+    /// Emits one `Saved` for all appends that are now covered, and forgets the versions that no release needs.
+    pub(crate) fn save_attested_deals(&mut self, volume: &mut Volume) {
+        let covered_count = volume.count_covered_chunks();
+        let saved_count = volume.appends.partition_point(|append| append.prefix.chunk_count <= covered_count);
+        for append in Vec::from_iter(volume.appends.drain(..saved_count)) {
             volume.saved_prefix = append.prefix;
             self.fund_escrow(volume, &append);
-            // Appends under the same three seal records share one outcome.
-            self.outcomes.pop_if(|outcome| {
-                matches!(outcome, Outcome::Saved(last) if last.volume_id == volume.id && last.seals == saved.seals)
-            });
+        }
+        let prefix = volume.saved_prefix;
+        if saved_count > 0 {
+            let seals = std::array::from_fn(|index| to_recorded_seal(&volume.replicas[index]));
+            let saved = Saved { volume_id: volume.id, prefix, saved_chunk_count: prefix.chunk_count, seals };
             self.outcomes.push(Outcome::Saved(saved));
-            let globals = &mut self.state.globals;
-            globals.last_work_height = globals.last_work_height.max(globals.height - SAVED_DELAY_BLOCKS);
+            self.require_burial();
         }
-    }
-
-    fn build_saved(&self, volume: &Volume, append: &Append) -> Option<Saved> {
-        let (prefix, seals) = (append.prefix, append.seals?);
-        let saved = Saved { volume_id: volume.id, prefix, saved_chunk_count: prefix.chunk_count, seals };
-        let due_height = saved.seal_height() + SAVED_DELAY_BLOCKS;
-        let mut obligations = volume.holders().iter().flat_map(|holder| &holder.obligations);
-        let is_held_back = obligations.any(|open| open.demander.is_some() && open.height <= due_height);
-        (self.height() >= due_height && !is_held_back).then_some(saved)
-    }
-
-    /// Runs the deadline for deals that no copy covers. Progress by the longest copy restarts it.
-    pub(crate) fn void_unsealed_deals(&mut self, volume: &mut Volume) {
-        let sealed_count = volume.longest_copy_length();
-        let first_unsealed = volume.appends.iter().position(|append| append.prefix.chunk_count > sealed_count);
-        let Some(index) = first_unsealed.filter(|_| !volume.is_founding()) else {
-            volume.void_deadline_ms = None;
-            return;
-        };
-        let deadline_ms = self.now_ms() + self.parameters.void_ms;
-        if *volume.void_deadline_ms.get_or_insert(deadline_ms) <= self.now_ms() {
-            self.void_appends(volume, index);
-        }
-    }
-
-    /// Refunds the appends from `first_index` on and truncates the volume.
-    pub(crate) fn void_appends(&mut self, volume: &mut Volume, first_index: usize) {
-        let voided_appends = volume.appends.split_off(first_index);
-        let Some(first) = voided_appends.first() else { return };
-        voided_appends.iter().for_each(|append| self.refund_charges(append));
-        volume.accumulator.clone_from(&first.previous_accumulator);
-        let prefix = VolumePrefix {
-            deal_root: volume.accumulator.compute_root(),
-            deal_count: volume.accumulator.leaf_count() as u32,
-            chunk_count: first.first_chunk,
-        };
-        let deal_count = volume.prefix.deal_count - prefix.deal_count;
-        (volume.prefix, volume.is_truncated, volume.void_deadline_ms) = (prefix, true, None);
-        // A version that names voided deals is no longer provable, so its holder records the copy again.
         for replica in &mut volume.replicas {
-            if replica.version.prefix.deal_count > prefix.deal_count {
-                self.reset_copy(replica);
-                replica.seal_deadline_ms =
-                    replica.fault.is_none().then(|| self.now_ms() + self.parameters.deadline_ms());
+            let is_saved = saved_count > 0
+                || replica.attested_chunk_count() <= prefix.chunk_count
+                || replica.saved().version.sealed_chunk_count < prefix.chunk_count;
+            if let Some(unsettled) = replica.unsettled.as_mut().filter(|_| is_saved) {
+                unsettled.saved = unsettled.attested;
+                replica.unsettled.take_if(|unsettled| unsettled.unattested.is_empty());
             }
         }
-        self.outcomes.push(Outcome::DealsVoided { volume_id: volume.id, prefix, deal_count });
-        self.require_burial();
     }
 }

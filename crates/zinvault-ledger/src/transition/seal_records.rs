@@ -1,26 +1,40 @@
 //! Seal records: the versions of its copy that an operator claims.
 
 use super::Transition;
-use super::seals::{RATE_SLACK_FACTOR, compute_sealing_ms};
+use crate::attestation::RecordedVersion;
 use crate::error::{BatchError, ensure};
-use crate::ids::{CHUNK_BYTES, Height, OperatorId};
+use crate::ids::{Height, OperatorId, REPLICA_COUNT};
 use crate::outcome::Outcome;
 use crate::records::{SealBatch, SealRecord, Signed};
 use crate::volume::{Replica, SuspensionReason};
+
+/// Succeeds if any of `results` does. Otherwise returns the first error that is not [`BatchError::Stale`].
+fn merge_results(results: impl Iterator<Item = Result<(), BatchError>>) -> Result<(), BatchError> {
+    let mut merged = Err(BatchError::Stale);
+    for result in results {
+        if result.is_ok() || merged == Err(BatchError::Stale) {
+            merged = result;
+        }
+    }
+    merged
+}
 
 impl Transition<'_> {
     pub(crate) fn apply_seal_batch(&mut self, signed: &Signed<SealBatch>) -> Result<(), BatchError> {
         let operator_id = signed.body.operator_id;
         self.authenticate_operator(operator_id, signed.signer.key)?;
         let signing_height = self.get_signing_height(signed.body.challenge)?;
-        let mut batch_result = Err(BatchError::Stale);
-        for record in &signed.body.records {
-            let result = self.apply_seal_record(operator_id, record, signing_height);
-            if result.is_ok() || batch_result == Err(BatchError::Stale) {
-                batch_result = result;
-            }
+        let SealBatch { records, attestations, .. } = &signed.body;
+        let record_result =
+            merge_results(records.iter().map(|it| self.apply_seal_record(operator_id, it, signing_height)));
+        // An attestation can apply again after it has been dropped, so it is no sign of activity.
+        if record_result.is_ok() {
+            self.record_activity(&operator_id);
         }
-        batch_result.map(|()| self.record_activity(&operator_id))
+        let groups = attestations.chunk_by(|left, right| left.volume_id == right.volume_id);
+        merge_results(
+            [record_result].into_iter().chain(groups.map(|group| self.apply_attestations(operator_id, group))),
+        )
     }
 
     fn apply_seal_record(
@@ -39,28 +53,32 @@ impl Transition<'_> {
         // A copy that this block emptied stays empty until its suspension has withdrawn its seals from receipts.
         let is_after_reset = signing_height >= seal_height.max(assigned_height) && seal_height < self.height();
         ensure!(old.sealed_chunk_count > 0 || is_after_reset, BatchError::Stale);
+        // Only a repair, a refresh or a loss can make an older record of the same length or longer outdated.
+        let unsaved_start = old.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
+        let is_upload = super::ENFORCES_ATTESTATIONS
+            && !self.is_version1()
+            && index < REPLICA_COUNT
+            && fault.is_none()
+            && sealed_chunk_count > unsaved_start;
         let expected = old.replica_root;
-        ensure!(previous_root == expected, BatchError::WrongReplicaRoot { found: previous_root, expected });
+        ensure!(
+            is_upload || previous_root == expected,
+            BatchError::WrongReplicaRoot { found: previous_root, expected }
+        );
         // This block's own deals are sealed under the next challenge.
         let is_new = self.appended.get(&volume_id).is_some_and(|deals| prefix.deal_count > deals.first_deal_index);
         let is_known = volume.has_prefix(&prefix) || prefix == old.prefix;
         ensure!(is_known && !is_new, BatchError::UnknownPrefix { volume_id });
 
-        if sealed_chunk_count > volume.longest_copy_length() {
-            volume.void_deadline_ms = None;
-        }
         let version = record.to_version();
-        let progress_bytes = (sealed_chunk_count - old.sealed_chunk_count) * CHUNK_BYTES;
-        let progress_ms = compute_sealing_ms(progress_bytes, self.get_operator(&operator_id).profile.sealing_rate);
-        let replica = &mut volume.replicas[index];
-        (replica.version, replica.seal_height) = (version, self.height());
-        if let Some(deadline_ms) = &mut replica.seal_deadline_ms {
-            // An operator divides its rate among its open volumes, so progress on one earns a multiple of its time.
-            let earned_ms = progress_ms.saturating_mul(RATE_SLACK_FACTOR * self.parameters.max_open_volumes);
-            let extended_ms = deadline_ms.saturating_add(earned_ms).min(self.now_ms() + self.parameters.deadline_ms());
-            *deadline_ms = extended_ms.max(*deadline_ms);
+        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+            self.record_version1_seal(&mut volume, index, version);
+        } else {
+            let replica = &mut volume.replicas[index];
+            self.remember_replaced_version(replica);
+            replica.push_unattested(RecordedVersion { version, height: self.height() }, self.now_ms());
         }
-        if progress_bytes > 0 {
+        if sealed_chunk_count > old.sealed_chunk_count {
             self.require_burial();
         }
         self.outcomes.push(Outcome::SealRecorded { volume_id, operator_id, version });

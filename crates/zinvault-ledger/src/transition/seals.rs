@@ -10,11 +10,19 @@ use crate::parameters::multiply_divide;
 use crate::volume::{Replica, SuspensionReason, Volume};
 
 /// Deadlines ask for this fraction of the declared sealing rate.
-pub(super) const RATE_SLACK_FACTOR: u64 = 2;
+pub(crate) const RATE_SLACK_FACTOR: u64 = 2;
 
 /// Computes the time that `byte_count` bytes take at `sealing_rate` bytes a second.
 pub(crate) fn compute_sealing_ms(byte_count: u64, sealing_rate: u64) -> u64 {
     multiply_divide(byte_count, 1_000, sealing_rate)
+}
+
+/// Ends the deadline of a complete copy, and a fault that sealing ends.
+pub(crate) fn clear_seal_fault(replica: &mut Replica, has_repairer: bool) {
+    replica.seal_deadline_ms = None;
+    replica.fault = replica.fault.filter(|&fault| {
+        fault == SuspensionReason::BadChunk || (fault == SuspensionReason::LostRepeatedly && has_repairer)
+    });
 }
 
 impl Transition<'_> {
@@ -25,40 +33,30 @@ impl Transition<'_> {
         compute_sealing_ms(byte_count, operator.profile.sealing_rate)
     }
 
-    /// Clears the deadlines and faults of complete copies, sets those of short ones, and records misses.
-    pub(crate) fn update_seal_deadlines(&mut self, volume: &mut Volume) {
-        let has_repairer = !volume.repairers().is_empty();
-        let has_source = volume.count_good_copies() > 0;
-        let base_ms = self.parameters.deadline_ms();
+    /// Clears the deadlines and faults of complete, attested copies, and records the misses of the others.
+    ///
+    /// Only founding copies and replacements have a deadline. An upload that is not sealed in time is released.
+    pub(crate) fn update_faults(&mut self, volume: &mut Volume) {
+        let (has_repairer, has_source) = (!volume.repairers().is_empty(), volume.count_good_copies() > 0);
         for replica in &mut volume.replicas {
-            let sealed_chunk_count = replica.version.sealed_chunk_count;
-            if sealed_chunk_count >= volume.prefix.chunk_count {
-                replica.seal_deadline_ms = None;
-                replica.fault = replica.fault.filter(|&fault| {
-                    fault == SuspensionReason::BadChunk || (fault == SuspensionReason::LostRepeatedly && has_repairer)
-                });
-                continue;
-            }
-            if replica.fault.is_some() {
-                continue;
-            }
-            let oldest_unsealed = (volume.appends.iter())
-                .find(|append| (append.first_chunk..append.prefix.chunk_count).contains(&sealed_chunk_count));
-            if let Some(append) = oldest_unsealed {
-                // The cap stops an operator from deferring its deadline by acknowledging ever more.
-                let allowance_ms = self.compute_backlog_allowance_ms(&replica.operator_id, 0).min(base_ms);
-                let deadline_ms = append.ledger_time_ms + base_ms + allowance_ms;
-                replica.seal_deadline_ms = replica.seal_deadline_ms.max(Some(deadline_ms));
-            }
-            if !replica.is_holder() && !has_source {
-                replica.seal_deadline_ms = replica.seal_deadline_ms.max(Some(self.now_ms() + base_ms));
-            }
-            if *replica.seal_deadline_ms.get_or_insert(self.now_ms() + base_ms) <= self.now_ms() {
-                (replica.seal_deadline_ms, replica.fault) = (None, Some(SuspensionReason::MissedSeal));
-                // A replacement may be silent because no holder serves it.
-                if replica.is_holder() {
-                    self.suspend_if_silent(&replica.operator_id);
+            if replica.attested_chunk_count() >= volume.prefix.chunk_count {
+                clear_seal_fault(replica, has_repairer);
+            } else if replica.fault.is_none() {
+                if !replica.is_holder() && !has_source {
+                    replica.seal_deadline_ms =
+                        replica.seal_deadline_ms.max(Some(self.now_ms() + self.parameters.deadline_ms));
                 }
+                self.enforce_seal_deadline(replica);
+            }
+        }
+    }
+
+    pub(crate) fn enforce_seal_deadline(&mut self, replica: &mut Replica) {
+        if replica.seal_deadline_ms.take_if(|deadline_ms| *deadline_ms <= self.now_ms()).is_some() {
+            replica.fault = Some(SuspensionReason::MissedSeal);
+            // A replacement may be silent because no holder serves it.
+            if replica.is_holder() {
+                self.suspend_if_silent(&replica.operator_id);
             }
         }
     }
@@ -92,7 +90,8 @@ impl Transition<'_> {
     /// Makes the copy empty and withdraws the obligations on it.
     pub(crate) fn reset_copy(&mut self, replica: &mut Replica) {
         self.cancel_obligations(replica);
-        replica.version = ReplicaVersion::default();
+        self.remember_replaced_version(replica);
+        (replica.version, replica.unsettled) = (ReplicaVersion::default(), None);
         replica.seal_height = self.height();
         replica.seal_deadline_ms = None;
     }

@@ -1,11 +1,12 @@
 //! Version 1's demands, which hold back receipts and lengthen deadlines, and its scans, which half of a copy passes.
 
+use super::saving::pin_demanded_seals;
 use crate::block::MAX_BODY_LENGTH;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Credits, Height, OperatorId};
 use crate::obligation::{Demander, Obligation};
 use crate::records::AuditDemand;
-use crate::transition::{Transition, pin_demanded_seals};
+use crate::transition::Transition;
 use crate::volume::{Replica, Volume};
 
 /// The most open demands of one demander on one holder, or on one copy where receipts wait.

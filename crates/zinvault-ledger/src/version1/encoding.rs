@@ -91,6 +91,7 @@ define_layouts! {
         has_founder_weight, is_suspended, is_disk_full, is_expelled, status_height, last_active_ms, next_audit_ms,
         probation_end_ms, refresh, storage_earnings, block_earnings, passed_audit_count, failed_audit_count
     } added {
+        freeze: Default::default(),
         storage_estimate: Default::default(),
         last_heartbeat_request: None,
         demand_refill_ms: 0,
@@ -114,18 +115,25 @@ define_layouts! {
         id, prefix, accumulator, saved_prefix, appends, replicas, opened_ms, closed_height, is_truncated,
         void_deadline_ms, expires_at_ms
     } added {
+        progress: None,
+        former_holder_ids: Vec::new(),
+        silence_reports: Vec::new(),
         closed_tick: closed_height,
     };
 
     Append {
         height, ledger_time_ms, first_chunk, previous_accumulator, prefix, charges, seals, is_demanded
     } added {
+        deal_ids: Vec::new(),
+        first_recorded_ms: 0,
     };
 
     Replica {
         operator_id, status, version, seal_height, assigned_height, seal_deadline_ms, fault, last_loss_ms, obligations,
         answer_height, escrow, paid_until_ms
     } added {
+        unsettled: None,
+        attestations: Vec::new(),
     };
 
     Obligation {

@@ -17,6 +17,7 @@ impl State {
         state.migrate_clock();
 
         state.rebuild_derived_data();
+        state.require_attestations();
         state
     }
 

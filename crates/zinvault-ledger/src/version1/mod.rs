@@ -5,8 +5,11 @@
 
 mod audits;
 pub(crate) mod encoding;
+mod extensions;
 mod migration;
 mod parameters;
 mod records;
+pub(crate) mod saving;
+mod seals;
 
 pub use self::parameters::Parameters;

@@ -98,6 +98,7 @@ macro_rules! define_conversions {
                 match name {
                     $(stringify!($old) => (stringify!($new), 1),)*
                     $(stringify!($intervals) => (stringify!($ms), time_unit_ms),)*
+                    "void_intervals" => ("release_ms", time_unit_ms),
                     _ => (name, 1),
                 }
             }
@@ -124,7 +125,6 @@ define_conversions! {
         volume_age_intervals => volume_age_ms,
         deadline_intervals => deadline_ms,
         grace_intervals => grace_ms,
-        void_intervals => void_ms,
         repair_backlog_intervals => repair_backlog_ms,
         audit_period_intervals => audit_period_ms,
         unbonding_intervals => unbonding_ms;
@@ -197,6 +197,7 @@ impl From<&CurrentParameters> for Parameters {
             min_delay_ms: current.time_unit_ms - lottery_mean_ms,
             lottery_mean_ms,
             witness_timeout_ms: 2 * lottery_mean_ms,
+            void_intervals: 3 * current.deadline_ms / current.time_unit_ms,
             early_repair_intervals: EARLY_REPAIR_UNITS,
             founder_retention_blocks: FOUNDER_RETENTION_UNITS,
             catch_up_volumes: CATCH_UP_VOLUMES,

@@ -1,8 +1,9 @@
 //! Which records each version has.
 
 use crate::batch::Batch;
+use crate::chunk_proof::ReplicaVersion;
 use crate::outcome::Outcome;
-use crate::records::{AccountAction, OperatorAction};
+use crate::records::{AccountAction, BadChunkReport, OperatorAction};
 use crate::version::ProtocolVersion;
 
 impl Batch {
@@ -34,13 +35,29 @@ impl Batch {
                     | AccountAction::RotateOperatorKeys { .. }
                     | AccountAction::ExitOperator { .. }
             ),
-            _ => matches!(self, Self::Deals(_) | Self::Seals(_) | Self::Deposit(_)),
+            Self::Deals(batch) => batch.acknowledgements.iter().all(|holder| holder.clock_ms.is_none()),
+            Self::Seals(signed) => signed.body.attestations.is_empty(),
+            _ => matches!(self, Self::Deposit(_)),
         }
     }
 
     /// Returns whether only version 1 has the batch.
     fn is_retired(&self) -> bool {
-        false
+        match self {
+            Self::Deals(batch) => batch.acknowledgements.iter().any(|holder| holder.clock_ms.is_none()),
+            Self::Operator(signed) => {
+                matches!(signed.body.action, OperatorAction::ReportBadChunk(_))
+                    && crate::transition::ENFORCES_ATTESTATIONS
+            }
+            _ => false,
+        }
+    }
+}
+
+impl OperatorAction {
+    /// Returns the action that submits `report` about `version` under `protocol_version`.
+    pub fn from_fraud(protocol_version: ProtocolVersion, version: ReplicaVersion, report: Box<BadChunkReport>) -> Self {
+        if protocol_version == 1 { Self::ReportBadChunk(report) } else { Self::ReportFraud { version, report } }
     }
 }
 

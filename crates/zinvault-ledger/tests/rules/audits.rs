@@ -14,19 +14,6 @@ use zinvault_ledger::transition::execute_block;
 
 use crate::support::*;
 
-/// Records a file of five chunks and three seal records, of which the first has a corrupt last chunk.
-fn record_faked_seal(chain: &mut TestChain) -> (VolumeId, [OperatorId; 3]) {
-    let (volume_id, holder_ids @ [cheater_id, ..]) = record_upload(chain, 5 << 10);
-    chain.offline_ids.insert(cheater_id);
-    let volume = get_volume(chain, volume_id).clone();
-    let mut chunks = chain.holdings.extend_copy(&cheater_id, &volume, Hash::ZERO);
-    chunks[4].sealed.fill(0);
-    let record = chain.holdings.store_copy(&cheater_id, &volume, chunks);
-    chain.run_block(vec![chain.sign_seals(cheater_id, vec![record])]);
-    chain.offline_ids.clear();
-    (volume_id, holder_ids)
-}
-
 fn assert_saved_without(chain: &mut TestChain, volume_id: VolumeId, cheater_id: OperatorId) {
     let blocks = chain.run_until(State::is_idle);
     let saved: Vec<_> = list_outcomes(&blocks).filter(|outcome| matches!(outcome, Outcome::Saved(_))).collect();
@@ -72,7 +59,8 @@ fn loss_report_and_new_record_in_one_block_do_not_evade_a_demand() {
         get_replica(&chain, volume_id, operator_id).version;
     let records = vec![SealRecord { volume_id, prefix, sealed_chunk_count, previous_root: Hash::ZERO, replica_root }];
     let template = chain.run_lottery();
-    let seals = SealBatch { operator_id, challenge: template.ticket.proof.chunk.salt, records };
+    let seals =
+        SealBatch { operator_id, challenge: template.ticket.proof.chunk.salt, records, attestations: Vec::new() };
     let batches = [
         chain.sign_operator_action(operator_id, OperatorAction::ReportLoss { volume_id, replica_root }),
         chain
@@ -94,7 +82,7 @@ fn only_a_really_bad_chunk_costs_the_bond() {
         let mut report =
             BadChunkReport { volume_id, holder_id: cheater_id, replica_root: version.replica_root, proof, plaintext };
         edit(&mut report);
-        chain.sign_operator_action(reporter_id, OperatorAction::ReportBadChunk(Box::new(report)))
+        chain.sign_operator_action(reporter_id, OperatorAction::ReportFraud { version, report: report.into() })
     };
     let accuse_good_chunk = |edit| chain.state.check_batch(&sign_report(3, edit)).unwrap_err();
     let not_proven = BatchError::FraudNotProven { position: 3 };

@@ -101,7 +101,7 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
         epoch_length: 8,
         deadline_ms: 4_000,
         grace_ms: 2_000,
-        void_ms: 5_000,
+        release_blocks: 4,
         audit_period_ms: 20_000,
         unbonding_ms: 3_000,
         volume_age_ms: 30_000,

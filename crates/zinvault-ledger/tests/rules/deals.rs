@@ -56,8 +56,7 @@ fn batch_needs_every_signature_and_three_distinct_holders() {
     let check_with_acknowledgement = |operator_id, signer_id, is_accepted| {
         let (keyring, deals_hash) =
             (chain.get_operator_keyring(&signer_id), DealBatch::hash_deals(volume_id, &valid.deals));
-        let replacement =
-            Acknowledgement::new(chain.state.network_id(), keyring, operator_id, &deals_hash, &[is_accepted]);
+        let replacement = Acknowledgement::new(&chain.state, keyring, operator_id, &deals_hash, &[is_accepted], 0);
         chain.state.check_batch(&verify_edited(&|batch| batch.acknowledgements[0] = replacement.clone()).unwrap())
     };
     let holder_ids = get_volume(&chain, volume_id).holder_ids();

@@ -1,11 +1,12 @@
 //! Setup and assertions that the test modules share.
 
+use zinvault_ledger::Hash;
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::ids::{AccountId, Credits, OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{AuditDemand, OperatorAction};
+use zinvault_ledger::records::{AuditDemand, OperatorAction, SealRecord};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id};
 use zinvault_ledger::transition::BuiltBlock;
@@ -60,6 +61,24 @@ pub fn save_upload(chain: &mut TestChain, size: usize) -> (VolumeId, [OperatorId
     let upload = record_upload(chain, size);
     chain.run_until(State::is_idle);
     upload
+}
+
+/// Builds the record of a copy whose last chunk is not sealed.
+pub fn fake_seal(chain: &mut TestChain, volume_id: VolumeId, cheater_id: OperatorId) -> SealRecord {
+    let volume = get_volume(chain, volume_id).clone();
+    let mut chunks = chain.holdings.extend_copy(&cheater_id, &volume, Hash::ZERO);
+    chunks.last_mut().unwrap().sealed.fill(0);
+    chain.holdings.store_copy(&cheater_id, &volume, chunks)
+}
+
+/// Records a file of five chunks and three seal records, of which the first is faked.
+pub fn record_faked_seal(chain: &mut TestChain) -> (VolumeId, [OperatorId; 3]) {
+    let (volume_id, holder_ids @ [cheater_id, ..]) = record_upload(chain, 5 << 10);
+    chain.offline_ids.insert(cheater_id);
+    let record = fake_seal(chain, volume_id, cheater_id);
+    chain.run_block(vec![chain.sign_seals(cheater_id, vec![record])]);
+    chain.offline_ids.clear();
+    (volume_id, holder_ids)
 }
 
 /// Produces a block with `batch`, which must apply, and returns the outcomes.

@@ -70,8 +70,7 @@ async fn acknowledge_deals(
     }
     admitted.reservations.iter().for_each(Reservation::mark_acknowledged);
     let deals_hash = DealBatch::hash_deals(request.volume_id, &request.deals);
-    let keyring = &ingest.context.keyring;
-    Ok(Acknowledgement::new(&ingest.context.network_id, keyring, ingest.operator_id, &deals_hash, &admitted.accepted))
+    Ok(ingest.sign_acknowledgement(&deals_hash, &admitted.accepted))
 }
 
 fn decode_request(body: Bytes) -> Result<AcknowledgeRequest, WireError> {

@@ -22,6 +22,9 @@ use axum::routing::post;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::records::Acknowledgement;
+use zinvault_seal::Hash;
+use zinvault_wire::time::get_current_time_ms;
 use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
 use self::admission::Admission;
@@ -54,6 +57,11 @@ struct Ingest {
 }
 
 impl Ingest {
+    fn sign_acknowledgement(&self, deals_hash: &Hash, accepted: &[bool]) -> Acknowledgement {
+        let (view, keyring) = (self.context.chain.get_view(), &self.context.keyring);
+        Acknowledgement::new(&view.tip.state, keyring, self.operator_id, deals_hash, accepted, get_current_time_ms())
+    }
+
     /// Returns the time allowed for one round trip to a co-holder, with its signature checks and its `fdatasync`.
     fn get_request_timeout(&self) -> Duration {
         Duration::from_millis(3 * self.context.genesis.parameters.delay_bound_ms) + Duration::from_secs(2)

@@ -114,13 +114,7 @@ async fn submit_acknowledged_uploads(
     if !accepted.contains(&true) {
         return uploads;
     }
-    let own = Acknowledgement::new(
-        &ingest.context.network_id,
-        &ingest.context.keyring,
-        ingest.operator_id,
-        deals_hash,
-        &accepted,
-    );
+    let own = ingest.sign_acknowledgement(deals_hash, &accepted);
     // The route has verified each account's signature, and `request_acknowledgement` those of the co-holders.
     let batch = DealBatch { volume_id, deals, acknowledgements: [own, first, second] };
     // The engine gossips the batch until a final block records it or it no longer applies, across reorgs too.

@@ -272,11 +272,13 @@ impl Transfer {
         if !can_acknowledge(world, &holders) {
             return None;
         }
+        let clock_ms = (world.final_state.protocol_version() > 1).then_some(0);
         let acknowledgements = holders.map(|holder| {
             let node = &mut world.nodes[holder];
             node.disk.files.staged_deals.extend(deals.iter().map(|keyed| keyed.deal.sequence));
             Acknowledgement {
                 operator_id: node.operator_id.unwrap_or_default(),
+                clock_ms,
                 accepted_bitmap: vec![u8::MAX; deals.len().div_ceil(8)],
                 signer: make_signer(node.keyring.public_key()),
             }

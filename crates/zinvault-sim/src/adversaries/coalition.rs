@@ -107,7 +107,8 @@ impl Coalition {
                 replica_root: Hash::ZERO,
             }];
             template.ticket = commit_to_ticket(template.ticket, &mut records)?;
-            let batch = SealBatch { operator_id, challenge: parent.latest_challenge(), records };
+            let batch =
+                SealBatch { operator_id, challenge: parent.latest_challenge(), records, attestations: Vec::new() };
             batches.push(trust_batch(Batch::Seals(batch.sign(parent.network_id(), keyring))));
         }
         let built = build_block(parent, template, batches, keyring).ok()?;

@@ -107,7 +107,7 @@ fn voided_deal_has_no_location() {
     holder.chain.offline_ids.extend(holder.chain.state.get_volume(holder.volume_id).unwrap().holder_ids());
     let voided = holder.record_deal(0, b"voided");
     // These blocks carry no repair, which would save the deal.
-    for _ in 0..2 * holder.chain.genesis.parameters.void_ms / holder.chain.genesis.parameters.block_interval_ms() {
+    for _ in 0..120 {
         holder.chain.produce_block(Vec::new());
     }
     assert!(holder.chain.state.get_volume(holder.volume_id).unwrap().is_truncated);

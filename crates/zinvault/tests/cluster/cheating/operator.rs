@@ -107,8 +107,14 @@ impl Services {
                 codec::decode(&inbound.body, usize::MAX).unwrap();
             self.contents.lock().extend(contents);
             let (hash, accepted) = (DealBatch::hash_deals(volume_id, &deals), vec![true; deals.len()]);
-            let signed =
-                Acknowledgement::new(&context.network_id, &context.keyring, self.operator_id, &hash, &accepted);
+            let signed = Acknowledgement::new(
+                &context.chain.get_view().tip.state,
+                &context.keyring,
+                self.operator_id,
+                &hash,
+                &accepted,
+                0,
+            );
             const ACKNOWLEDGED_VARIANT: u8 = 0;
             inbound.responder.respond(codec::encode(&(ACKNOWLEDGED_VARIANT, signed)));
         }
@@ -142,7 +148,12 @@ impl Services {
         let (operator_id, challenge) = (self.operator_id, state.latest_challenge());
         let volumes = state.list_unsealed_volumes(&operator_id).filter(|_| self.misbehavior != Misbehavior::Withholds);
         for volume in volumes.filter(|volume| volume.holder_ids().contains(&operator_id)) {
-            let batch = SealBatch { operator_id, challenge, records: vec![self.seal_volume(volume, deals)] };
+            let batch = SealBatch {
+                operator_id,
+                challenge,
+                records: vec![self.seal_volume(volume, deals)],
+                attestations: Vec::new(),
+            };
             chain.queue_batch(VerifiedBatch::assume_verified(Batch::Seals(batch.sign(network_id, keyring))));
         }
         for (volume_id, obligation) in state.list_obligations(&operator_id) {

@@ -1,26 +1,31 @@
-//! The ids of recent deals, which stop replays.
+//! A set of ids that expire.
 //!
 //! Each block adds immutable sorted segments, so states share all earlier ids. The segments of one tick are
 //! merged when it ends, so their number does not depend on the block rate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
-use crate::ids::{DealId, Tick};
+use crate::ids::Tick;
 
 /// Gives 16 filter bits per id.
 const IDS_PER_FILTER_WORD: usize = 4;
 
+/// A hash, or an id that is one.
+pub(crate) trait WindowId: Copy + Ord + Into<[u8; 32]> + BorshSerialize {}
+
+impl<Id: Copy + Ord + Into<[u8; 32]> + BorshSerialize> WindowId for Id {}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = compute_derived_fields)]
-struct Segment {
-    /// The last tick at which these ids are replays.
+struct Segment<Id: WindowId> {
+    /// The last tick at which these ids are in the set.
     last_tick: Tick,
-    sorted_ids: Vec<DealId>,
+    sorted_ids: Vec<Id>,
     #[borsh(skip)]
     hash: Hash,
     /// A blocked Bloom filter, which answers most look-ups with one memory access.
@@ -29,18 +34,23 @@ struct Segment {
 }
 
 /// The filter word selector and the bits of one id. Ids are hashes, so their bytes serve directly.
-fn split_filter_key(id: &DealId) -> (usize, u64) {
-    let selector = u32::from_le_bytes(std::array::from_fn(|index| id.0[index]));
-    (selector as usize, id.0[4..8].iter().fold(0, |mask, byte| mask | 1 << (byte % 64)))
+fn split_filter_key(id: &impl WindowId) -> (usize, u64) {
+    let bytes: [u8; 32] = (*id).into();
+    let selector = u32::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+    (selector as usize, bytes[4..8].iter().fold(0, |mask, byte| mask | 1 << (byte % 64)))
 }
 
-impl Segment {
-    fn new(last_tick: Tick, mut ids: Vec<DealId>) -> Arc<Self> {
+impl<Id: WindowId> Segment<Id> {
+    fn new(last_tick: Tick, mut ids: Vec<Id>) -> Arc<Self> {
         ids.sort();
         ids.shrink_to_fit();
         let mut segment = Self { last_tick, sorted_ids: ids, hash: Hash::ZERO, filter: Vec::new() };
         segment.compute_derived_fields();
         Arc::new(segment)
+    }
+
+    fn contains(&self, id: &Id, (selector, mask): (usize, u64)) -> bool {
+        self.filter[selector & (self.filter.len() - 1)] & mask == mask && self.sorted_ids.binary_search(id).is_ok()
     }
 
     fn compute_derived_fields(&mut self) {
@@ -55,22 +65,32 @@ impl Segment {
 
 /// See the module documentation.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct DealWindow {
-    segments: Arc<Vec<Arc<Segment>>>,
+pub(crate) struct IdWindow<Id: WindowId> {
+    segments: Arc<Vec<Arc<Segment<Id>>>>,
 }
 
-impl DealWindow {
-    pub(crate) fn contains(&self, id: &DealId) -> bool {
-        let (selector, mask) = split_filter_key(id);
-        self.segments.iter().any(|segment| {
-            segment.filter[selector & (segment.filter.len() - 1)] & mask == mask
-                && segment.sorted_ids.binary_search(id).is_ok()
-        })
+impl<Id: WindowId> IdWindow<Id> {
+    pub(crate) fn contains(&self, id: &Id) -> bool {
+        let filter_key = split_filter_key(id);
+        self.segments.iter().any(|segment| segment.contains(id, filter_key))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    pub(crate) fn remove_ids(&mut self, ids: &BTreeSet<Id>) {
+        for segment in Arc::make_mut(&mut self.segments) {
+            if ids.iter().any(|id| segment.contains(id, split_filter_key(id))) {
+                let remaining_ids = segment.sorted_ids.iter().filter(|id| !ids.contains(id));
+                *segment = Segment::new(segment.last_tick, remaining_ids.copied().collect());
+            }
+        }
     }
 
     /// Drops the ids whose last tick is below `min_tick`, and adds `new_ids` with their last ticks.
-    pub(crate) fn advance(&mut self, min_tick: Tick, new_ids: BTreeMap<DealId, Tick>) {
-        let mut ids_by_last_tick = BTreeMap::<Tick, Vec<DealId>>::new();
+    pub(crate) fn advance(&mut self, min_tick: Tick, new_ids: BTreeMap<Id, Tick>) {
+        let mut ids_by_last_tick = BTreeMap::<Tick, Vec<Id>>::new();
         for (id, last_tick) in new_ids {
             ids_by_last_tick.entry(last_tick).or_default().push(id);
         }
@@ -82,7 +102,7 @@ impl DealWindow {
     /// Merges the segments that have the same last tick.
     pub(crate) fn merge_segments(&mut self) {
         Arc::make_mut(&mut self.segments).sort_by_key(|segment| segment.last_tick);
-        let merge_run = |run: &[Arc<Segment>]| match run {
+        let merge_run = |run: &[Arc<Segment<Id>>]| match run {
             [segment] => segment.clone(),
             _ => Segment::new(run[0].last_tick, run.iter().flat_map(|segment| &segment.sorted_ids).copied().collect()),
         };

@@ -1,0 +1,90 @@
+//! Releases the unsaved deals of a stalled volume, so that no upload waits for a penalty. See `journal/release.md`.
+
+use std::sync::Arc;
+
+use super::Transition;
+use super::seals::compute_sealing_ms;
+use crate::ids::CHUNK_BYTES;
+use crate::outcome::Outcome;
+use crate::volume::{Append, ProgressMark, Volume};
+
+/// A released deal keeps a time that is at most this many time units before the block that buries its first block.
+const MAX_BURIAL_UNITS: u64 = 3;
+
+impl Transition<'_> {
+    /// Releases the unsaved deals once attested bytes have not grown at `min_sealing_rate` for both `release_ms` and
+    /// `release_blocks`.
+    pub(crate) fn release_stalled_deals(&mut self, volume: &mut Volume) {
+        let Some(oldest) = volume.appends.first().filter(|_| volume.has_releasable_deals()) else {
+            volume.progress = None;
+            return;
+        };
+        let start =
+            ProgressMark { height: oldest.height, time_ms: oldest.ledger_time_ms, chunk_count: oldest.first_chunk };
+        let mark = volume.progress.filter(|mark| mark.height >= start.height).unwrap_or(start);
+        let now =
+            ProgressMark { height: self.height(), time_ms: self.now_ms(), chunk_count: volume.count_covered_chunks() };
+        let gained_bytes = now.chunk_count.saturating_sub(mark.chunk_count) * CHUNK_BYTES;
+        // The ids of deals from version 1 cannot be freed, so those wait for a replacement until the ids lapse.
+        let timeout_ms =
+            if oldest.deal_ids.is_empty() { 2 * self.parameters.deal_lifetime_ms } else { self.parameters.release_ms };
+        self.limit_first_recorded_times(volume);
+        if compute_sealing_ms(gained_bytes, self.parameters.min_sealing_rate) > now.time_ms - mark.time_ms {
+            volume.progress = Some(now);
+        } else if now.height >= mark.height + self.parameters.release_blocks
+            && self.state.confirmed_time_ms() >= mark.time_ms + timeout_ms
+        {
+            self.penalize_stall(volume);
+            self.release_deals(volume);
+        }
+    }
+
+    /// Dishonest holders can vouch for a block that is backdated across a stall. A release must not carry that time
+    /// into a receipt that names honest holders.
+    fn limit_first_recorded_times(&self, volume: &mut Volume) {
+        let earliest_ms = self.state.timestamp_ms().saturating_sub(MAX_BURIAL_UNITS * self.parameters.time_unit_ms);
+        for append in &mut volume.appends {
+            let was_buried = append.height + self.parameters.confirmation_depth + 1 < self.height();
+            if !was_buried && append.first_recorded_ms < earliest_ms {
+                Arc::make_mut(append).first_recorded_ms = earliest_ms;
+            }
+        }
+    }
+
+    /// Refunds and truncates all unsaved deals, frees their ids, and returns the copies to their saved versions.
+    pub(crate) fn release_deals(&mut self, volume: &mut Volume) {
+        let old_deal_count = volume.prefix.deal_count;
+        let appends = volume.truncate_appends(0);
+        if appends.is_empty() {
+            return;
+        }
+        for append in &appends {
+            self.refund_charges(append);
+            self.free_deal_ids(append);
+        }
+        for replica in &mut volume.replicas {
+            if replica.version.sealed_chunk_count > volume.prefix.chunk_count {
+                self.remember_replaced_version(replica);
+                let saved = replica.saved();
+                (replica.version, replica.seal_height, replica.unsettled) = (saved.version, saved.height, None);
+            }
+        }
+        volume.progress = None;
+        let (volume_id, prefix) = (volume.id, volume.prefix);
+        self.outcomes.push(Outcome::DealsReleased {
+            volume_id,
+            prefix,
+            deal_count: old_deal_count - prefix.deal_count,
+        });
+        // Copies that were short of the released deals are complete now.
+        self.dirty_volume_ids.insert(volume_id);
+        self.require_burial();
+    }
+
+    fn free_deal_ids(&mut self, append: &Append) {
+        let byte_count = (append.prefix.chunk_count - append.first_chunk) * CHUNK_BYTES;
+        let last_tick = self.compute_last_replay_tick(byte_count);
+        let released = self.new_ids.released_deals.entry(append.first_recorded_ms).or_default();
+        released.extend(append.deal_ids.iter().map(|deal_id| (*deal_id, last_tick)));
+    }
+}

@@ -1,0 +1,89 @@
+//! What a volume that stalls, or takes no uploads, costs its holders in later draws. See `journal/release.md`.
+//!
+//! The ledger cannot tell which end of a missing attestation is to blame, so it charges both. An operator that stalls
+//! is one end in all of its volumes, and an honest one only in some.
+
+use super::Transition;
+use crate::error::{BatchError, ensure};
+use crate::ids::{OperatorId, VolumeId};
+use crate::operator::SlotFreeze;
+use crate::outcome::Outcome;
+use crate::state::compute_queue_distance;
+use crate::volume::Volume;
+
+/// The time units for which slots are frozen at first.
+const FREEZE_UNITS: u64 = 12;
+const MAX_FREEZE_DOUBLINGS: u8 = 9;
+
+impl Transition<'_> {
+    /// Charges for each record and attestation that the oldest unsaved deal lacks.
+    pub(crate) fn penalize_stall(&mut self, volume: &Volume) {
+        let end_chunk = volume.appends.first().map_or(0, |oldest| oldest.prefix.chunk_count);
+        let mut blamed_ids = Vec::new();
+        for holder in volume.holders().iter().filter(|holder| holder.attested_chunk_count() < end_chunk) {
+            match holder.unattested().first() {
+                Some(record) => {
+                    let attester_ids = volume.list_missing_attesters(holder, &record.version);
+                    blamed_ids.extend(attester_ids.into_iter().flat_map(|id| [id, holder.operator_id]));
+                }
+                None => blamed_ids.push(holder.operator_id),
+            }
+        }
+        self.charge_for_lost_volume(volume, &blamed_ids);
+    }
+
+    /// Closes the volume once both other holders have reported that `holder_id` acknowledges no uploads.
+    pub(crate) fn apply_silence_report(
+        &mut self,
+        reporter_id: OperatorId,
+        volume_id: VolumeId,
+        holder_id: OperatorId,
+    ) -> Result<(), BatchError> {
+        let mut volume = self.load_volume(volume_id)?;
+        for operator_id in [reporter_id, holder_id] {
+            ensure!(volume.holder_ids().contains(&operator_id), BatchError::NotHolder { operator_id, volume_id });
+        }
+        let is_new = !volume.silence_reports.contains(&(reporter_id, holder_id));
+        ensure!(is_new && volume.is_open() && reporter_id != holder_id, BatchError::Stale);
+        match volume.silence_reports.iter().find(|(_, reported_id)| *reported_id == holder_id) {
+            Some(&(first_reporter_id, _)) => {
+                self.charge_for_lost_volume(&volume, &[reporter_id, holder_id, first_reporter_id, holder_id]);
+                self.close_volume(&mut volume);
+            }
+            None => volume.silence_reports.push((reporter_id, holder_id)),
+        }
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    pub(crate) fn close_volume(&mut self, volume: &mut Volume) {
+        volume.closed_height = Some(self.height());
+        volume.silence_reports.clear();
+        self.outcomes.push(Outcome::VolumeClosed { volume_id: volume.id });
+    }
+
+    /// Counts the volume as full in its holders' queue positions, so that giving it up buys no further draw, and
+    /// freezes one slot for each entry of `blamed_ids`.
+    fn charge_for_lost_volume(&mut self, volume: &Volume, blamed_ids: &[OperatorId]) {
+        let unused_bytes =
+            self.parameters.volume_bytes - self.parameters.compute_counted_bytes(volume.prefix.chunk_count);
+        for holder_id in volume.holder_ids() {
+            let holder = self.get_operator_mut(&holder_id);
+            let distance = compute_queue_distance(unused_bytes, holder.active_capacity_bytes);
+            holder.queue_position = holder.queue_position.saturating_add(distance);
+        }
+        blamed_ids.iter().for_each(|operator_id| self.freeze_slot(operator_id));
+    }
+
+    /// Slots that are frozen together thaw together. The duration doubles if the previous one has not passed again.
+    fn freeze_slot(&mut self, operator_id: &OperatorId) {
+        let (now_ms, base_ms) = (self.now_ms(), FREEZE_UNITS * self.parameters.time_unit_ms);
+        let freeze = &mut self.get_operator_mut(operator_id).freeze;
+        if freeze.end_ms <= now_ms {
+            let is_repeated = freeze.slot_count > 0 && now_ms < freeze.end_ms + (base_ms << freeze.doubling_count);
+            let doubling_count = if is_repeated { MAX_FREEZE_DOUBLINGS.min(freeze.doubling_count + 1) } else { 0 };
+            *freeze = SlotFreeze { slot_count: 0, end_ms: now_ms + (base_ms << doubling_count), doubling_count };
+        }
+        freeze.slot_count += 1;
+    }
+}

@@ -1,0 +1,67 @@
+//! The encodings of the records that have gained a field since version 1.
+//!
+//! Each has a list that is never empty in version 1. An empty list in its place announces the longer form, which is
+//! the real list followed by the new field. A record without that field keeps the bytes of version 1.
+
+use std::io::{Error, ErrorKind, Read, Result, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::records::{Acknowledgement, SealBatch};
+
+fn is_version1<T, F: Default + PartialEq>(list: &[T], field: &F) -> bool {
+    !list.is_empty() && *field == F::default()
+}
+
+fn write_extended<T: BorshSerialize, F: BorshSerialize + Default + PartialEq>(
+    list: &[T],
+    field: &F,
+    writer: &mut impl Write,
+) -> Result<()> {
+    if is_version1(list, field) { list.serialize(writer) } else { (0u32, list, field).serialize(writer) }
+}
+
+fn read_extended<T: BorshDeserialize, F: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl Read,
+) -> Result<(Vec<T>, F)> {
+    let list = Vec::deserialize_reader(reader)?;
+    if !list.is_empty() {
+        return Ok((list, F::default()));
+    }
+    let (list, field) = <(Vec<T>, F)>::deserialize_reader(reader)?;
+    if is_version1(&list, &field) {
+        return Err(Error::new(ErrorKind::InvalidData, "a record of version 1 is encoded in the longer form"));
+    }
+    Ok((list, field))
+}
+
+impl BorshSerialize for Acknowledgement {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.operator_id.serialize(writer)?;
+        write_extended(&self.accepted_bitmap, &self.clock_ms, writer)?;
+        self.signer.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Acknowledgement {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let operator_id = BorshDeserialize::deserialize_reader(reader)?;
+        let (accepted_bitmap, clock_ms) = read_extended(reader)?;
+        Ok(Self { operator_id, accepted_bitmap, clock_ms, signer: BorshDeserialize::deserialize_reader(reader)? })
+    }
+}
+
+impl BorshSerialize for SealBatch {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        (self.operator_id, self.challenge).serialize(writer)?;
+        write_extended(&self.records, &self.attestations, writer)
+    }
+}
+
+impl BorshDeserialize for SealBatch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (operator_id, challenge) = BorshDeserialize::deserialize_reader(reader)?;
+        let (records, attestations) = read_extended(reader)?;
+        Ok(Self { operator_id, challenge, records, attestations })
+    }
+}
