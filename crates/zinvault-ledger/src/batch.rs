@@ -156,6 +156,10 @@ fn validate_account_action(action: &AccountAction) -> Result<(), FormatError> {
         AccountAction::RegisterOperator { keys, profile } => keys.keys.validate().and(profile.validate_format()),
         AccountAction::UpdateOperator { profile, .. } => profile.validate_format(),
         AccountAction::RotateOperatorKeys { keys, .. } => keys.keys.validate(),
+        AccountAction::ApproveChanges { changes, .. } => {
+            changes.0.keys().try_for_each(|name| check_length("parameter name", name.len(), 1, MAX_TEXT_LENGTH))
+        }
+        AccountAction::WithdrawApproval { .. } => Ok(()),
         AccountAction::SetManifest { .. } | AccountAction::ExitOperator { .. } => Ok(()),
     }
 }

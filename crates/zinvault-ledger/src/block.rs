@@ -1,9 +1,13 @@
 //! Blocks and the tickets that win them.
 
+use std::io::{Read, Write};
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use zinvault_seal::Hash;
 
+use crate::activation::Activation;
 use crate::chunk_proof::ChunkProof;
 use crate::codec::hash_value;
 use crate::header::{Header, SignedHeader};
@@ -12,7 +16,7 @@ use crate::ids::VolumeId;
 /// The most batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 16_384;
 /// The limit on the encoding of a [`Block`], which excludes its batches.
-pub const MAX_BLOCK_LENGTH: usize = 32 * MAX_BLOCK_BATCHES + (16 << 10);
+pub const MAX_BLOCK_LENGTH: usize = 1 << 20;
 /// The limit on the total encoded length of one block's batches.
 pub const MAX_BODY_LENGTH: usize = 32 << 20;
 
@@ -49,11 +53,29 @@ impl TicketProof {
 }
 
 /// A block. Its batches travel apart, and apply in the listed order.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Block {
     pub signed_header: SignedHeader,
     pub ticket: TicketProof,
     pub batch_hashes: Vec<Hash>,
+    /// Present in the first block of a protocol version.
+    pub activation: Option<Arc<Activation>>,
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&(&self.signed_header, &self.ticket, &self.batch_hashes), writer)?;
+        if self.header().protocol_version == 1 { Ok(()) } else { BorshSerialize::serialize(&self.activation, writer) }
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (signed_header, ticket, batch_hashes): (SignedHeader, _, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let activation =
+            if signed_header.header.protocol_version == 1 { None } else { Option::deserialize_reader(reader)? };
+        Ok(Self { signed_header, ticket, batch_hashes, activation })
+    }
 }
 
 impl Block {
@@ -67,14 +89,19 @@ impl Block {
         self.header().compute_hash()
     }
 
-    /// Returns whether the header commits to `ticket` and `batch_hashes`. If not, the sender altered them, and
+    /// Returns whether the header commits to the other fields. If not, the sender altered them, and
     /// another block with the same hash may be valid.
     pub fn is_body_committed(&self) -> bool {
-        self.header().proofs_root == compute_proofs_root(&self.ticket, &self.batch_hashes)
+        self.header().proofs_root
+            == commit_to_activation(compute_proofs_root(&self.ticket, &self.batch_hashes), self.activation.as_deref())
     }
 }
 
-/// Computes a header's `proofs_root`.
+pub(crate) fn commit_to_activation(proofs_root: Hash, activation: Option<&Activation>) -> Hash {
+    activation.map_or(proofs_root, |activation| hash_value("block-activation", &(proofs_root, activation)))
+}
+
+/// Computes the `proofs_root` of a block that has no activation.
 pub fn compute_proofs_root(ticket: &TicketProof, batch_hashes: &[Hash]) -> Hash {
     hash_value("block-proofs", &(ticket, batch_hashes))
 }

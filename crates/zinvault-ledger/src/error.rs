@@ -32,6 +32,8 @@ pub enum FormatError {
     SealOutsidePrefix { sealed_chunk_count: u64, chunk_count: u64 },
     #[error("a public key is not a group element of large order")]
     InvalidKey,
+    #[error(transparent)]
+    Parameter(crate::parameters::ParameterError),
     #[error("a signature is invalid")]
     BadSignature,
     #[error("the deposit has {found} treasury signatures, expected at least {threshold}")]
@@ -142,6 +144,10 @@ pub enum BatchError {
     KeyInUse { operator_id: OperatorId },
     #[error("account {account_id} does not own operator {operator_id}")]
     NotOwner { account_id: AccountId, operator_id: OperatorId },
+    #[error("operator {operator_id} has no weight in the current voter set")]
+    NotVoter { operator_id: OperatorId },
+    #[error("operator {operator_id} has not approved an open proposal {proposal_id}")]
+    NotApprover { operator_id: OperatorId, proposal_id: Hash },
     #[error("operator {operator_id} is leaving the network")]
     OperatorLeaving { operator_id: OperatorId },
 }
@@ -158,6 +164,8 @@ impl BatchError {
             | Self::DemandBudgetExhausted
             | Self::KeyInUse { .. }
             | Self::NotOwner { .. }
+            | Self::NotVoter { .. }
+            | Self::NotApprover { .. }
             | Self::OperatorLeaving { .. } => Rejection::Obsolete,
             Self::NoDealApplies(cause) if cause.is_permanent() => Rejection::Obsolete,
             Self::BlockFull
@@ -217,6 +225,8 @@ pub enum BlockError {
     BadSignature,
     #[error("the block has no witness proof for its parent")]
     Unwitnessed,
+    #[error("the block may not start the next protocol version: {0}")]
+    Activation(#[from] crate::activation::ActivationError),
     #[error("the header's protocol_version is {found}, expected {expected}")]
     WrongVersion { found: ProtocolVersion, expected: ProtocolVersion },
     #[error("the proof is not that of the witness of rank {rank} at height {height}")]

@@ -1,6 +1,7 @@
 //! Zinvault's records, blocks and state transition, without I/O.
 
 pub mod account;
+pub mod activation;
 pub mod attestation;
 pub mod batch;
 pub mod block;
@@ -20,6 +21,7 @@ pub mod obligation;
 pub mod operator;
 pub mod outcome;
 pub mod parameters;
+pub mod proposal;
 mod random;
 pub mod records;
 mod replica;

@@ -10,7 +10,7 @@ use crate::version1;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 const DAY_MS: u64 = 86_400_000;
-const MAX_DURATION_MS: u64 = 365_000 * DAY_MS;
+pub(crate) const MAX_DURATION_MS: u64 = 365_000 * DAY_MS;
 /// The denominator of every `_ppm` parameter.
 pub const PARTS_PER_MILLION: u64 = 1_000_000;
 
@@ -26,6 +26,10 @@ pub enum ParameterError {
     UnknownProfile(String),
     #[error("unknown parameter `{0}`")]
     UnknownName(String),
+    #[error("a proposal cannot change {0:?}, only {names}", names = crate::proposal::CHANGEABLE_PARAMETERS.join(", "))]
+    NotChangeable(String),
+    #[error("the proposal changes no parameter")]
+    NoChanges,
     #[error("parameter {name} is `{value}`, expected an unsigned integer")]
     NotAnInteger { name: String, value: String },
     #[error("parameter {name} is {value}, expected {min} to {max}")]
@@ -170,6 +174,8 @@ define_parameters! {
     max_open_demands: 32, 32, [1, 10_000];
     /// Credits locked by a demand
     demand_deposit: 100_000, 100_000, [0, 1 << 40];
+    /// Time between the approval of new parameters or a new protocol version and its effect
+    notice_ms: 7 * DAY_MS, 3_000, [1, MAX_DURATION_MS];
     /// Paid storage term of a deal
     retention_ms: 3_650 * DAY_MS, 365 * DAY_MS, [1, MAX_DURATION_MS];
     /// Credits per deal

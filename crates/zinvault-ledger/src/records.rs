@@ -324,6 +324,15 @@ pub enum AccountAction {
     ExitOperator {
         operator_id: OperatorId,
     },
+    /// Puts the operator's weight behind a change of parameters. The first approval opens the proposal.
+    ApproveChanges {
+        operator_id: OperatorId,
+        changes: crate::proposal::ParameterChanges,
+    },
+    WithdrawApproval {
+        operator_id: OperatorId,
+        proposal_id: crate::proposal::ProposalId,
+    },
 }
 
 /// An [`AccountAction`].

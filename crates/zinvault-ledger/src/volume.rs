@@ -131,7 +131,9 @@ impl Volume {
                 *append.charges.entry(entry.account_id).or_default() += entry.price;
                 self.prefix.deal_count += 1;
                 self.prefix.chunk_count = entry.end_chunk();
-                self.expires_at_ms = entry.expires_at_ms;
+                // An earlier deal ends later if `retention_ms` has been lowered since.
+                let earlier_expiry_ms = if self.prefix.deal_count > 1 { self.expires_at_ms } else { 0 };
+                self.expires_at_ms = entry.expires_at_ms.max(earlier_expiry_ms);
             }
             self.prefix.deal_root = self.accumulator.compute_root();
             append.prefix = self.prefix;

@@ -142,6 +142,7 @@ impl<B: Backend> Engine<B> {
             timestamp_ms: self.chain.clock.get_unix_ms(),
             producer_id: producer.operator_id,
             ticket: ticket.proof.clone(),
+            activation: None,
         };
         // Of two seal records that replace the same root only the first applies, and the newer one covers more.
         let waiting = self.pool.list_waiting().map(|entry| &entry.batch);

@@ -13,6 +13,8 @@ use crate::genesis::Genesis;
 use crate::header::Header;
 use crate::ids::{AccountId, OperatorId, VolumeId};
 use crate::operator::Operator;
+use crate::parameters::Parameters;
+use crate::proposal::Proposal;
 use crate::version1::encoding::{AsVersion1, Version1Encoding};
 use crate::volume::Volume;
 
@@ -73,12 +75,45 @@ impl<K: MapKey, V: MapValue> StateProof<K, V> {
     }
 }
 
+fn hash_rest(globals_hash: Hash, ledger_time_ms: u64, parameters: &Parameters, proposals: &[Proposal]) -> Hash {
+    hash_value("state-rest", &(globals_hash, ledger_time_ms, parameters, proposals))
+}
+
+/// Proves the current parameters and the proposals to change them.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ParametersProof {
+    pub ledger_time_ms: u64,
+    pub parameters: Parameters,
+    pub proposals: Vec<Proposal>,
+    /// The last part is the hash of the globals, without the fields above.
+    root_parts: RootParts,
+}
+
+impl ParametersProof {
+    /// Checks that the public fields are those of the state under `state_root`.
+    pub fn verify(&self, state_root: &Hash) -> Result<(), StateRootMismatch> {
+        let mut parts = self.root_parts;
+        let [.., last_part] = &mut parts;
+        *last_part = hash_rest(*last_part, self.ledger_time_ms, &self.parameters, &self.proposals);
+        check_root(&parts, *state_root)
+    }
+}
+
 impl State {
-    fn compute_root_parts(&self) -> RootParts {
+    fn hash_globals(&self) -> Hash {
         let version = self.protocol_version();
-        let rest_hash = match version {
+        match version {
             1 => hash_value("state-globals", &(AsVersion1(&self.globals), self.recent_ids.deals.compute_hash())),
             _ => hash_value("state-globals", &(&self.globals, self.recent_ids.compute_hash())),
+        }
+    }
+
+    fn compute_root_parts(&self) -> RootParts {
+        let (version, globals_hash) = (self.protocol_version(), self.hash_globals());
+        let rest_hash = if version == 1 {
+            globals_hash
+        } else {
+            hash_rest(globals_hash, self.ledger_time_ms(), self.parameters(), self.proposals())
         };
         [
             self.accounts.compute_root(version),
@@ -115,6 +150,16 @@ impl State {
             map_proof: self.volumes.build_proof(self.protocol_version(), volume_id),
             root_parts: self.compute_root_parts(),
         }
+    }
+
+    /// Proves the parameters. Returns `None` in version 1, whose parameters are always those of the genesis document.
+    pub fn prove_parameters(&self) -> Option<ParametersProof> {
+        let mut root_parts = self.compute_root_parts();
+        let [.., last_part] = &mut root_parts;
+        *last_part = self.hash_globals();
+        let (parameters, proposals) = (self.parameters().clone(), self.proposals().to_vec());
+        let proof = ParametersProof { ledger_time_ms: self.ledger_time_ms(), parameters, proposals, root_parts };
+        (self.protocol_version() > 1).then_some(proof)
     }
 
     /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.

@@ -18,7 +18,8 @@ use zinvault_seal::merkle::Accumulator;
 
 pub(crate) use self::clock::Clock;
 pub use self::commitment::{
-    AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
+    AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, ParametersProof, SnapshotError, StateProof, StateRootMismatch,
+    VolumeProof,
 };
 use self::index::{ReplicaSet, VolumeIndex};
 use self::merkle_map::MerkleMap;
@@ -34,6 +35,7 @@ use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, Tick
 use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
+use crate::proposal::Proposal;
 use crate::version::ProtocolVersion;
 use crate::volume::Volume;
 use crate::voters::VoterSet;
@@ -49,6 +51,7 @@ pub(crate) struct Constants {
 pub(crate) struct Globals {
     pub(crate) protocol_version: ProtocolVersion,
     pub(crate) parameters: Arc<Parameters>,
+    pub(crate) proposals: Arc<Vec<Proposal>>,
     pub(crate) height: Height,
     pub(crate) timestamp_ms: u64,
     pub(crate) ledger_time_ms: u64,
@@ -104,6 +107,11 @@ impl State {
     /// Returns the network's current parameters.
     pub fn parameters(&self) -> &Parameters {
         &self.globals.parameters
+    }
+
+    /// Returns the open and the scheduled changes of parameters, oldest first.
+    pub fn proposals(&self) -> &[Proposal] {
+        &self.globals.proposals
     }
 
     /// Returns the tip's height.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use zinvault_seal::Hash;
 
 use super::{Holdings, build_genesis, derive_account_keyring, derive_operator_keyring, derive_owner_keyring};
+use crate::activation::{Activation, Readiness};
 use crate::batch::VerifiedBatch;
 use crate::block::{TicketKind, TicketProof};
 use crate::chunk_proof::ChunkProof;
@@ -14,6 +15,7 @@ use crate::header::WitnessProof;
 use crate::ids::OperatorId;
 use crate::lottery::list_witnesses;
 use crate::parameters::Parameters;
+use crate::records::Signable;
 use crate::state::State;
 use crate::transition::{AppliedBlock, BlockTemplate, BuiltBlock, apply_block, build_block};
 
@@ -93,7 +95,7 @@ impl TestChain {
         let deal = self.holdings.prove_deal(range.volume_id, position, &range.prefix);
         let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
         let ticket = TicketProof { kind: range.kind, volume_id: range.volume_id, proof };
-        Some(BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket })
+        Some(BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket, activation: None })
     }
 
     /// Returns the template of the online operator that is due first under the witness of rank 0.
@@ -162,6 +164,22 @@ impl TestChain {
             blocks.push(self.run_block(Vec::new()));
         }
         blocks
+    }
+
+    /// Signs the readiness of every voter of the tip's child for the next version.
+    pub fn sign_activation(&self, not_before_ms: u64) -> Activation {
+        let readiness = Readiness { version: self.state.protocol_version() + 1, not_before_ms };
+        let keys: BTreeSet<_> = self.state.child_voters().voters.iter().map(|voter| voter.signing_key).collect();
+        Activation {
+            statements: keys.iter().map(|key| readiness.sign(self.state.network_id(), self.get_keyring(key))).collect(),
+        }
+    }
+
+    /// Runs to the next handover, and extends the chain by the first block of the next version.
+    pub fn activate_next_version(&mut self) -> BuiltBlock {
+        self.run_until(State::is_handover);
+        let template = BlockTemplate { activation: Some(self.sign_activation(0).into()), ..self.run_lottery() };
+        self.produce_block_from(template, Vec::new())
     }
 
     fn list_online_ids(&self) -> Vec<OperatorId> {

@@ -69,6 +69,14 @@ impl Transition<'_> {
                 self.check_keys_unused(&keys.keys)?;
                 self.get_operator_mut(&operator_id).keys = keys.keys;
             }
+            AccountAction::ApproveChanges { operator_id, ref changes } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.approve_changes(operator_id, changes)?;
+            }
+            AccountAction::WithdrawApproval { operator_id, proposal_id } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.withdraw_approval(operator_id, proposal_id)?;
+            }
             AccountAction::ExitOperator { operator_id } => {
                 self.authorize_owner(account_id, operator_id)?;
                 self.start_draining(&operator_id);

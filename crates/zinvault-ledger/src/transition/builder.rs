@@ -1,10 +1,12 @@
 //! Builds a block for a producer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use zinvault_seal::Hash;
 
 use super::{AppliedBlock, Transition};
+use crate::activation::Activation;
 use crate::batch::{Batch, VerifiedBatch};
 use crate::block::{Block, MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof};
 use crate::crypto::Keyring;
@@ -30,6 +32,8 @@ pub struct BlockTemplate {
     pub timestamp_ms: u64,
     pub producer_id: OperatorId,
     pub ticket: TicketProof,
+    /// Makes the block the first of the next protocol version.
+    pub activation: Option<Arc<Activation>>,
 }
 
 /// The result of [`build_block`].
@@ -69,7 +73,9 @@ pub fn build_block(
     offered_batches: impl IntoIterator<Item = VerifiedBatch>,
     keyring: &Keyring,
 ) -> Result<BuiltBlock, BlockError> {
-    let BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket } = template;
+    let BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket, activation } = template;
+    let migrated = activation.is_some().then(|| parent.migrate());
+    let parent = migrated.as_ref().unwrap_or(parent);
     let producer_key = keyring.public_key();
     let voter_key = parent.child_voters().find_voter(&producer_id).map(|(_, voter)| voter.signing_key);
     ensure!(voter_key == Some(producer_key), BlockError::UnknownProducer { producer_id });
@@ -117,8 +123,8 @@ pub fn build_block(
         include_batch(batch);
     }
 
-    let (header, applied) = transition.finish_block(header, &ticket, &batches);
+    let (header, applied) = transition.finish_block(header, &ticket, activation.as_deref(), &batches);
     let batch_hashes = batches.iter().map(VerifiedBatch::hash).collect();
-    let block = Block { signed_header: header.sign(parent.network_id(), keyring), ticket, batch_hashes };
+    let block = Block { signed_header: header.sign(parent.network_id(), keyring), ticket, batch_hashes, activation };
     Ok(BuiltBlock { block, batches, applied, skipped })
 }

@@ -6,11 +6,12 @@ use crate::header::Header;
 use crate::outcome::Outcome;
 use crate::state::State;
 
-pub(crate) fn check_parent(parent: &State, header: &Header) -> Result<(), BlockError> {
+pub(crate) fn check_parent(parent: &State, block: &Block) -> Result<(), BlockError> {
+    let header = block.header();
     let Header { height, parent_hash, .. } = *header;
     let is_child = parent_hash == parent.tip_hash() && height == parent.height() + 1;
     ensure!(is_child, BlockError::WrongParent { height, parent_hash });
-    let (found, expected) = (header.protocol_version, parent.protocol_version());
+    let (found, expected) = (header.protocol_version, parent.protocol_version() + u8::from(block.activation.is_some()));
     ensure!(found == expected, BlockError::WrongVersion { found, expected });
     Ok(())
 }
@@ -19,8 +20,9 @@ pub(crate) fn check_parent(parent: &State, header: &Header) -> Result<(), BlockE
 pub fn verify_candidate(parent: &State, block: &Block) -> Result<(), BlockError> {
     let header = block.header();
     let Header { producer_id, timestamp_ms, .. } = *header;
-    check_parent(parent, header)?;
+    // First, or a relay that strips the activation would make the block's hash count as invalid.
     ensure!(block.is_body_committed(), BlockError::BodyNotCommitted);
+    check_parent(parent, block)?;
 
     let producer_key = parent.child_voters().find_voter(&producer_id).map(|(_, voter)| voter.signing_key);
     ensure!(producer_key == Some(header.producer_key), BlockError::UnknownProducer { producer_id });
@@ -36,7 +38,7 @@ pub fn verify_candidate(parent: &State, block: &Block) -> Result<(), BlockError>
     verify_ticket(parent, header, &block.ticket)?;
     let due_ms = parent.compute_due_ms(&producer_id, &block.ticket.compute_ticket(), witness_rank).unwrap_or(u64::MAX);
     ensure!(timestamp_ms >= due_ms, BlockError::Early { timestamp_ms, due_ms });
-    Ok(())
+    Ok(block.activation.iter().try_for_each(|activation| activation.verify(parent))?)
 }
 
 fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Result<(), BlockError> {

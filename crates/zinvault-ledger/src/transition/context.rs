@@ -6,8 +6,9 @@ use std::sync::Arc;
 use zinvault_seal::{Hash, merkle};
 
 use super::AppliedBlock;
+use crate::activation::Activation;
 use crate::batch::{Batch, VerifiedBatch};
-use crate::block::{MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof, compute_proofs_root};
+use crate::block::{MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof, commit_to_activation, compute_proofs_root};
 use crate::crypto::PublicKey;
 use crate::error::{BatchError, ensure};
 use crate::header::Header;
@@ -106,6 +107,7 @@ impl<'a> Transition<'a> {
         mut self,
         header: Header,
         ticket: &TicketProof,
+        activation: Option<&Activation>,
         batches: &[VerifiedBatch],
     ) -> (Header, AppliedBlock) {
         let short_volume_ids = self.reconcile_volumes();
@@ -113,6 +115,7 @@ impl<'a> Transition<'a> {
         self.advance_operators();
         self.prepare_next_epoch();
         self.expire_challenges();
+        self.advance_proposals();
 
         debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));
         let Self { mut state, outcomes, appended, new_ids, .. } = self;
@@ -120,10 +123,11 @@ impl<'a> Transition<'a> {
         if state.protocol_version() > 1 && state.tick() > state.get_tick_at(state.height() - 1) {
             state.recent_ids.compact(state.min_child_tick());
         }
+        let batch_hashes: Vec<_> = batches.iter().map(VerifiedBatch::hash).collect();
         let record_leaves = batches.iter().map(VerifiedBatch::record_leaf);
         let header = Header {
             records_root: merkle::compute_root([ticket.compute_record_leaf()].into_iter().chain(record_leaves)),
-            proofs_root: compute_proofs_root(ticket, &batches.iter().map(VerifiedBatch::hash).collect::<Vec<_>>()),
+            proofs_root: commit_to_activation(compute_proofs_root(ticket, &batch_hashes), activation),
             outcomes_root: merkle::compute_root(outcomes.iter().map(Outcome::compute_leaf)),
             outcome_count: outcomes.len() as u32,
             state_root: state.compute_root(),

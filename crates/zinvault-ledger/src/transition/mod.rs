@@ -19,6 +19,7 @@ mod fraud;
 mod heartbeats;
 mod money;
 mod operators;
+mod proposals;
 mod reconcile;
 mod release;
 mod repair;
@@ -85,13 +86,16 @@ pub fn apply_candidate(parent: &State, block: &Block, batches: &[VerifiedBatch])
 /// Applies `block` and checks the header's commitments, but not its signature, witness proof, ticket or timestamp.
 pub fn execute_block(parent: &State, block: &Block, batches: &[VerifiedBatch]) -> Result<AppliedBlock, BlockError> {
     let header = block.header();
-    candidate::check_parent(parent, header)?;
+    candidate::check_parent(parent, block)?;
+    let migrated = block.activation.is_some().then(|| parent.migrate());
+    let parent = migrated.as_ref().unwrap_or(parent);
     ensure!(batches.iter().map(VerifiedBatch::hash).eq(block.batch_hashes.iter().copied()), BlockError::WrongBatches);
     let mut transition = Transition::begin_block(parent, header);
     for (index, batch) in batches.iter().enumerate() {
         transition.apply_batch(batch).map_err(|cause| BlockError::Batch { index, cause })?;
     }
-    let (expected, applied) = transition.finish_block(header.clone(), &block.ticket, batches);
+    let (expected, applied) =
+        transition.finish_block(header.clone(), &block.ticket, block.activation.as_deref(), batches);
     check_commitments(header, &expected)?;
     Ok(applied)
 }

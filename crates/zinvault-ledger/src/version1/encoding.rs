@@ -75,6 +75,7 @@ define_layouts! {
         lost_operator_ids
     } added {
         clock: Default::default(),
+        proposals: Arc::default(),
         handover_height: None,
         protocol_version: 1,
         shared_demand_refill_ms: 0,

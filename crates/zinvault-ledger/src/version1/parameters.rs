@@ -151,6 +151,10 @@ impl Parameters {
     pub fn to_current(self) -> CurrentParameters {
         let mut current = CurrentParameters::production().scale_durations(self.block_interval_ms());
         self.write_shared(&mut current);
+        // Only test networks are faster than production.
+        if current.time_unit_ms < CurrentParameters::production().time_unit_ms {
+            current.notice_ms = CurrentParameters::dev().scale_durations(current.time_unit_ms).notice_ms;
+        }
         CurrentParameters { version1: Some(self), ..current }
     }
 

@@ -150,6 +150,8 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
         AccountAction::SetManifest { .. } => ("manifest", None),
         AccountAction::UpdateOperator { operator_id, .. } => ("operator_update", Some(operator_id)),
         AccountAction::RotateOperatorKeys { operator_id, .. } => ("key_rotation", Some(operator_id)),
+        AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),
+        AccountAction::WithdrawApproval { operator_id, .. } => ("approval_withdrawal", Some(operator_id)),
         AccountAction::ExitOperator { operator_id } => ("operator_exit", Some(operator_id)),
         AccountAction::Withdraw { .. } | AccountAction::DemandAudit(_) | AccountAction::RegisterOperator { .. } => {
             return None;

@@ -82,7 +82,7 @@ impl Coalition {
         let tickets = world.content.seal_tickets(state, witness.compute_challenge(), member_ids).into_iter();
         let templates = tickets.filter_map(|(producer_id, ticket)| {
             let timestamp_ms = state.compute_due_ms(&producer_id, &ticket.compute_ticket(), witness.rank)?;
-            Some(BlockTemplate { parent_witness: Some(*witness), timestamp_ms, producer_id, ticket })
+            Some(BlockTemplate { parent_witness: Some(*witness), timestamp_ms, producer_id, ticket, activation: None })
         });
         templates.min_by_key(|template| template.timestamp_ms)
     }

@@ -38,7 +38,8 @@ impl TicketForger {
             ticket.compute_ticket() < block.ticket.compute_ticket()
         })?;
         let (parent_witness, timestamp_ms) = (header.parent_witness, header.timestamp_ms);
-        let template = BlockTemplate { parent_witness, timestamp_ms, producer_id: header.producer_id, ticket };
+        let template =
+            BlockTemplate { parent_witness, timestamp_ms, producer_id: header.producer_id, ticket, activation: None };
         let built = build_block(&view.tip.state, template, [], &world.nodes[self.index].keyring).ok()?;
         *world.metrics.extra_figures.entry("forged_candidates").or_default() += 1.0;
         Some(Message::Candidate { block: Arc::new(built.block), batches: Vec::new() })
