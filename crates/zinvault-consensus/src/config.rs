@@ -1,5 +1,6 @@
 //! The inputs of an engine that come from its own node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::state::State;
+use zinvault_ledger::voters::sum_weights;
 use zinvault_seal::Hash;
 
 /// The settings of one engine.
@@ -22,7 +24,7 @@ pub struct EngineConfig {
     /// The node signs with whichever of these a height's voter set lists: both keyrings during a key rotation, and
     /// none on an observer.
     pub keyrings: Vec<Keyring>,
-    /// Final blocks between state snapshots, which bounds the replay at a restart.
+    /// The least number of final blocks, and of time units, between state snapshots. It bounds the replay at a restart.
     pub snapshot_interval: u64,
     /// Whether to download every block that some peer still has, even if a snapshot would be faster.
     pub is_archive: bool,
@@ -44,6 +46,26 @@ impl EngineConfig {
             checkpoint: None,
             restarts: Vec::new(),
         }
+    }
+
+    /// Returns whether a third of the voters after the final `state` has left by the checkpoint. Those keys can certify
+    /// another chain at no cost, so the node accepts nothing but a snapshot that the checkpoint verifies.
+    pub(crate) fn are_voters_superseded(&self, state: &State) -> bool {
+        // Within this distance, peers may have no snapshot above the node's last final block.
+        let min_distance = self.snapshot_interval.saturating_add(state.parameters().confirmation_depth);
+        let checkpoint = self.checkpoint.as_ref();
+        checkpoint.filter(|it| it.block.height.saturating_sub(state.height()) > min_distance).is_some_and(|checkpoint| {
+            let bonded_keys: BTreeSet<_> = checkpoint.voters.voters.iter().map(|voter| voter.signing_key).collect();
+            let set = state.child_voters();
+            let bonded_voters = set.voters.iter().filter(|voter| bonded_keys.contains(&voter.signing_key));
+            sum_weights(bonded_voters) < set.compute_quorum_weight()
+        })
+    }
+
+    /// Returns whether the checkpoint rules out `block`, or the voters after the final `state` that would certify it.
+    pub(crate) fn is_excluded_by_checkpoint(&self, state: &State, block: &BlockRef) -> bool {
+        self.checkpoint.as_ref().is_some_and(|it| it.block.height == block.height && it.block != *block)
+            || self.are_voters_superseded(state)
     }
 }
 

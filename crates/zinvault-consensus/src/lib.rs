@@ -7,8 +7,11 @@ mod config;
 mod engine;
 pub mod finality;
 mod message;
+mod peers;
 mod storage;
+mod sync;
 mod view;
+mod voter_sets;
 
 pub use self::action::{Action, PeerId};
 pub use self::backend::{Backend, RealBackend};
@@ -17,7 +20,7 @@ pub use self::config::{EngineConfig, LocalTicket, Restart};
 pub use self::engine::{Engine, PoolUsage, RestoreError};
 pub use self::finality::Delivery;
 pub use self::message::{
-    MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status, Topic, Verdict,
+    LATEST_SET_ID, MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status, Topic, Verdict,
 };
 pub use self::storage::{
     ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,

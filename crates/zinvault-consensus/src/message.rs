@@ -19,6 +19,8 @@ use crate::finality::FinalityMessage;
 pub const MAX_MESSAGE_LENGTH: usize = 8 << 20;
 /// The length at which a sender stops adding batches, blocks or snapshot bytes to a message.
 pub(crate) const TARGET_MESSAGE_LENGTH: usize = 2 << 20;
+/// The `set_id` with which [`Request::FinalityProof`] asks for the proof of the last final block.
+pub const LATEST_SET_ID: u64 = u64::MAX;
 
 /// A gossip topic. Only voters need [`Topic::Votes`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

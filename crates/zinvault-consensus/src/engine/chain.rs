@@ -7,11 +7,12 @@ use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, Sig
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{Height, NetworkId};
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::voters::{VoterSet, get_set_id};
+use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::clock::Clock;
-use super::peers::VoterWeights;
+use crate::peers::VoterWeights;
+use crate::voter_sets::find_voter_set;
 use super::tree::BlockTree;
 use crate::backend::Backend;
 use crate::config::EngineConfig;
@@ -34,18 +35,8 @@ impl<B: Backend> Chain<B> {
         &self.config.genesis.parameters
     }
 
-    pub fn get_set_id(&self, height: Height) -> u64 {
-        get_set_id(height, self.parameters().epoch_length)
-    }
-
     pub fn find_keyring(&self, signing_key: &PublicKey) -> Option<&Keyring> {
         self.config.keyrings.iter().find(|keyring| keyring.public_key() == *signing_key)
-    }
-
-    /// Finds the voter set `set_id` if the last final block determines it, which it does for all heights up to the cap.
-    pub fn find_voter_set(&self, set_id: u64) -> Option<&Arc<VoterSet>> {
-        let state = self.tree.root().state();
-        std::iter::once(state.voters()).chain(state.next_voters()).find(|voters| voters.set_id == set_id)
     }
 
     /// Collects the weights of the set that finalizes the root's children.
@@ -74,10 +65,10 @@ impl<B: Backend> Chain<B> {
         mark: Option<VoteMark>,
         snapshot: Option<RoundSnapshot>,
     ) -> Finality {
-        let &Parameters { epoch_length, confirmation_depth, delay_bound_ms, .. } = self.parameters();
+        let &Parameters { confirmation_depth, delay_bound_ms, .. } = self.parameters();
         let signing_keys = self.config.keyrings.iter().map(Keyring::public_key).collect();
         let network_id = *self.network_id();
-        let config = FinalityConfig { network_id, epoch_length, confirmation_depth, delay_bound_ms, signing_keys };
+        let config = FinalityConfig { network_id, confirmation_depth, delay_bound_ms, signing_keys };
         let root = self.tree.root();
         let voters = root.state().child_voters().clone();
         Finality::new(
@@ -103,7 +94,16 @@ impl<B: Backend> FinalityHost for Chain<B> {
     }
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
-        self.find_voter_set(set_id).cloned()
+        find_voter_set(self.tree.root().state(), set_id).cloned()
+    }
+
+    fn get_handover_height(&self, set_id: u64) -> Height {
+        let state = self.tree.root().state();
+        match &state.parameters().version1 {
+            // A node of version 1 penalizes the peer that forwards a vote above this height.
+            Some(version1) if state.voters().set_id == set_id => version1.epoch_length.saturating_mul(set_id + 1),
+            _ => state.handover_height().filter(|_| state.voters().set_id == set_id).unwrap_or(Height::MAX),
+        }
     }
 
     fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {

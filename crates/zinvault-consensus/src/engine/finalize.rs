@@ -42,7 +42,7 @@ impl<B: Backend> Engine<B> {
         delivery: Delivery,
         message: &FinalityMessage,
     ) -> Result<Verdict, MessageError> {
-        if self.are_voters_superseded() {
+        if self.chain.config.are_voters_superseded(self.chain.tree.root().state()) {
             return Ok(Verdict::Ignore);
         }
         match self.finality.handle_message(self.now_ms, &self.chain, peer, delivery, message) {
@@ -106,10 +106,12 @@ impl<B: Backend> Engine<B> {
             push_recent_block(&mut self.recent_final_blocks, block.clone());
         }
         self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));
-        if certificate.target.height >= self.snapshot_height.saturating_add(self.chain.config.snapshot_interval)
+        let position = (certificate.target.height, target.state().tick());
+        let distance = (position.0 - self.snapshot_position.0).min(position.1.saturating_sub(self.snapshot_position.1));
+        if distance >= self.chain.config.snapshot_interval
             || self.replay_bytes >= MAX_REPLAY_BYTES
         {
-            (self.snapshot_height, self.replay_bytes) = (certificate.target.height, 0);
+            (self.snapshot_position, self.replay_bytes) = (position, 0);
             let anchor =
                 SnapshotAnchor { signed_header: target.block.signed_header.clone(), witness, proof: proof.clone() };
             let snapshot = Arc::new(Snapshot { anchor, state: target.state().clone() });
@@ -122,7 +124,7 @@ impl<B: Backend> Engine<B> {
     /// Continues from a verified snapshot above the last final block.
     pub(super) fn install_snapshot(&mut self, snapshot: Snapshot) {
         let proof = snapshot.anchor.proof.clone();
-        (self.snapshot_height, self.replay_bytes) = (proof.header.height, 0);
+        (self.snapshot_position, self.replay_bytes) = ((proof.header.height, snapshot.state.tick()), 0);
         self.recent_final_blocks.clear();
         // The dropped tree may have had blocks above the snapshot.
         self.mark.lost_witness_height = self.mark.witness_height;
@@ -139,7 +141,7 @@ impl<B: Backend> Engine<B> {
         self.apply_reached_restart();
         if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
             self.peers.voter_weights = self.chain.collect_voter_weights();
-            self.discard_sampled_voters();
+            self.sync.discard_sampled_voters();
         }
         self.update_tip();
         let finalized_height = self.finalized_height();

@@ -15,6 +15,7 @@ use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::message::{MessageError, Verdict};
 use crate::storage::{JournalRecord, StoreWrite};
+use crate::voter_sets::get_voters_at;
 
 /// The most blocks that one witness can have pending at one height. A new one displaces the oldest.
 const MAX_PENDING_PER_WITNESS: usize = 2;
@@ -32,15 +33,15 @@ impl<B: Backend> Engine<B> {
         let key = BlockRef::from(block.header());
         if key.height <= self.finalized_height()
             || self.invalid_hashes.contains(&key.hash)
-            || self.is_excluded_by_checkpoint(&key)
+            || self.chain.config.is_excluded_by_checkpoint(self.chain.tree.root().state(), &key)
         {
             return Ok(Verdict::Ignore);
         }
         // The block just above the cap is kept, because its certificate is usually about to count here too.
-        let voters = self.chain.find_voter_set(self.chain.get_set_id(key.height));
-        let Some(voters) = voters.filter(|_| key.height <= self.chain.tree.cap_height() + 1) else {
+        if key.height > self.chain.tree.cap_height() + 1 {
             return Ok(Verdict::Ignore);
-        };
+        }
+        let voters = get_voters_at(self.chain.tree.root().state(), key.height);
         self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
         if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");

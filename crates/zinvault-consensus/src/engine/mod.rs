@@ -1,18 +1,17 @@
 //! The consensus state machine of one node. See `docs/protocol.md`.
 
 mod batches;
+mod catch_up;
 mod chain;
 mod clock;
 mod finalize;
 mod import;
-mod peers;
 mod pending;
 mod pool;
 mod produce;
 mod pull;
 mod restart;
 mod restore;
-mod sync;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -24,18 +23,18 @@ use std::sync::Arc;
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::light::FinalityProof;
 use zinvault_seal::Hash;
 
 use self::chain::Chain;
-use self::peers::Peers;
+use crate::peers::Peers;
 use self::pending::PendingBlock;
 use self::pool::Pool;
 pub use self::pool::PoolUsage;
 use self::produce::Production;
 pub use self::restore::RestoreError;
-use self::sync::SyncState;
+use crate::sync::Synchronizer;
 use self::timing::Timing;
 use self::tree::TreeNode;
 use crate::action::{Action, PeerId};
@@ -71,7 +70,8 @@ pub struct Engine<B: Backend = RealBackend> {
     finality_proof: Option<Arc<FinalityProof>>,
     /// The latest final blocks, lowest first.
     recent_final_blocks: VecDeque<(Arc<ChainBlock>, WitnessProof)>,
-    snapshot_height: Height,
+    /// The height and the tick of the last snapshot.
+    snapshot_position: (Height, Tick),
     /// The length of the batches in the final blocks above the snapshot.
     replay_bytes: usize,
     fork_choice_base: BlockRef,
@@ -89,7 +89,7 @@ pub struct Engine<B: Backend = RealBackend> {
     mark: SigningMark,
     stored_rounds: Option<Arc<RoundSnapshot>>,
     peers: Peers,
-    sync: SyncState,
+    sync: Synchronizer,
     is_halted: bool,
     now_ms: u64,
     /// When [`Engine::advance`] has work to do without a further input.
@@ -124,7 +124,7 @@ impl<B: Backend> Engine<B> {
     /// Handles the loss of the last connection to `peer`.
     pub fn handle_peer_disconnected(&mut self, now_ms: u64, peer: PeerId) {
         self.handle_input(now_ms, |engine| {
-            engine.remove_peer(peer);
+            engine.call_synchronizer(|sync, context| sync.remove_peer(context, peer));
             engine.wake_now();
         });
     }
@@ -281,7 +281,7 @@ impl<B: Backend> Engine<B> {
             tip: self.tip,
             witness: self.tip_node().witness,
             finalized: self.finalized.block,
-            unsynced_reason: self.get_unsynced_reason(),
+            unsynced_reason: (self.is_halted.then_some(UnsyncedReason::Halted)).or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
             pause_reason,
             is_abstaining: !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining(),
         }

@@ -17,10 +17,10 @@ use super::Engine;
 use super::chain::Chain;
 use super::clock::Clock;
 use super::finalize::{build_finality_proof, push_recent_block};
-use super::peers::Peers;
+use crate::peers::Peers;
 use super::pool::Pool;
 use super::restart::derive_restarted_state;
-use super::sync::SyncState;
+use crate::sync::Synchronizer;
 use super::timing::Timing;
 use super::tree::{BlockTree, TreeNode, get_parent_ref};
 use crate::backend::Backend;
@@ -54,7 +54,7 @@ impl<B: Backend> Engine<B> {
     ) -> Result<Self, RestoreError> {
         let StoredChain { snapshot, mut final_blocks, journal } = stored;
         let mut root = snapshot.as_deref().map_or_else(|| build_genesis_node(&config), TreeNode::from_snapshot);
-        let snapshot_height = root.block().height;
+        let snapshot_position = (root.block().height, root.state().tick());
         let mut finality_proof: Option<Arc<FinalityProof>> = snapshot.map(|snapshot| snapshot.anchor.proof.clone());
 
         // A crash may have cut the last write of final blocks before its certificate.
@@ -111,7 +111,7 @@ impl<B: Backend> Engine<B> {
         let peers = Peers::new(hash_value("peer-seed", &(now_ms, signing_keys)), chain.collect_voter_weights());
         let mut engine = Self {
             timing: Timing::new(chain.parameters()),
-            sync: SyncState::new(chain.config.checkpoint.clone()),
+            sync: Synchronizer::new(chain.config.checkpoint.clone()),
             chain,
             finality,
             fork_choice_base: finalized.block,
@@ -119,7 +119,7 @@ impl<B: Backend> Engine<B> {
             finalized,
             finality_proof,
             recent_final_blocks,
-            snapshot_height,
+            snapshot_position,
             replay_bytes,
             tip_since_ms: now_ms,
             best_branch: Vec::new(),

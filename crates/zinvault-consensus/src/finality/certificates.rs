@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::Height;
-use zinvault_ledger::voters::{VoterSet, get_handover_height, get_set_id};
+use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::ancestry::{Ancestry, Relation};
@@ -104,7 +104,7 @@ impl CertificateTracker {
     pub fn verify_and_insert(&mut self, context: &mut Context, pending: PendingCertificate) -> Verdict {
         let certificate = &pending.certificate;
         let target = certificate.target;
-        if target.height == 0 || get_set_id(target.height, context.config.epoch_length) != certificate.set_id {
+        if target.height == 0 || target.height > context.host.get_handover_height(certificate.set_id) {
             return Verdict::Reject;
         }
         let mut known_sets = self.previous_voters.iter().chain(std::iter::once(&self.voters));
@@ -196,7 +196,7 @@ impl CertificateTracker {
             self.halt(context, rival, certificate);
             return None;
         }
-        if target.height == get_handover_height(certificate.set_id, context.config.epoch_length) {
+        if target.height == host.get_handover_height(certificate.set_id) {
             self.previous_voters = Some(std::mem::replace(&mut self.voters, host.get_voter_set_after(&target)?));
             self.last_handover = Some(certificate.clone());
         }
@@ -227,7 +227,7 @@ impl CertificateTracker {
         while (is_catching_up || self.get_count_time(context.config).is_some_and(|time| time <= context.now_ms))
             && let Some(PendingCertificate { certificate, .. }) = self.waiting.pop_front()
         {
-            self.set_finalized_height(context.config, certificate.target.height);
+            self.set_finalized_height(certificate.target.height);
             context.actions.push_back(FinalityAction::Finalize(certificate));
         }
     }
@@ -238,13 +238,13 @@ impl CertificateTracker {
         if height > self.finalized_height {
             self.insert(context, PendingCertificate { certificate, relay: Relay::DueAt(context.now_ms), source: None });
             self.waiting.retain(|pending| pending.certificate.target.height > height);
-            self.set_finalized_height(context.config, height);
+            self.set_finalized_height(height);
         }
     }
 
-    fn set_finalized_height(&mut self, config: &FinalityConfig, height: Height) {
+    fn set_finalized_height(&mut self, height: Height) {
         self.finalized_height = height;
-        if get_set_id(height + 1, config.epoch_length) == self.voters.set_id {
+        if self.last_handover.as_ref().is_none_or(|handover| handover.target.height <= height) {
             self.previous_voters = None;
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::{PublicKey, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::header::Header;
-use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::ids::{Height, NetworkId};
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
@@ -22,6 +22,9 @@ pub trait FinalityHost {
     fn get_voter_set_after(&self, block: &BlockRef) -> Option<Arc<VoterSet>>;
     /// Returns the voter set `set_id` if the last final block determines it.
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>>;
+    /// Returns the last height of set `set_id`. It is `Height::MAX` until the last final block determines it, which is
+    /// before the host can import that block.
+    fn get_handover_height(&self, set_id: u64) -> Height;
     /// Converts the timestamp of a block to the clock of `now_ms`.
     fn to_monotonic_ms(&self, unix_ms: u64) -> u64;
     /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
@@ -38,7 +41,6 @@ pub trait FinalityHost {
 #[derive(Debug, Clone)]
 pub struct FinalityConfig {
     pub network_id: NetworkId,
-    pub epoch_length: u64,
     pub confirmation_depth: u64,
     /// The assumed bound on the one-way delay of a link.
     pub delay_bound_ms: u64,

@@ -8,7 +8,7 @@ use zinvault_ledger::certificate::Certificate;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::voters::VoterSet;
 
-use super::interface::{Context, FinalityConfig, Verdict};
+use super::interface::{Context, Verdict};
 use super::message::{FinalityMessage, VoteBatch};
 use super::rounds::Rounds;
 use super::vote_log::RoundLog;
@@ -23,8 +23,8 @@ pub(super) struct NextSetBuffer {
 }
 
 impl NextSetBuffer {
-    pub fn new(config: &FinalityConfig, voters: Arc<VoterSet>) -> Self {
-        let mut rounds = Rounds::new(config, voters);
+    pub fn new(voters: Arc<VoterSet>) -> Self {
+        let mut rounds = Rounds::new(voters);
         rounds.current_round = 1;
         Self { rounds, certificates: Vec::new() }
     }

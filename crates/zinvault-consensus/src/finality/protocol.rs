@@ -125,7 +125,7 @@ impl Protocol {
     /// Returns `None` while the next set is unknown. The handover block is then too far ahead to be imported.
     fn get_next_set_buffer(&mut self, context: &Context) -> Option<&mut NextSetBuffer> {
         let voters = context.host.get_final_voter_set(self.certificates.voters().set_id + 1)?;
-        Some(self.next_set.get_or_insert_with(|| NextSetBuffer::new(context.config, voters)))
+        Some(self.next_set.get_or_insert_with(|| NextSetBuffer::new(voters)))
     }
 
     fn import_votes(&mut self, context: &mut Context, source: Option<PublicKey>, batch: &VoteBatch) -> Verdict {

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind, compute_vote_digest};
 use zinvault_ledger::crypto::{PublicKey, SignatureCheck, SigningDigest};
-use zinvault_ledger::ids::Height;
-use zinvault_ledger::voters::{VoterSet, get_handover_height};
+use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::ancestry::{Ancestry, Relation};
@@ -22,7 +21,6 @@ const MAX_ROUNDS_AHEAD: u64 = 2;
 pub(super) struct Rounds {
     pub voters: Arc<VoterSet>,
     pub quorum_weight: u64,
-    pub handover_height: Height,
     pub logs: BTreeMap<u64, RoundLog>,
     /// The round in which this node votes.
     pub current_round: u64,
@@ -32,10 +30,9 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(config: &FinalityConfig, voters: Arc<VoterSet>) -> Self {
+    pub fn new(voters: Arc<VoterSet>) -> Self {
         Self {
             quorum_weight: voters.compute_quorum_weight(),
-            handover_height: get_handover_height(voters.set_id, config.epoch_length),
             logs: BTreeMap::new(),
             current_round: 0,
             certified_round: 0,
@@ -68,8 +65,12 @@ impl Rounds {
     /// Returns the votes of `batch` that are new, with their signatures verified, or else the verdict on the batch.
     pub fn verify_new_votes(&self, context: &Context, batch: &VoteBatch) -> Result<VoteBatch, Verdict> {
         let voters = &self.voters.voters;
-        if batch.target.height > self.handover_height || batch.round == 0 || batch.signatures.len() > voters.len() {
+        if batch.round == 0 || batch.signatures.len() > voters.len() {
             return Err(Verdict::Reject);
+        }
+        // The sender may not have known the handover height yet.
+        if batch.target.height > context.host.get_handover_height(batch.set_id) {
+            return Err(Verdict::Ignore);
         }
         if batch.kind == VoteKind::Lock {
             return Err(Verdict::Reject);

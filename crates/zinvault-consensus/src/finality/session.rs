@@ -60,7 +60,7 @@ impl Session {
         let weights = build_voter_weights(voters)?;
         let mut voter = GrandpaVoter::new(own_index, certified);
         voter.start_after(0, &weights);
-        let mut rounds = Rounds::new(config, voters.clone());
+        let mut rounds = Rounds::new(voters.clone());
         rounds.current_round = voter.round();
         Some(Self {
             rounds,
@@ -83,7 +83,7 @@ impl Session {
     /// Two voters publish at once, and four times as many after each gossip bound.
     pub fn compute_relay_delay_ms(&self, context: &Context, round: u64) -> u64 {
         let voter_count = self.rounds.voters.voters.len() as u64;
-        let first_index = round.wrapping_add(self.rounds.handover_height) % voter_count;
+        let first_index = round.wrapping_add(self.rounds.voters.set_id) % voter_count;
         let rank = (u64::from(self.own_index) + voter_count - first_index) % voter_count;
         u64::from((2 * rank).max(1).ilog(4)) * context.gossip_bound_ms
     }
@@ -201,7 +201,8 @@ impl Session {
             && let Relation::Descendant(path) = ancestry.relate(host, host.find_best_descendant(&base))
         {
             self.voter.insert_path(ancestry.certified(), &path);
-            let target = path.into_iter().find(|block| block.height <= self.rounds.handover_height);
+            let handover_height = host.get_handover_height(self.rounds.voters.set_id);
+let target = path.into_iter().find(|block| block.height <= handover_height);
             self.voter.set_prevote_target(target.unwrap_or(base));
         }
     }

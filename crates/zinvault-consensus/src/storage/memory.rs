@@ -8,7 +8,7 @@ use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::FinalityProof;
 
 use super::{ChainReader, FinalBlock, JournalRecord, Snapshot, StoreWrite, StoredChain};
-use crate::message::SnapshotInfo;
+use crate::message::{LATEST_SET_ID, SnapshotInfo};
 
 /// The reference for what a host's store does with each [`StoreWrite`]. A clone is a copy of the disk.
 #[derive(Debug, Clone, Default)]
@@ -83,7 +83,8 @@ impl ChainReader for MemoryStore {
     }
 
     fn read_finality_proof(&self, set_id: u64) -> Result<Option<Arc<FinalityProof>>, Infallible> {
-        Ok(self.proofs_by_set.get(&set_id).cloned())
+        let latest_proof = self.proofs_by_set.values().next_back().filter(|_| set_id == LATEST_SET_ID);
+Ok(latest_proof.or(self.proofs_by_set.get(&set_id)).cloned())
     }
 
     fn read_snapshot_info(&self) -> Result<Option<SnapshotInfo>, Infallible> {

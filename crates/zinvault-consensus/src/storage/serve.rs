@@ -18,7 +18,7 @@ pub trait ChainReader {
     /// Reads the final block at `height`.
     fn read_final_block(&self, height: Height) -> Result<Option<FinalBlock>, Self::Error>;
 
-    /// Reads the proof of the highest final block of voter set `set_id`.
+    /// Reads the proof of the highest final block of voter set `set_id`, or of any set for [`crate::LATEST_SET_ID`].
     fn read_finality_proof(&self, set_id: u64) -> Result<Option<Arc<FinalityProof>>, Self::Error>;
 
     /// Describes the latest snapshot.

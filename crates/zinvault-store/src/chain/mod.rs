@@ -304,7 +304,7 @@ impl ChainReader for ChainStore {
 
     fn read_finality_proof(&self, set_id: u64) -> StoreResult<Option<Arc<FinalityProof>>> {
         let latest_proof = self.latest_proof.read().clone();
-        match latest_proof.filter(|proof| proof.voters.set_id == set_id) {
+        match latest_proof.filter(|proof| [proof.voters.set_id, zinvault_consensus::LATEST_SET_ID].contains(&set_id)) {
             Some(proof) => Ok(Some(proof)),
             None => Ok(self.missing_proofs.record_read(set_id, self.proofs.read_value(set_id)?)),
         }

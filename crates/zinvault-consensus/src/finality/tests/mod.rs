@@ -126,7 +126,7 @@ fn invalid_messages_are_rejected_and_unusable_ones_ignored() {
     let cases = [
         (FinalityMessage::Votes(forged), Verdict::Reject),
         (vote(1, VoteKind::Prevote, block, 4), Verdict::Reject),
-        (vote(1, VoteKind::Prevote, past_handover, 1), Verdict::Reject),
+        (vote(1, VoteKind::Prevote, past_handover, 1), Verdict::Ignore),
         (vote(1, VoteKind::PrimaryProposal, block, 2), Verdict::Reject),
         (make_certificate(&network, block, &[1, 2]), Verdict::Reject),
         (make_certificate(&network, past_handover, &[1, 2, 3]), Verdict::Reject),

@@ -9,7 +9,7 @@ use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::{PublicKey, Signature, SignatureCheck, SigningDigest, VrfPublicKey};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::OperatorId;
-use zinvault_ledger::voters::{Voter, VoterSet, get_set_id};
+use zinvault_ledger::voters::{Voter, VoterSet};
 use zinvault_seal::Hash;
 
 use crate::finality::*;
@@ -63,12 +63,16 @@ impl FinalityHost for TestHost {
             weight,
         };
         let voters = self.weights.iter().enumerate().map(to_voter).collect();
-        Some(Arc::new(VoterSet { set_id: get_set_id(block.height + 1, EPOCH_LENGTH), protocol_version: 2, voters }))
+        Some(Arc::new(VoterSet { set_id: block.height / EPOCH_LENGTH, protocol_version: 2, voters }))
     }
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
         let handover = BlockRef { height: set_id * EPOCH_LENGTH, hash: Hash::ZERO };
         self.get_voter_set_after(&handover).filter(|_| handover.height <= self.finalized.height + CONFIRMATION_DEPTH)
+    }
+
+    fn get_handover_height(&self, set_id: u64) -> u64 {
+        (set_id + 1) * EPOCH_LENGTH
     }
 
     fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {
@@ -115,7 +119,6 @@ impl TestNode {
         let Disk { host, certificate, snapshot } = disk.clone();
         let config = FinalityConfig {
             network_id: Hash::ZERO,
-            epoch_length: EPOCH_LENGTH,
             confirmation_depth: CONFIRMATION_DEPTH,
             delay_bound_ms: DELAY_BOUND_MS,
             signing_keys: vec![make_key(key_index)],

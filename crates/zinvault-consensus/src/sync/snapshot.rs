@@ -9,8 +9,7 @@ use zinvault_ledger::state::State;
 
 use super::download::{Progress, Stage};
 use crate::action::PeerId;
-use crate::backend::Backend;
-use crate::engine::Engine;
+use super::{SyncContext, Synchronizer};
 use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
 use crate::storage::Snapshot;
 
@@ -38,48 +37,48 @@ impl SnapshotDownload {
     }
 }
 
-impl<B: Backend> Engine<B> {
+impl Synchronizer {
     pub(super) fn start_snapshot_download(
-        &mut self,
+        &mut self, context: &mut SyncContext,
         peer: PeerId,
         info: &SnapshotInfo,
     ) -> Result<Progress, MessageError> {
         let SnapshotAnchor { signed_header, proof, .. } = &info.anchor;
         let target = proof.certificate.target;
-        if target.height <= self.finalized_height() || !(1..=MAX_SNAPSHOT_LENGTH).contains(&info.length) {
+        if target.height <= context.finalized_height() || !(1..=MAX_SNAPSHOT_LENGTH).contains(&info.length) {
             return Ok(Progress::Failed);
         }
-        match self.verify_anchor_proof(proof) {
+        match self.verify_anchor_proof(context, proof) {
             Err(ChainProofError::UntrustedVoters { .. }) => return Ok(Progress::Failed),
             result => result?,
         }
-        let network_id = self.chain.network_id();
+        let network_id = context.state.network_id();
         let check = signed_header.to_signature_check(network_id);
         if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
             return Err(BlockError::BadSignature.into());
         }
         let download = SnapshotDownload {
-            start_ms: self.now_ms,
+            start_ms: context.now_ms,
             info: info.clone(),
             parts_by_offset: BTreeMap::new(),
             awaited_requests: BTreeSet::new(),
             next_offset: 0,
         };
-        Ok(self.request_snapshot_parts(peer, Box::new(download)))
+        Ok(self.request_snapshot_parts(context, peer, Box::new(download)))
     }
 
-    fn request_snapshot_parts(&mut self, peer: PeerId, mut download: Box<SnapshotDownload>) -> Progress {
+    fn request_snapshot_parts(&mut self, context: &mut SyncContext, peer: PeerId, mut download: Box<SnapshotDownload>) -> Progress {
         while download.awaited_requests.len() < MAX_AWAITED_PART_COUNT && download.next_offset < download.info.length {
             let request = Request::SnapshotBytes { height: download.height(), offset: download.next_offset };
             download.awaited_requests.insert(request);
             download.next_offset += PART_LENGTH;
-            self.send_message(peer, Message::Request(request));
+            context.send_message(peer, Message::Request(request));
         }
         Progress::Continuing(Stage::Snapshot(download))
     }
 
     pub(super) fn continue_snapshot_download(
-        &mut self,
+        &mut self, context: &mut SyncContext,
         peer: PeerId,
         mut download: Box<SnapshotDownload>,
         offset: u64,
@@ -93,23 +92,22 @@ impl<B: Backend> Engine<B> {
         download.awaited_requests.remove(&request);
         download.parts_by_offset.insert(offset, bytes.to_vec());
         if (download.parts_by_offset.len() as u64) < length.div_ceil(PART_LENGTH) {
-            return Ok(self.request_snapshot_parts(peer, download));
+            return Ok(self.request_snapshot_parts(context, peer, download));
         }
         let anchor = download.info.anchor;
         let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
-        let state = State::from_snapshot(&self.chain.config.genesis, &anchor.proof.header, &encoded)
+        let state = State::from_snapshot(&context.config.genesis, &anchor.proof.header, &encoded)
             .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
-        self.chain.backend.verify_witness(
+        context.backend.verify_witness(
             state.network_id(),
             state.voters(),
             height,
             &state.tip_hash(),
             &anchor.witness,
         )?;
-        self.sync.expired_snapshot_count = 0;
-        if height > self.finalized_height() && !self.chain.is_synced {
-            tracing::info!(height, length, "installed a peer's state snapshot");
-            self.install_snapshot(Snapshot { anchor, state });
+        self.expired_snapshot_count = 0;
+        if height > context.finalized_height() && !self.is_synced {
+            self.verified_snapshot = Some(Snapshot { anchor, state });
         }
         Ok(Progress::Finished)
     }

@@ -1,0 +1,146 @@
+//! Connects the synchronizer to the block tree, and imports what it downloads.
+
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate};
+use zinvault_ledger::ids::Height;
+
+use super::Engine;
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::finality::{Delivery, FinalityMessage};
+use crate::message::{Message, MessageError, Request, Response, Status};
+use crate::storage::FinalBlock;
+use crate::sync::{Downloaded, SyncContext, Synchronizer};
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn call_synchronizer<T>(&mut self, call: impl FnOnce(&mut Synchronizer, &mut SyncContext) -> T) -> T {
+        let mut context = SyncContext {
+            now_ms: self.now_ms,
+            config: &self.chain.config,
+            backend: &self.chain.backend,
+            time_unit_ms: self.timing.time_unit_ms,
+            status_interval_ms: self.timing.status_interval_ms,
+            download_timeout_ms: self.timing.download_timeout_ms,
+            status: self.build_status(),
+            state: self.chain.tree.root().state(),
+            marked_height: self.mark.finalized_height,
+            resume_position: self.find_resume_position(),
+            peers: &mut self.peers,
+            actions: &mut self.actions,
+            wake_ms: &mut self.wake_ms,
+        };
+        let result = call(&mut self.sync, &mut context);
+        self.chain.is_synced = self.sync.is_synced();
+        result
+    }
+
+    fn build_status(&self) -> Status {
+        Status { finalized: self.finalized.block, tip: self.tip, tip_witness_rank: self.tip_node().witness_rank() }
+    }
+
+    fn find_resume_position(&self) -> Option<(Height, u16)> {
+        let block = self.sync.last_downloaded.filter(|block| block.height > self.finalized_height())?;
+        if self.chain.tree.get(&block).is_some() {
+            return (block.height < self.chain.tree.cap_height()).then_some((block.height + 1, 0));
+        }
+        let pending = self.pending_blocks.get(&block)?;
+        self.chain.tree.get(&pending.parent())?;
+        Some((block.height, pending.list_missing_indices().next()?))
+    }
+
+    pub(super) fn advance_sync(&mut self) {
+        if let Some(snapshot) = self.sync.take_snapshot().filter(|it| it.state.height() > self.finalized_height()) {
+            tracing::info!(height = snapshot.state.height(), "installed a peer's state snapshot");
+            self.install_snapshot(snapshot);
+        }
+        self.call_synchronizer(Synchronizer::advance_sync);
+    }
+
+    pub(super) fn send_status(&mut self, peer: PeerId, expects_reply: bool) {
+        self.send_message(peer, Message::Status { status: self.build_status(), expects_reply });
+    }
+
+    pub(super) fn receive_status(&mut self, peer: PeerId, status: Status, expects_reply: bool) {
+        if expects_reply {
+            self.send_status(peer, false);
+        }
+        let mut final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block.to_ref());
+        let is_conflicting = final_blocks.any(|block| block.height == status.finalized.height && block != status.finalized);
+        self.call_synchronizer(|sync, context| sync.receive_status(context, peer, status, is_conflicting));
+
+        let is_tip_new = match self.chain.tree.get(&status.tip) {
+            Some(known) => status.tip_witness_rank < known.witness_rank(),
+            None => self.pending_blocks.get(&status.tip).is_none_or(|pending| pending.witness.is_none()),
+        };
+        let is_near = status.finalized.height <= self.chain.tree.cap_height();
+        if is_tip_new && is_near && status.tip.height >= self.tip.height.max(self.finalized_height() + 1) {
+            self.request_blocks(peer, status.tip.hash);
+        }
+    }
+
+    pub(super) fn receive_response(&mut self, peer: PeerId, request: Request, response: &Response) -> Result<(), MessageError> {
+        match self.call_synchronizer(|sync, context| sync.receive_response(context, peer, request, response))? {
+            None => Ok(()),
+            // The finality component halts if the certificate conflicts with this chain.
+            Some(Downloaded::Certificate(certificate)) => {
+                let message = FinalityMessage::Certificate(Arc::new(certificate.clone()));
+                self.receive_finality_message(peer, Delivery::Direct, &message).map(drop)
+            }
+            Some(Downloaded::Blocks(blocks)) => {
+                let start_height = self.finalized_height();
+                let result = self.import_final_blocks(peer, blocks);
+                let has_progress = result == Ok(true);
+                let awaits_finality = result.is_ok() && self.chain.is_synced && self.finalized_height() == start_height;
+                self.call_synchronizer(|sync, context| sync.finish_block_import(context, peer, has_progress, awaits_finality));
+                result.map(drop)
+            }
+        }
+    }
+
+    /// Validates `blocks` like any others, and returns whether they were of use. Their certificates are at most
+    /// `confirmation_depth` apart, so the cap holds.
+    fn import_final_blocks(&mut self, peer: PeerId, blocks: &[FinalBlock]) -> Result<bool, MessageError> {
+        let mut has_progress = false;
+        for FinalBlock { stored, certificate } in blocks {
+            let key = BlockRef::from(stored.block.header());
+            if key.height <= self.finalized_height() {
+                has_progress = true;
+                continue;
+            }
+            self.record_requested_hash(key.hash);
+            self.receive_block(peer, &stored.block, &stored.witness)?;
+            has_progress |= self.collect_batches(&key, &stored.batches)?;
+            self.import_pending_blocks();
+            if let Some(pending) = self.pending_blocks.get_mut(&key) {
+                (pending.last_pull_ms, pending.pull_count) = (Some(self.now_ms), 0);
+            }
+            self.sync.last_downloaded = Some(key);
+            if self.chain.tree.get(&key).is_none() {
+                break;
+            }
+            has_progress = true;
+            if let Some(certificate) = certificate {
+                self.import_certificate(peer, key, certificate)?;
+            }
+        }
+        Ok(has_progress)
+    }
+
+    /// A synced node relays a certificate and waits before it counts. For a node that is behind, that time has passed.
+    fn import_certificate(&mut self, peer: PeerId, block: BlockRef, certificate: &Arc<Certificate>) -> Result<(), MessageError> {
+        if certificate.target != block {
+            return Err(MessageError::Finality);
+        }
+        if self.chain.is_synced || block.height <= self.finality.get_status().certified.height {
+            self.receive_finality_message(peer, Delivery::Direct, &FinalityMessage::Certificate(certificate.clone()))?;
+        } else if let Some(node) = self.chain.tree.get(&block) {
+            if !self.chain.backend.verify_certificate(self.chain.network_id(), certificate, node.state().voters()) {
+                return Err(MessageError::Finality);
+            }
+            self.finalize_block(certificate);
+        }
+        self.drain_finality_actions();
+        Ok(())
+    }
+}

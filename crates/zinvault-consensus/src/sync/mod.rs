@@ -1,0 +1,167 @@
+//! Compares the node's chain with its peers' and decides whether it is synced.
+//!
+//! A peer's claim only makes the node ask. Nothing but a verified certificate ends the synced state, and an unproven
+//! claim delays its start by a bounded time.
+
+mod context;
+mod download;
+mod proofs;
+mod snapshot;
+mod sources;
+mod voter_sample;
+
+use zinvault_ledger::certificate::{BlockRef, Certificate};
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::light::TrustedVoters;
+
+pub(crate) use self::context::SyncContext;
+use self::download::Download;
+use self::sources::Stall;
+use crate::action::PeerId;
+use crate::message::{MessageError, Request, Response, Status};
+use crate::storage::{FinalBlock, Snapshot};
+use crate::view::UnsyncedReason;
+
+/// The number of peers with which a synced node exchanges its status in each interval.
+const STATUS_PEER_COUNT: usize = 2;
+const UNSYNCED_STATUS_PEER_COUNT: usize = 16;
+
+/// The part of a response that the engine must validate and import.
+pub(crate) enum Downloaded<'a> {
+    /// The engine reports the result with [`Synchronizer::finish_block_import`].
+    Blocks(&'a [FinalBlock]),
+    Certificate(&'a Certificate),
+}
+
+/// One node's catching up. It reads the node's chain through a [`SyncContext`], and never changes it.
+#[derive(Debug, Default)]
+pub(crate) struct Synchronizer {
+    is_synced: bool,
+    /// The highest block that a verified certificate or the configured checkpoint shows to be final.
+    proven: Option<TrustedVoters>,
+    /// When an unsynced node first heard from a peer, or last learned that it is far behind.
+    listening_since_ms: Option<u64>,
+    last_status_ms: Option<u64>,
+    /// Empty while the node is synced.
+    sampled_voters: Vec<PeerId>,
+    download: Option<Download>,
+    /// The last block of the last response. A response may end before the next certificate, or within a block.
+    pub last_downloaded: Option<BlockRef>,
+    /// The final height and the time at which the last download ended without finalizing a block.
+    last_idle_download: Option<(Height, u64)>,
+    verified_snapshot: Option<Snapshot>,
+    /// The number of downloads in a row that timed out.
+    timeout_count: u32,
+    stall: Stall,
+    /// The number of snapshot downloads that exceeded their total timeout since the last valid snapshot.
+    expired_snapshot_count: u64,
+}
+
+impl Synchronizer {
+    pub fn new(checkpoint: Option<TrustedVoters>) -> Self {
+        Self { proven: checkpoint, ..Self::default() }
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.is_synced
+    }
+
+    /// Takes a downloaded snapshot that the engine must install.
+    pub fn take_snapshot(&mut self) -> Option<Snapshot> {
+        self.verified_snapshot.take()
+    }
+
+    /// `marked_height` is the final height in the signing mark.
+    pub fn get_unsynced_reason(&self, finalized_height: Height, marked_height: Height) -> Option<UnsyncedReason> {
+        let target_height = self.proven_height().max(marked_height);
+        match self.is_synced {
+            true => None,
+            false if target_height > finalized_height => Some(UnsyncedReason::CatchingUp { target_height }),
+            false => Some(UnsyncedReason::WaitingForPeers),
+        }
+    }
+
+    pub fn proven_height(&self) -> Height {
+        self.proven.as_ref().map_or(0, |proven| proven.block.height)
+    }
+
+/// `is_conflicting` says that the node has another final block at the height that `status` claims as final.
+pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status: Status, is_conflicting: bool) {
+        let (finalized_height, confirmation_depth) = (context.finalized_height(), context.confirmation_depth());
+        // A status may arrive after the disconnect. One that precedes the connect is requested again then.
+        let Some(entry) = context.peers.by_id.get_mut(&peer) else { return };
+        if entry.claimed_height() <= finalized_height {
+            entry.ahead_since_ms = context.now_ms;
+        }
+        if entry
+            .pruned_height
+            .is_some_and(|height| height + confirmation_depth > status.finalized.height)
+        {
+            // No peer prunes a block that recent, so it had not written it yet.
+            entry.pruned_height = None;
+        }
+        entry.status = Some(status);
+        self.request_proof_of_claim(context, peer, status.finalized, is_conflicting);
+        if !self.is_synced || status.finalized.height > finalized_height {
+            context.wake_now();
+        }
+    }
+
+    pub fn receive_response<'a>(
+        &mut self, context: &mut SyncContext,
+        peer: PeerId,
+        request: Request,
+        response: &'a Response,
+    ) -> Result<Option<Downloaded<'a>>, MessageError> {
+        match request {
+            Request::FinalityProof { set_id } => self.receive_proof(context, peer, set_id, response),
+            _ => self.receive_download(context, peer, request, response),
+        }
+    }
+
+    /// Does all work that is due.
+pub fn advance_sync(&mut self, context: &mut SyncContext) {
+        if self.last_status_ms.is_none_or(|status_ms| context.poll_elapsed(status_ms, context.status_interval_ms))
+        {
+            self.last_status_ms = Some(context.now_ms);
+            let peer_count = if self.is_synced { STATUS_PEER_COUNT } else { UNSYNCED_STATUS_PEER_COUNT };
+            for peer in context.peers.sample_peers(peer_count, |_, _| true) {
+                context.send_status(peer, true);
+            }
+            if !self.is_synced {
+                self.connect_sampled_voters(context);
+            }
+        }
+        self.advance_download(context);
+        if !self.is_synced && self.poll_caught_up(context) {
+            tracing::info!(finalized_height = context.finalized_height(), "the node is synced");
+            self.is_synced = true;
+            self.sampled_voters.clear();
+            context.wake_now();
+        }
+    }
+
+    /// The node has caught up when it has all that is proven final, and either a quorum or a sample of the voters
+    /// reports nothing more, or it has listened long enough to at least one peer.
+    fn poll_caught_up(&mut self, context: &mut SyncContext) -> bool {
+        let claimed_height =
+            context.peers.by_id.values().filter_map(|peer| peer.status).map(|status| status.finalized.height).max();
+        if claimed_height.is_none() {
+            self.listening_since_ms = None;
+        } else if self.listening_since_ms.is_none() {
+            self.listening_since_ms = Some(context.now_ms);
+            // The host may not have known the voters' addresses at the start.
+            self.connect_sampled_voters(context);
+        }
+        if context.finalized_height() < self.proven_height().max(context.marked_height) {
+            return false;
+        }
+        // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
+        let is_peer_ahead = claimed_height.is_some_and(|height| height > context.finalized_height() + 1);
+        if !is_peer_ahead && (context.peers.has_heard_quorum() || self.has_heard_sampled_voters(context)) {
+            return true;
+        }
+        let wait_ms = if is_peer_ahead { 2 * context.download_timeout_ms } else { context.download_timeout_ms };
+        self.listening_since_ms.is_some_and(|since_ms| context.poll_elapsed(since_ms, wait_ms))
+    }
+}
