@@ -54,12 +54,14 @@ impl EngineConfig {
         // Within this distance, peers may have no snapshot above the node's last final block.
         let min_distance = self.snapshot_interval.saturating_add(state.parameters().confirmation_depth);
         let checkpoint = self.checkpoint.as_ref();
-        checkpoint.filter(|it| it.block.height.saturating_sub(state.height()) > min_distance).is_some_and(|checkpoint| {
-            let bonded_keys: BTreeSet<_> = checkpoint.voters.voters.iter().map(|voter| voter.signing_key).collect();
-            let set = state.child_voters();
-            let bonded_voters = set.voters.iter().filter(|voter| bonded_keys.contains(&voter.signing_key));
-            sum_weights(bonded_voters) < set.compute_quorum_weight()
-        })
+        checkpoint.filter(|it| it.block.height.saturating_sub(state.height()) > min_distance).is_some_and(
+            |checkpoint| {
+                let bonded_keys: BTreeSet<_> = checkpoint.voters.voters.iter().map(|voter| voter.signing_key).collect();
+                let set = state.child_voters();
+                let bonded_voters = set.voters.iter().filter(|voter| bonded_keys.contains(&voter.signing_key));
+                sum_weights(bonded_voters) < set.compute_quorum_weight()
+            },
+        )
     }
 
     /// Returns whether the checkpoint rules out `block`, or the voters after the final `state` that would certify it.

@@ -20,7 +20,8 @@ pub use self::config::{EngineConfig, LocalTicket, Restart};
 pub use self::engine::{Engine, PoolUsage, RestoreError};
 pub use self::finality::Delivery;
 pub use self::message::{
-    LATEST_SET_ID, MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status, Topic, Verdict,
+    LATEST_SET_ID, MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status,
+    Topic, Verdict,
 };
 pub use self::storage::{
     ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,

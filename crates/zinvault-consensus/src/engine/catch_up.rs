@@ -66,7 +66,8 @@ impl<B: Backend> Engine<B> {
             self.send_status(peer, false);
         }
         let mut final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block.to_ref());
-        let is_conflicting = final_blocks.any(|block| block.height == status.finalized.height && block != status.finalized);
+        let is_conflicting =
+            final_blocks.any(|block| block.height == status.finalized.height && block != status.finalized);
         self.call_synchronizer(|sync, context| sync.receive_status(context, peer, status, is_conflicting));
 
         let is_tip_new = match self.chain.tree.get(&status.tip) {
@@ -79,7 +80,12 @@ impl<B: Backend> Engine<B> {
         }
     }
 
-    pub(super) fn receive_response(&mut self, peer: PeerId, request: Request, response: &Response) -> Result<(), MessageError> {
+    pub(super) fn receive_response(
+        &mut self,
+        peer: PeerId,
+        request: Request,
+        response: &Response,
+    ) -> Result<(), MessageError> {
         match self.call_synchronizer(|sync, context| sync.receive_response(context, peer, request, response))? {
             None => Ok(()),
             // The finality component halts if the certificate conflicts with this chain.
@@ -92,7 +98,9 @@ impl<B: Backend> Engine<B> {
                 let result = self.import_final_blocks(peer, blocks);
                 let has_progress = result == Ok(true);
                 let awaits_finality = result.is_ok() && self.chain.is_synced && self.finalized_height() == start_height;
-                self.call_synchronizer(|sync, context| sync.finish_block_import(context, peer, has_progress, awaits_finality));
+                self.call_synchronizer(|sync, context| {
+                    sync.finish_block_import(context, peer, has_progress, awaits_finality)
+                });
                 result.map(drop)
             }
         }
@@ -128,7 +136,12 @@ impl<B: Backend> Engine<B> {
     }
 
     /// A synced node relays a certificate and waits before it counts. For a node that is behind, that time has passed.
-    fn import_certificate(&mut self, peer: PeerId, block: BlockRef, certificate: &Arc<Certificate>) -> Result<(), MessageError> {
+    fn import_certificate(
+        &mut self,
+        peer: PeerId,
+        block: BlockRef,
+        certificate: &Arc<Certificate>,
+    ) -> Result<(), MessageError> {
         if certificate.target != block {
             return Err(MessageError::Finality);
         }

@@ -11,12 +11,12 @@ use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::clock::Clock;
-use crate::peers::VoterWeights;
-use crate::voter_sets::find_voter_set;
 use super::tree::BlockTree;
 use crate::backend::Backend;
 use crate::config::EngineConfig;
 use crate::finality::{Finality, FinalityConfig, FinalityHost, FinalityStart, RoundSnapshot, VoteMark};
+use crate::peers::VoterWeights;
+use crate::voter_sets::find_voter_set;
 
 pub(super) struct Chain<B> {
     pub config: EngineConfig,

@@ -42,6 +42,10 @@ impl<B: Backend> Engine<B> {
             return Ok(Verdict::Ignore);
         }
         let voters = get_voters_at(self.chain.tree.root().state(), key.height);
+        // A block that a restart has dropped names the old set. Its witness proof may be valid under another rank.
+        if block.header().voter_set_hash != voters.compute_hash() {
+            return Ok(Verdict::Ignore);
+        }
         self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
         if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");

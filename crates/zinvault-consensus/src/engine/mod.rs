@@ -28,13 +28,11 @@ use zinvault_ledger::light::FinalityProof;
 use zinvault_seal::Hash;
 
 use self::chain::Chain;
-use crate::peers::Peers;
 use self::pending::PendingBlock;
 use self::pool::Pool;
 pub use self::pool::PoolUsage;
 use self::produce::Production;
 pub use self::restore::RestoreError;
-use crate::sync::Synchronizer;
 use self::timing::Timing;
 use self::tree::TreeNode;
 use crate::action::{Action, PeerId};
@@ -42,7 +40,9 @@ use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
 use crate::finality::{Delivery, Finality, RoundSnapshot};
 use crate::message::{Message, MessageError, Verdict};
+use crate::peers::Peers;
 use crate::storage::SigningMark;
+use crate::sync::Synchronizer;
 use crate::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};
 
 /// The parts of a [`ChainView`] that determine the rest.
@@ -281,7 +281,8 @@ impl<B: Backend> Engine<B> {
             tip: self.tip,
             witness: self.tip_node().witness,
             finalized: self.finalized.block,
-            unsynced_reason: (self.is_halted.then_some(UnsyncedReason::Halted)).or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
+            unsynced_reason: (self.is_halted.then_some(UnsyncedReason::Halted))
+                .or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
             pause_reason,
             is_abstaining: !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining(),
         }

@@ -17,16 +17,16 @@ use super::Engine;
 use super::chain::Chain;
 use super::clock::Clock;
 use super::finalize::{build_finality_proof, push_recent_block};
-use crate::peers::Peers;
 use super::pool::Pool;
 use super::restart::derive_restarted_state;
-use crate::sync::Synchronizer;
 use super::timing::Timing;
 use super::tree::{BlockTree, TreeNode, get_parent_ref};
 use crate::backend::Backend;
 use crate::chain_block::{ChainBlock, StoredBlock};
 use crate::config::EngineConfig;
+use crate::peers::Peers;
 use crate::storage::{JournalRecord, SigningMark, StoredChain};
+use crate::sync::Synchronizer;
 use crate::view::ChainPoint;
 
 /// Why an engine cannot start.

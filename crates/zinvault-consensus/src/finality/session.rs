@@ -202,7 +202,7 @@ impl Session {
         {
             self.voter.insert_path(ancestry.certified(), &path);
             let handover_height = host.get_handover_height(self.rounds.voters.set_id);
-let target = path.into_iter().find(|block| block.height <= handover_height);
+            let target = path.into_iter().find(|block| block.height <= handover_height);
             self.voter.set_prevote_target(target.unwrap_or(base));
         }
     }

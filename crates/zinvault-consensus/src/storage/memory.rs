@@ -84,7 +84,7 @@ impl ChainReader for MemoryStore {
 
     fn read_finality_proof(&self, set_id: u64) -> Result<Option<Arc<FinalityProof>>, Infallible> {
         let latest_proof = self.proofs_by_set.values().next_back().filter(|_| set_id == LATEST_SET_ID);
-Ok(latest_proof.or(self.proofs_by_set.get(&set_id)).cloned())
+        Ok(latest_proof.or(self.proofs_by_set.get(&set_id)).cloned())
     }
 
     fn read_snapshot_info(&self) -> Result<Option<SnapshotInfo>, Infallible> {

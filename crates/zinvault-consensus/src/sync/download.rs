@@ -58,7 +58,8 @@ impl Synchronizer {
             self.download = None;
         }
         let idle_download = self.last_idle_download.filter(|&(height, _)| height == context.finalized_height());
- if idle_download.is_none_or(|(_, idle_ms)| context.poll_elapsed(idle_ms, context.time_unit_ms)) && self.verified_snapshot.is_none()
+        if idle_download.is_none_or(|(_, idle_ms)| context.poll_elapsed(idle_ms, context.time_unit_ms))
+            && self.verified_snapshot.is_none()
             && let Some((peer, request)) = self.plan_download(context)
         {
             let (claimed_height, stage) = (context.peers.by_id[&peer].claimed_height(), Stage::Requested(request));
@@ -93,7 +94,8 @@ impl Synchronizer {
     }
 
     pub(super) fn receive_download<'a>(
-        &mut self, context: &mut SyncContext,
+        &mut self,
+        context: &mut SyncContext,
         peer: PeerId,
         request: Request,
         response: &'a Response,
@@ -119,7 +121,9 @@ impl Synchronizer {
             {
                 return Ok(Some(Downloaded::Blocks(blocks)));
             }
-            (Request::SnapshotInfo, Response::SnapshotInfo(info), _) => self.start_snapshot_download(context, peer, info),
+            (Request::SnapshotInfo, Response::SnapshotInfo(info), _) => {
+                self.start_snapshot_download(context, peer, info)
+            }
             (Request::SnapshotBytes { offset, .. }, Response::SnapshotBytes(bytes), Stage::Snapshot(snapshot)) => {
                 self.continue_snapshot_download(context, peer, snapshot, offset, bytes)
             }
@@ -142,7 +146,13 @@ impl Synchronizer {
     }
 
     /// Ends the download of blocks from `peer`. With `awaits_finality`, the next one could only bring them again.
-    pub fn finish_block_import(&mut self, context: &mut SyncContext, peer: PeerId, has_progress: bool, awaits_finality: bool) {
+    pub fn finish_block_import(
+        &mut self,
+        context: &mut SyncContext,
+        peer: PeerId,
+        has_progress: bool,
+        awaits_finality: bool,
+    ) {
         self.last_idle_download = awaits_finality.then_some((context.finalized_height(), context.now_ms));
         if has_progress {
             self.finish_download(context, peer);

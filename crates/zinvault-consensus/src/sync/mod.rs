@@ -85,18 +85,15 @@ impl Synchronizer {
         self.proven.as_ref().map_or(0, |proven| proven.block.height)
     }
 
-/// `is_conflicting` says that the node has another final block at the height that `status` claims as final.
-pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status: Status, is_conflicting: bool) {
+    /// `is_conflicting` says that the node has another final block at the height that `status` claims as final.
+    pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status: Status, is_conflicting: bool) {
         let (finalized_height, confirmation_depth) = (context.finalized_height(), context.confirmation_depth());
         // A status may arrive after the disconnect. One that precedes the connect is requested again then.
         let Some(entry) = context.peers.by_id.get_mut(&peer) else { return };
         if entry.claimed_height() <= finalized_height {
             entry.ahead_since_ms = context.now_ms;
         }
-        if entry
-            .pruned_height
-            .is_some_and(|height| height + confirmation_depth > status.finalized.height)
-        {
+        if entry.pruned_height.is_some_and(|height| height + confirmation_depth > status.finalized.height) {
             // No peer prunes a block that recent, so it had not written it yet.
             entry.pruned_height = None;
         }
@@ -108,7 +105,8 @@ pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status
     }
 
     pub fn receive_response<'a>(
-        &mut self, context: &mut SyncContext,
+        &mut self,
+        context: &mut SyncContext,
         peer: PeerId,
         request: Request,
         response: &'a Response,
@@ -120,9 +118,8 @@ pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status
     }
 
     /// Does all work that is due.
-pub fn advance_sync(&mut self, context: &mut SyncContext) {
-        if self.last_status_ms.is_none_or(|status_ms| context.poll_elapsed(status_ms, context.status_interval_ms))
-        {
+    pub fn advance_sync(&mut self, context: &mut SyncContext) {
+        if self.last_status_ms.is_none_or(|status_ms| context.poll_elapsed(status_ms, context.status_interval_ms)) {
             self.last_status_ms = Some(context.now_ms);
             let peer_count = if self.is_synced { STATUS_PEER_COUNT } else { UNSYNCED_STATUS_PEER_COUNT };
             for peer in context.peers.sample_peers(peer_count, |_, _| true) {

@@ -11,7 +11,13 @@ use crate::voter_sets::{find_voter_set, get_voters_at};
 
 impl Synchronizer {
     /// Asks for a proof if the peer claims a final block above the cap or on another chain.
-    pub(super) fn request_proof_of_claim(&mut self, context: &mut SyncContext, peer: PeerId, claim: BlockRef, is_conflicting: bool) {
+    pub(super) fn request_proof_of_claim(
+        &mut self,
+        context: &mut SyncContext,
+        peer: PeerId,
+        claim: BlockRef,
+        is_conflicting: bool,
+    ) {
         let is_waiting = (context.peers.by_id.get(&peer).and_then(|peer| peer.proof_request))
             .is_some_and(|(_, sent_ms)| context.now_ms - sent_ms < context.download_timeout_ms);
         let cap_height = context.cap_height();
@@ -27,7 +33,13 @@ impl Synchronizer {
         context.send_message(peer, Message::Request(Request::FinalityProof { set_id }));
     }
 
-    pub(super) fn receive_proof<'a>(&mut self, context: &mut SyncContext, peer: PeerId, set_id: u64, response: &'a Response) -> Result<Option<Downloaded<'a>>, MessageError> {
+    pub(super) fn receive_proof<'a>(
+        &mut self,
+        context: &mut SyncContext,
+        peer: PeerId,
+        set_id: u64,
+        response: &'a Response,
+    ) -> Result<Option<Downloaded<'a>>, MessageError> {
         let Some(entry) = context.peers.by_id.get_mut(&peer) else { return Ok(None) };
         let (Some(_), Some(status)) =
             (entry.proof_request.take_if(|(requested, _)| *requested == set_id), entry.status)
@@ -39,7 +51,8 @@ impl Synchronizer {
                 if proof.header.height > context.cap_height() {
                     self.verify_claim(context, peer, status.finalized, proof)?;
                 }
-                Ok(Some(Downloaded::Certificate(&proof.certificate)).filter(|_| proof.header.height <= context.cap_height()))
+                Ok(Some(Downloaded::Certificate(&proof.certificate))
+                    .filter(|_| proof.header.height <= context.cap_height()))
             }
             Response::Unavailable => {
                 // A peer that started from a snapshot may have only recent proofs. A node of version 1 does not know
@@ -47,7 +60,9 @@ impl Synchronizer {
                 let version1 = context.config.genesis.parameters.version1.as_ref();
                 let claimed_set_id = version1.map(|version1| version1.get_set_id(status.finalized.height));
                 match claimed_set_id {
-                    Some(claimed_set_id) if set_id == LATEST_SET_ID => self.request_proof(context, peer, claimed_set_id),
+                    Some(claimed_set_id) if set_id == LATEST_SET_ID => {
+                        self.request_proof(context, peer, claimed_set_id)
+                    }
                     _ if self.is_synced && set_id < claimed_set_id.unwrap_or(LATEST_SET_ID) => {
                         self.request_proof(context, peer, LATEST_SET_ID);
                     }
@@ -60,9 +75,16 @@ impl Synchronizer {
     }
 
     /// Ends the synced state if `proof`, which lies above the cap, is valid.
-    fn verify_claim(&mut self, context: &mut SyncContext, peer: PeerId, claim: BlockRef, proof: &FinalityProof) -> Result<(), MessageError> {
+    fn verify_claim(
+        &mut self,
+        context: &mut SyncContext,
+        peer: PeerId,
+        claim: BlockRef,
+        proof: &FinalityProof,
+    ) -> Result<(), MessageError> {
         // Skipping sets trusts a third of the weight, but a synced node tolerates a dishonest share of up to half.
-        let is_known_set = find_voter_set(context.state, proof.voters.set_id).is_some_and(|known| proof.voters == known.as_ref().into());
+        let is_known_set = find_voter_set(context.state, proof.voters.set_id)
+            .is_some_and(|known| proof.voters == known.as_ref().into());
         if self.is_synced && !is_known_set && !self.has_majority_of_signers(context, proof) {
             return Ok(());
         }
@@ -95,7 +117,11 @@ impl Synchronizer {
     }
 
     /// Verifies `proof` from the last final block, or else from the highest proven block.
-    pub(super) fn verify_anchor_proof(&self, context: &SyncContext, proof: &FinalityProof) -> Result<(), ChainProofError> {
+    pub(super) fn verify_anchor_proof(
+        &self,
+        context: &SyncContext,
+        proof: &FinalityProof,
+    ) -> Result<(), ChainProofError> {
         let verify = |trusted: TrustedVoters| context.backend.verify_finality(&trusted, proof);
         verify(self.build_trusted_voters(context)).or_else(|error| match &context.config.checkpoint {
             Some(checkpoint) if checkpoint.block.height > context.finalized_height() => Err(error),

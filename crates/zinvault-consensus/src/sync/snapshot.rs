@@ -8,8 +8,8 @@ use zinvault_ledger::light::ChainProofError;
 use zinvault_ledger::state::State;
 
 use super::download::{Progress, Stage};
-use crate::action::PeerId;
 use super::{SyncContext, Synchronizer};
+use crate::action::PeerId;
 use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
 use crate::storage::Snapshot;
 
@@ -39,7 +39,8 @@ impl SnapshotDownload {
 
 impl Synchronizer {
     pub(super) fn start_snapshot_download(
-        &mut self, context: &mut SyncContext,
+        &mut self,
+        context: &mut SyncContext,
         peer: PeerId,
         info: &SnapshotInfo,
     ) -> Result<Progress, MessageError> {
@@ -67,7 +68,12 @@ impl Synchronizer {
         Ok(self.request_snapshot_parts(context, peer, Box::new(download)))
     }
 
-    fn request_snapshot_parts(&mut self, context: &mut SyncContext, peer: PeerId, mut download: Box<SnapshotDownload>) -> Progress {
+    fn request_snapshot_parts(
+        &mut self,
+        context: &mut SyncContext,
+        peer: PeerId,
+        mut download: Box<SnapshotDownload>,
+    ) -> Progress {
         while download.awaited_requests.len() < MAX_AWAITED_PART_COUNT && download.next_offset < download.info.length {
             let request = Request::SnapshotBytes { height: download.height(), offset: download.next_offset };
             download.awaited_requests.insert(request);
@@ -78,7 +84,8 @@ impl Synchronizer {
     }
 
     pub(super) fn continue_snapshot_download(
-        &mut self, context: &mut SyncContext,
+        &mut self,
+        context: &mut SyncContext,
         peer: PeerId,
         mut download: Box<SnapshotDownload>,
         offset: u64,

@@ -6,10 +6,10 @@
 use zinvault_ledger::ids::Height;
 
 use super::download::MAX_TIMEOUT_DOUBLING_COUNT;
-use crate::action::PeerId;
 use super::{SyncContext, Synchronizer};
-use crate::peers::Peer;
+use crate::action::PeerId;
 use crate::message::Request;
+use crate::peers::Peer;
 
 /// A node that is this many snapshot intervals behind takes a snapshot although peers have the blocks.
 const SNAPSHOT_GAP_INTERVALS: u64 = 16;
@@ -32,7 +32,7 @@ pub(super) struct Stall {
 impl Synchronizer {
     pub(super) fn plan_download(&mut self, context: &mut SyncContext) -> Option<(PeerId, Request)> {
         let SyncContext { now_ms, time_unit_ms, download_timeout_ms, .. } = *context;
- let is_synced = self.is_synced;
+        let is_synced = self.is_synced;
         let (height, first_batch_index) = self.find_download_position(context);
         // A synced node is often briefly behind a peer, and then gossip closes the gap.
         let is_source = |peer: &Peer| {

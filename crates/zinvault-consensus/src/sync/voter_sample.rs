@@ -5,8 +5,8 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand_chacha::ChaCha8Rng;
 
-use crate::action::{Action, PeerId};
 use super::{SyncContext, Synchronizer};
+use crate::action::{Action, PeerId};
 
 /// A third of the weight gets over two thirds of this many draws with a probability of 0.0002.
 const DRAW_COUNT: usize = 24;

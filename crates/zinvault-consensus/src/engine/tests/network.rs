@@ -140,9 +140,15 @@ impl Network {
     pub fn wait_for_views(&mut self, indices: Range<usize>, predicate: impl Fn(&ChainView) -> bool) {
         let deadline_ms = self.now_ms + RUN_TIMEOUT_MS;
         while let Some(index) = indices.clone().find(|&index| !predicate(&self.get_view(index))) {
-            let view = self.get_view(index);
-            let summary = (view.finalized.block.height, view.tip.block.height, view.unsynced_reason);
-            assert!(self.now_ms < deadline_ms, "node {index} is stuck at {summary:?}");
+            let summarize = |view: Arc<ChainView>| {
+                (view.finalized.block.height, view.tip.block.height, view.unsynced_reason, view.is_abstaining)
+            };
+            let list_summaries = || {
+                ALL_NODES
+                    .map(|index| Some(summarize(self.nodes[index].engine.as_ref()?.build_view())))
+                    .collect::<Vec<_>>()
+            };
+            assert!(self.now_ms < deadline_ms, "node {index} timed out: {:?}", list_summaries());
             self.run_for(50);
         }
         let mut final_hashes = BTreeMap::new();
