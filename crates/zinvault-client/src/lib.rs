@@ -27,6 +27,7 @@ mod lookup;
 mod network;
 mod network_status;
 mod read;
+mod read_ahead;
 pub mod receipt;
 mod transport;
 mod upload;

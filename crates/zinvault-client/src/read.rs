@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::Semaphore;
 use zinvault_ledger::ids::FileId;
 use zinvault_seal::content::{ContentError, Subtree, count_segments};
 
 use crate::lookup::DealState;
+use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
 use crate::wire::{SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation};
 use crate::{Client, ClientError};
@@ -38,23 +39,30 @@ fn verify_segment(file_id: &FileId, segment_index: u64, segment: Segment) -> Res
 pub struct FileReader {
     source: Arc<SegmentSource>,
     last_segment: VerifiedSegment,
+    read_ahead_permits: Option<Arc<Semaphore>>,
 }
 
 impl Client {
     /// Opens a file by fetching its last segment, which proves the size. For most files that is the only one.
     pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<FileReader, ClientError> {
         let source = Arc::new(SegmentSource { client: self.clone(), file_id, holders: Mutex::default() });
-        Ok(FileReader { last_segment: source.fetch_segment(LAST_SEGMENT_INDEX).await?, source })
+        Ok(FileReader {
+            last_segment: source.fetch_segment(LAST_SEGMENT_INDEX).await?,
+            source,
+            read_ahead_permits: None,
+        })
     }
 }
 
 impl FileReader {
-    /// The number of segments that one read fetches ahead, which bounds its memory.
-    const READ_AHEAD_SEGMENTS: usize = 8;
+    /// Bounds the segments that all readers with the same `permits` fetch ahead. A read goes on without any.
+    pub fn share_read_ahead(self, permits: Arc<Semaphore>) -> Self {
+        Self { read_ahead_permits: Some(permits), ..self }
+    }
 
     /// Returns the most segments that a reader holds in memory while it streams `length` bytes.
     pub fn count_buffered_segments(length: u64) -> u32 {
-        1 + (length / SEGMENT_LENGTH).min(Self::READ_AHEAD_SEGMENTS as u64) as u32
+        1 + (length / SEGMENT_LENGTH).min(MAX_WINDOW_LENGTH as u64) as u32
     }
 
     /// Returns the file's size in bytes.
@@ -66,28 +74,32 @@ impl FileReader {
     pub fn read_range(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, ClientError>> + Send + Unpin {
         let (start, end) = (range.start, range.end.min(self.size()));
         let segment_indices = if start < end { start / SEGMENT_LENGTH..end.div_ceil(SEGMENT_LENGTH) } else { 0..0 };
-        let spawn_fetch = move |segment_index| {
-            let reader = self.clone();
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                let bytes = reader.get_segment(segment_index).await?;
+        let Self { source, last_segment, read_ahead_permits } = self;
+        let last_index = count_segments(last_segment.file_size) - 1;
+        // A long read fetches the last segment again, so that it does not hold it throughout.
+        let is_needed_soon = segment_indices.clone().take(MAX_WINDOW_LENGTH).any(|index| index == last_index);
+        let mut last_bytes = is_needed_soon.then_some(last_segment.bytes);
+        let fetch_part = move |segment_index| {
+            let (source, known_bytes) = (source.clone(), last_bytes.take_if(|_| segment_index == last_index));
+            async move {
+                let bytes = match known_bytes {
+                    Some(bytes) => bytes,
+                    None => source.fetch_segment(segment_index).await?.bytes,
+                };
                 let offset = segment_index * SEGMENT_LENGTH;
-                Ok(bytes.slice(start.saturating_sub(offset) as usize..bytes.len().min((end - offset) as usize)))
-            }))
+                let part = &bytes[start.saturating_sub(offset) as usize..bytes.len().min((end - offset) as usize)];
+                // A slice would keep the whole segment in memory.
+                Ok(if part.len() < bytes.len() { Bytes::copy_from_slice(part) } else { bytes })
+            }
         };
-        (futures::stream::iter(segment_indices).map(spawn_fetch).buffered(Self::READ_AHEAD_SEGMENTS))
+        let permits = read_ahead_permits.unwrap_or_else(|| Arc::new(Semaphore::new(MAX_WINDOW_LENGTH)));
+        read_ahead(segment_indices.map(fetch_part), permits)
             .map(|result| result.map_err(|error| ClientError::Unavailable(error.to_string()))?)
     }
 
     /// Reads the whole file into memory.
     pub async fn read_to_vec(self) -> Result<Vec<u8>, ClientError> {
         self.read_range(0..u64::MAX).map_ok(Vec::from).try_concat().await
-    }
-
-    async fn get_segment(&self, segment_index: u64) -> Result<Bytes, ClientError> {
-        if segment_index + 1 == count_segments(self.size()) {
-            return Ok(self.last_segment.bytes.clone());
-        }
-        Ok(self.source.fetch_segment(segment_index).await?.bytes)
     }
 }
 

@@ -4,28 +4,20 @@ use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::Router;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::net::TcpListener;
 use zinvault_client::config::GatewayConfig;
-use zinvault_client::wire::server::bind_listener;
+use zinvault_client::wire::server::{HttpServer, bind_listener};
 use zinvault_client::{Client, Network, SetupError};
+use zinvault_config::fit_to_file_limit;
 use zinvault_fs::lock_directory;
 
 use crate::accounts::Accounts;
 use crate::http::{Services, build_router};
 use crate::uploads::Uploads;
 
-/// Further connections wait in the listen queue.
-const MAX_CONNECTIONS: usize = 200_000;
-/// Closes a connection that sends no complete request head, or accepts no response bytes, for this long.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
-/// Bounds the buffers that a connection keeps while it waits for a receipt.
-const MAX_CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
+/// Each upload that waits for its receipt holds a connection. They get at most half of the file descriptors.
+const MAX_CONNECTION_COUNT: usize = 200_000;
 
 /// Why a gateway did not start.
 #[derive(Debug, thiserror::Error)]
@@ -70,42 +62,13 @@ impl Gateway {
 
     /// Serves requests until `shutdown` completes. Pending uploads then stop, and resume at the next start.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
+        let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 2));
         tokio::select! {
-            () = accept_connections(&self.listener, build_router(self.services.clone())) => {}
+            _ = server.serve(&self.listener, build_router(self.services.clone())) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}
             () = shutdown => {}
         }
         self.services.uploads.stop_tasks();
         self.services.client.save_checkpoint().await;
-    }
-}
-
-async fn accept_connections(listener: &TcpListener, router: Router) {
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            result = listener.accept(), if connections.len() < MAX_CONNECTIONS => match result {
-                Ok((stream, _)) => drop(connections.spawn(serve_connection(stream, router.clone()))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            },
-        }
-    }
-}
-
-async fn serve_connection(stream: TcpStream, router: Router) {
-    let _ = stream.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(CONNECTION_TIMEOUT));
-    let connection = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(CONNECTION_TIMEOUT)
-        .max_buf_size(MAX_CONNECTION_BUFFER_LENGTH)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    if let Err(error) = connection.await {
-        tracing::debug!(%error, "connection closed");
     }
 }

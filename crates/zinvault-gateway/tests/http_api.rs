@@ -110,6 +110,9 @@ async fn upload_returns_a_receipt_and_reads_honor_http_semantics() {
     assert!(response.bytes().await.unwrap() == bytes);
     let response = expect_status(fixture.build_request(Method::HEAD, &path), 200).await;
     assert_eq!(response.headers()["content-length"], bytes.len().to_string());
+    let build_conditional_read = |tags: &str| fixture.build_read(&bytes, "").header("if-match", tags);
+    expect_status(build_conditional_read(&format!("\"other\", {}", etag.to_str().unwrap())), 200).await;
+    expect_error(build_conditional_read(&format!("W/{}", etag.to_str().unwrap())), 412, "bad_request").await;
     expect_status(fixture.build_read(&bytes, "").header("if-none-match", etag), 304).await;
 
     let build_range_read = |range: &str| fixture.build_read(&bytes, "").header("range", range);
@@ -155,6 +158,12 @@ async fn bad_requests_get_their_own_errors_and_cost_nothing() {
         "digest_mismatch",
     )
     .await;
+    for (name, value) in [("content-type", "multipart/form-data; boundary=x"), ("content-encoding", "gzip")] {
+        expect_error(fixture.build_upload("first", "", &oversized[..4 * MIB]).header(name, value), 400, "bad_request")
+            .await;
+    }
+    let large_upload = fixture.build_upload("first", "", &oversized[..3 * MIB]);
+    expect_error(large_upload.header("repr-digest", empty_digest), 400, "digest_mismatch").await;
     expect_error(fixture.build_request(Method::GET, "/v1/files/abc"), 400, "bad_request").await;
     expect_error(fixture.build_request(Method::GET, "/v2"), 404, "not_found").await;
     for suffix in ["", "/receipt", "/status"] {
@@ -219,4 +228,21 @@ async fn wrong_bytes_end_the_body_early_and_unreachable_holders_are_not_a_404() 
         fixture.network.set_behavior(HOLDERS, behavior);
         expect_error(fixture.build_read(&bytes, ""), 503, "unavailable").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_downloads_and_verifications_do_not_refuse_others() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, generate_bytes(1, 8 * MIB));
+    let receipt = expect_status(fixture.build_upload("first", "", &bytes), 201).await.bytes().await.unwrap();
+    let build_verification = || fixture.build_request(Method::POST, "/v1/receipts/verify");
+    let mut unread_responses = Vec::new();
+    for index in 0..130 {
+        if index >= 100 {
+            let body = reqwest::Body::wrap_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>());
+            tokio::spawn(build_verification().body(body).send());
+        }
+        unread_responses.push(expect_status(fixture.build_read(&bytes, ""), 200).await);
+    }
+    assert!(expect_status(fixture.build_read(&bytes, ""), 200).await.bytes().await.unwrap() == bytes);
+    expect_status(build_verification().body(receipt), 200).await;
 }

@@ -18,7 +18,7 @@ use zinvault_wire::server::bind_listener;
 
 use crate::config::{NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
-use crate::http::server::serve_http;
+use crate::http::serve_http;
 use crate::metrics::Metrics;
 use crate::query::Catalog;
 use crate::tasks::Supervisor;
@@ -87,7 +87,7 @@ impl Node {
         });
         restored_chain.start(context)?;
         let router = services::start_services(context)?;
-        context.spawn_service("http", serve_http(listener, router, shutdown));
+        context.spawn_service("http", serve_http(listener, router));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
         Ok(node)

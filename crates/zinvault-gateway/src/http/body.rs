@@ -1,12 +1,9 @@
 //! Receives a request body in bounded memory.
 
-use std::time::Duration;
-
-use axum::body::BodyDataStream;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, TryStreamExt};
 use zinvault_client::FileDigest;
-use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::wire::WireError;
 
 use super::Services;
 use crate::admission::Reservation;
@@ -15,13 +12,14 @@ use crate::uploads::{ReceivedBody, run_blocking};
 
 /// A body up to this length stays in memory until it is spooled. A longer one goes to disk in parts of this length.
 pub(super) const BUFFER_LENGTH: u64 = 1 << 20;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The chunks of a request body.
+pub(super) type BodyChunks<'a> = dyn Stream<Item = Result<Bytes, WireError>> + Send + Unpin + 'a;
 
 /// Reads `body` to its end and hashes it. `spool_bytes` grows with it, for a request without `Content-Length`.
 pub(super) async fn receive_body(
     services: &Services,
-    body: &mut BodyDataStream,
+    body: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
     spool_bytes: &mut Reservation,
 ) -> Result<(FileDigest, ReceivedBody), WireError> {
@@ -51,27 +49,12 @@ async fn write_part(mut writer: Box<SpoolWriter>, bytes: Vec<u8>) -> Result<Box<
 }
 
 /// Reads until the body ends or more than [`BUFFER_LENGTH`] bytes have arrived.
-async fn read_part(body: &mut BodyDataStream, capacity: u64) -> Result<Vec<u8>, WireError> {
+async fn read_part(body: &mut BodyChunks<'_>, capacity: u64) -> Result<Vec<u8>, WireError> {
     let mut buffer = Vec::with_capacity(capacity as usize);
     while buffer.len() as u64 <= BUFFER_LENGTH
-        && let Some(chunk) = read_chunk(body).await?
+        && let Some(chunk) = body.try_next().await?
     {
         buffer.extend_from_slice(&chunk);
     }
     Ok(buffer)
-}
-
-async fn read_chunk(body: &mut BodyDataStream) -> Result<Option<Bytes>, WireError> {
-    let cause = match tokio::time::timeout(IDLE_TIMEOUT, body.try_next()).await {
-        Ok(Ok(chunk)) => return Ok(chunk),
-        Ok(Err(error)) => error.to_string(),
-        Err(_) => format!("no bytes arrived for {} s", IDLE_TIMEOUT.as_secs()),
-    };
-    Err(WireError::new(ErrorCode::BadRequest, format!("the request body is incomplete: {cause}")))
-}
-
-/// Reads and drops the rest of a refused body. Many clients see a response only after they have sent their whole body.
-pub(super) async fn discard_body(mut body: BodyDataStream) {
-    let read_to_end = async { while let Some(Ok(_)) = body.next().await {} };
-    let _ = tokio::time::timeout(DISCARD_TIMEOUT, read_to_end).await;
 }

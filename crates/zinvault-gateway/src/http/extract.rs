@@ -6,11 +6,9 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, header};
-use base64::Engine;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
 use crate::accounts::{Account, Accounts};
@@ -51,40 +49,4 @@ pub(super) fn authenticate_account(accounts: &Accounts, headers: &HeaderMap) -> 
     };
     let account = accounts.find_by_token(token.trim()).cloned();
     account.ok_or_else(|| WireError::new(ErrorCode::Unauthorized, "the bearer token selects no account"))
-}
-
-/// Parses the SHA-256 in `Content-Digest` (RFC 9530). A header without one is an error, because its sender expects a
-/// check that the gateway would not make.
-pub(super) fn parse_content_digest(headers: &HeaderMap) -> Result<Option<Hash>, WireError> {
-    const HEADER_NAME: &str = "content-digest";
-    if !headers.contains_key(HEADER_NAME) {
-        return Ok(None);
-    }
-    let members = headers.get_all(HEADER_NAME).iter().flat_map(|value| value.to_str().unwrap_or_default().split(','));
-    let sha256 = members.filter_map(|member| member.trim().strip_prefix("sha-256=:")).next_back().and_then(|value| {
-        let bytes = base64::engine::general_purpose::STANDARD.decode(value.split_once(':')?.0).ok()?;
-        Some(Hash(bytes.try_into().ok()?))
-    });
-    let message = "the Content-Digest header must contain `sha-256=:BASE64:` with a digest of 32 bytes";
-    sha256.map(Some).ok_or_else(|| WireError::new(ErrorCode::BadRequest, message))
-}
-
-#[cfg(test)]
-mod tests {
-    use zinvault_client::FileDigest;
-
-    use super::*;
-
-    #[test]
-    fn content_digest_needs_a_well_formed_sha256() {
-        let parse_value = |value: &str| {
-            parse_content_digest(&HeaderMap::from_iter([("content-digest".parse().unwrap(), value.parse().unwrap())]))
-        };
-        let value = "sha-512=:AAAA:, sha-256=:47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=:";
-        assert_eq!(parse_value(value), Ok(Some(FileDigest::from_bytes(b"").sha256)));
-        assert_eq!(parse_content_digest(&HeaderMap::new()), Ok(None));
-        for value in ["sha-512=:AAAA:", "sha-256=:AAAA:", "sha-256=e3b0", ""] {
-            assert!(parse_value(value).is_err(), "{value}");
-        }
-    }
 }

@@ -11,12 +11,15 @@ mod upload;
 mod verify;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_request;
 use axum::routing::{get, post};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::Client;
+use zinvault_client::wire::server::check_body_fields;
 use zinvault_client::wire::{ErrorCode, WireError};
 
 use crate::accounts::Accounts;
@@ -26,6 +29,8 @@ use crate::uploads::Uploads;
 
 /// Bounds the request bodies that are in memory. Further uploads are refused.
 const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+/// A request that gets no permit within this time is refused.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the request handlers share.
 pub(crate) struct Services {
@@ -70,7 +75,15 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .merge(assets::build_router())
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
+        .layer(map_request(check_body_fields))
         .with_state(services)
+}
+
+/// Takes one of `permits`, which the caller must not hold while it waits for its client. `activity` explains a refusal.
+async fn acquire_permit(permits: &Arc<Semaphore>, activity: &str) -> Result<OwnedSemaphorePermit, WireError> {
+    let permit = tokio::time::timeout(ADMISSION_TIMEOUT, permits.clone().acquire_owned()).await;
+    let build_error = || WireError::new(ErrorCode::Busy, format!("the gateway is busy {activity}"));
+    permit.ok().and_then(Result::ok).ok_or_else(build_error)
 }
 
 async fn reject_path(uri: Uri) -> WireError {

@@ -1,28 +1,24 @@
 //! `GET` and `HEAD /v1/files/{file_id}`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FileReader};
 use zinvault_ledger::ids::FileId;
 
-use super::Services;
 use super::extract::FileIdParameter;
 use super::range::{Selection, select_range};
+use super::{Services, acquire_permit};
 
-/// Each read holds one segment in memory.
+/// The reads that are fetching their first segment. The server bounds the segments that wait for a client.
 pub(super) const MAX_CONCURRENT_READS: usize = 1024;
-/// The further segments of all long reads. The bound is separate, so that long reads cannot block short ones.
-pub(super) const MAX_READ_AHEAD_SEGMENTS: usize = 1024;
-/// A read that finds no free memory within this time is refused.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The segments that all reads together fetch ahead of their clients.
+pub(super) const MAX_READ_AHEAD_SEGMENTS: usize = 256;
 
 pub(super) async fn get_file(
     State(services): State<Arc<Services>>,
@@ -30,13 +26,16 @@ pub(super) async fn get_file(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
-    let read_permit = reserve_segments(&services.read_permits, 1).await?;
+    let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
     let reader = open_file(&services, file_id).await?;
     let (size, etag) = (reader.size(), format!("\"{file_id}\""));
     let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
-    let is_cached = get_header(header::IF_NONE_MATCH).is_some_and(|tags| {
-        tags.split(',').map(|tag| tag.trim().trim_start_matches("W/")).any(|tag| tag == etag || tag == "*")
-    });
+    let is_match = |tag: &str| tag == etag || tag == "*";
+    if headers.contains_key(header::IF_MATCH) && !list_tags(&headers, header::IF_MATCH).any(is_match) {
+        let error = WireError::new(ErrorCode::BadRequest, format!("If-Match does not list the file's ETag {etag}"));
+        return Ok((StatusCode::PRECONDITION_FAILED, error).into_response());
+    }
+    let is_cached = list_tags(&headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
     let range = get_header(header::RANGE).filter(|_| get_header(header::IF_RANGE).is_none_or(|tag| tag == etag));
     let cache_headers = [(header::ETAG, &*etag), (header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
     if is_cached {
@@ -65,13 +64,10 @@ pub(super) async fn get_file(
     let body = if method == Method::HEAD {
         Body::empty()
     } else {
-        let read_ahead_count = FileReader::count_buffered_segments(range.end - range.start) - 1;
-        let permits = [read_permit, reserve_segments(&services.read_ahead_permits, read_ahead_count).await?];
         // A failure of the first part can still be a status. A later one closes the connection short of the length.
-        let mut parts = reader.read_range(range);
+        let mut parts = reader.share_read_ahead(services.read_ahead_permits.clone()).read_range(range);
         let first_part = parts.try_next().await?;
         Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
-            let _held_until_the_body_ends = &permits;
             if let Err(error) = result {
                 tracing::warn!(%file_id, %error, "read aborted");
             }
@@ -80,11 +76,9 @@ pub(super) async fn get_file(
     Ok((status, cache_headers, content_headers, content_range, body).into_response())
 }
 
-async fn reserve_segments(permits: &Arc<Semaphore>, segment_count: u32) -> Result<OwnedSemaphorePermit, WireError> {
-    let acquisition = permits.clone().acquire_many_owned(segment_count);
-    let permit = tokio::time::timeout(ADMISSION_TIMEOUT, acquisition).await.ok().and_then(Result::ok);
-    let message = "the gateway is busy: all read buffers are in use";
-    permit.ok_or_else(|| WireError::new(ErrorCode::Busy, message))
+/// Lists the entity tags in all headers with `name`.
+fn list_tags(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
+    headers.get_all(name).into_iter().flat_map(|value| value.to_str().unwrap_or_default().split(',')).map(str::trim)
 }
 
 async fn open_file(services: &Services, file_id: FileId) -> Result<FileReader, WireError> {

@@ -6,13 +6,15 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
 use serde::Deserialize;
 use zinvault_client::time::get_current_time_ms;
-use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::wire::WireError;
+use zinvault_client::wire::server::{convert_body_error, discard_body};
 
 use super::Services;
-use super::body::{BUFFER_LENGTH, discard_body, receive_body};
-use super::extract::{authenticate_account, compute_deadline, parse_content_digest, parse_query};
+use super::body::{BUFFER_LENGTH, receive_body};
+use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::receipt::{build_pending_response, build_receipt_response};
 use crate::uploads::Upload;
 
@@ -39,10 +41,7 @@ pub(super) async fn post_file(
     let (parameters, upload) = match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
         Ok(accepted) => accepted,
         Err(error) => {
-            // Reading the body would make a client that sent `Expect: 100-continue` start to send it.
-            if !headers.contains_key(header::EXPECT) {
-                tokio::spawn(discard_body(body));
-            }
+            discard_body(&headers, body);
             return Err(error);
         }
     };
@@ -70,7 +69,7 @@ async fn accept_upload(
     body: &mut BodyDataStream,
 ) -> Result<(Parameters, Arc<Upload>), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
-    let (parameters, expected_sha256) = (parse_query(uri)?, parse_content_digest(headers)?);
+    let parameters = parse_query(uri)?;
     let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
     services.client.network().check_file_size(declared_size.unwrap_or(0))?;
     let mut admission = services.uploads.admit_upload(account_id, declared_size.unwrap_or(0))?;
@@ -78,11 +77,8 @@ async fn accept_upload(
     let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
     let _buffer_reservation = services.buffer_quota.try_reserve(account_id, buffer_length)?;
 
-    let (digest, received) = receive_body(services, body, declared_size, &mut admission.spool_bytes).await?;
-    if let Some(expected) = expected_sha256.filter(|expected| *expected != digest.sha256) {
-        let message = format!("the body has SHA-256 {}, but Content-Digest states {expected}", digest.sha256);
-        return Err(WireError::new(ErrorCode::DigestMismatch, message));
-    }
+    let mut chunks = body.map_err(convert_body_error);
+    let (digest, received) = receive_body(services, &mut chunks, declared_size, &mut admission.spool_bytes).await?;
     let earlier_upload = services.uploads.find_upload(&digest.file_id, &account_id);
     if let Some(upload) = earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
         return Ok((parameters, upload));

@@ -1,7 +1,6 @@
 //! The HTTP server, and the routes that need only the chain.
 
 mod blocks;
-pub(crate) mod server;
 mod status;
 
 use std::sync::Arc;
@@ -9,11 +8,23 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::State;
 use axum::http::Uri;
+use axum::middleware::map_request;
 use axum::routing::get;
-use zinvault_wire::server::RouterExt;
+use tokio::net::TcpListener;
+use zinvault_config::fit_to_file_limit;
+use zinvault_wire::server::{HttpServer, RouterExt, check_body_fields};
 use zinvault_wire::{ErrorCode, SubmitRequest, WireError};
 
 use crate::{NodeContext, run_blocking};
+
+/// A gateway uses one connection for each upload in flight.
+const MAX_CONNECTION_COUNT: usize = 16_384;
+
+/// Serves `router` with at most a quarter of the process's file descriptors.
+pub(crate) async fn serve_http(listener: TcpListener, router: Router) -> anyhow::Result<()> {
+    let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));
+    match server.serve(&listener, router.layer(map_request(check_body_fields))).await {}
+}
 
 /// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.
 pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use serde::Serialize;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_net::NetworkStatistics;
@@ -89,10 +91,16 @@ impl NetworkMetrics {
     }
 }
 
-pub(super) async fn get_metrics(State(context): State<Arc<NodeContext>>, metrics: Arc<NetworkMetrics>) -> String {
+pub(super) async fn get_metrics(
+    State(context): State<Arc<NodeContext>>,
+    metrics: Arc<NetworkMetrics>,
+) -> impl IntoResponse {
     metrics.peer_count.set(context.network.list_peers().len() as i64);
     for (counter, select) in &metrics.counters {
         counter.inner().fetch_max(select(context.network.statistics()).load(Ordering::Relaxed), Ordering::Relaxed);
     }
-    context.metrics.encode_text()
+    (
+        [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
+        context.metrics.encode_text(),
+    )
 }

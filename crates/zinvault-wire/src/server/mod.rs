@@ -1,26 +1,26 @@
 //! The server side of the protocol, for axum.
 
-use axum::body::{Body, to_bytes};
+mod accept;
+mod body;
+mod connections;
+mod integrity;
+mod metering;
+
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use borsh::BorshSerialize;
-use tokio::net::{TcpListener, TcpSocket};
 use zinvault_ledger::codec;
 
+pub use accept::{HttpServer, bind_listener};
+pub use body::{convert_body_error, discard_body, read_body};
+pub use integrity::check_body_fields;
+pub use metering::MeteredSocket;
+
 use crate::{ErrorBody, ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
-
-const LISTEN_BACKLOG: u32 = 8192;
-
-/// Opens a listening socket whose queue takes a burst of connections.
-pub fn bind_listener(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 /// A response body in the ledger's versioned encoding.
 pub struct Encoded<T>(pub T);
@@ -67,7 +67,6 @@ impl<S: Clone + Send + Sync + 'static> RouterExt<S> for Router<S> {
 }
 
 async fn decode_request<R: Request>(body: Body) -> Result<R, WireError> {
-    let bytes =
-        to_bytes(body, MAX_REQUEST_LENGTH).await.map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
+    let bytes = read_body(body, MAX_REQUEST_LENGTH).await?;
     codec::decode(&bytes, MAX_REQUEST_LENGTH).map_err(|error| WireError::new(ErrorCode::BadRequest, error))
 }
