@@ -1,30 +1,39 @@
 //! Admission control: a holder acknowledges only what its accounts can pay and what it can store and seal in time.
 //!
-//! Files have two classes with a budget each. Ordinary files are limited to what the holder seals between one block
-//! and the deadline for its seal records in the next. *Bulk* files may take several blocks. Within a class, an account
+//! Files have two classes with a budget each. Ordinary files are limited to what the holder seals within one
+//! admission window. *Bulk* files may take several windows. Within a class, an account
 //! may reserve a multiple of the capacity that is still free, so a busy account always leaves room for a new one.
 
 use std::collections::BTreeMap;
 
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId};
+use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, OperatorId, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
-
-use super::sealing::get_sealing_window_ms;
+use zinvault_ledger::volume::Append;
 
 /// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
 /// The sealing time, in bytes, that stands for a file's padding, signature checks and bookkeeping.
 const FILE_OVERHEAD_BYTES: u64 = 4 << 10;
-/// The bulk budget, in sealing windows. One bulk file or volume counts for at most one window.
+/// The bulk budget, in admission windows. One bulk file or volume counts for at most one window.
 const BULK_WINDOW_COUNT: u64 = 6;
-/// An acknowledged deal that these many blocks have not recorded probably lacks another holder's acknowledgement.
-const RESERVATION_LIFETIME_BLOCKS: u64 = 3;
+/// An acknowledged deal that is not recorded within these many ticks probably lacks another holder's acknowledgement.
+const RESERVATION_LIFETIME_TICKS: u64 = 3;
 
 /// Returns the size above which a file is a bulk file.
 pub fn get_bulk_threshold(parameters: &Parameters) -> u64 {
     parameters.deal_lifetime_bytes_per_unit.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
+}
+
+/// Returns the sealing time that a holder's ordinary uploads may add up to. It does not vary with the block rate.
+pub fn get_admission_window_ms(parameters: &Parameters) -> u64 {
+    (parameters.time_unit_ms() / 5).saturating_mul(3)
+}
+
+/// Returns whether the holders should have sealed `append` by the tip of `state`.
+pub(crate) fn is_overdue(state: &State, append: &Append) -> bool {
+    state.ledger_time_ms().saturating_sub(append.ledger_time_ms) >= state.parameters().time_unit_ms() / 3
 }
 
 /// Why a holder refuses a deal that the ledger would accept.
@@ -60,7 +69,7 @@ impl Capacity {
     pub fn new(state: &State, operator_id: &OperatorId, rate_limit: u64) -> Self {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
         let rate = operator.profile.sealing_rate.min(rate_limit);
-        let window_bytes = (rate / 1000).saturating_mul(get_sealing_window_ms(state.parameters()));
+        let window_bytes = (rate / 1000).saturating_mul(get_admission_window_ms(state.parameters()));
         let mut backlog_bytes = [0u64, 0];
         for volume in state.list_unsealed_volumes(operator_id) {
             let Some(replica) = volume.find_replica(operator_id).filter(|replica| replica.is_holder()) else {
@@ -68,8 +77,8 @@ impl Capacity {
             };
             let sealed_chunk_count = replica.version.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
             let count_bytes = |end_chunk: u64| end_chunk.saturating_sub(sealed_chunk_count).saturating_mul(CHUNK_BYTES);
-            // The tip's own deals are sealed before the next block. A bulk file must not exhaust the ordinary budget.
-            let overdue_append = volume.appends.iter().rfind(|append| append.height < state.height());
+            // Recent deals will be sealed in time. A bulk file must not exhaust the ordinary budget.
+            let overdue_append = volume.appends.iter().rfind(|append| is_overdue(state, append));
             let overdue_bytes = overdue_append.map_or(0, |append| count_bytes(append.prefix.chunk_count));
             backlog_bytes[0] = backlog_bytes[0].saturating_add(overdue_bytes).min(window_bytes / 2);
             backlog_bytes[1] =
@@ -101,7 +110,7 @@ struct Reservation {
     is_bulk: bool,
     cost_bytes: u64,
     transfer_count: u32,
-    acknowledged_height: Option<Height>,
+    acknowledged_tick: Option<Tick>,
 }
 
 /// Sums over reservations.
@@ -142,44 +151,48 @@ impl ReservationTable {
         let is_bulk = deal.size > capacity.bulk_threshold;
         let cost_bytes = deal.size.saturating_add(FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
         let mut reservation =
-            Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_height: None };
+            Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_tick: None };
         // The id does not cover the size, so only a deal of the same size is a retry.
         if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.size != deal.size) {
             self.check_limits(&reservation, balance, capacity)?;
         }
         if let Some(existing) = self.remove_reservation(&deal_id) {
-            let (transfer_count, acknowledged_height) =
-                (existing.transfer_count.saturating_add(1), existing.acknowledged_height);
+            let (transfer_count, acknowledged_tick) =
+                (existing.transfer_count.saturating_add(1), existing.acknowledged_tick);
             let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.size);
-            reservation = Reservation { transfer_count, acknowledged_height, ..larger };
+            reservation = Reservation { transfer_count, acknowledged_tick, ..larger };
         }
         self.update_totals(&reservation, u64::wrapping_add);
         self.reservations.insert(deal_id, reservation);
         Ok(deal_id)
     }
 
-    /// Keeps the reservation after its transfers have ended. `height` is that of the tip.
-    pub fn mark_acknowledged(&mut self, deal_id: &DealId, height: Height) {
+    /// Keeps the reservation after its transfers have ended. `tick` is that of the tip.
+    pub fn mark_acknowledged(&mut self, deal_id: &DealId, tick: Tick) {
         if let Some(reservation) = self.reservations.get_mut(deal_id) {
-            reservation.acknowledged_height = Some(height);
+            reservation.acknowledged_tick = Some(tick);
         }
+    }
+
+    /// Returns whether the deal is in transfer, or is acknowledged and not yet recorded.
+    pub fn is_reserved(&self, deal_id: &DealId) -> bool {
+        self.reservations.contains_key(deal_id)
     }
 
     /// Ends a transfer that [`Self::reserve_deal`] started.
     pub fn finish_transfer(&mut self, deal_id: &DealId) {
         let Some(reservation) = self.reservations.get_mut(deal_id) else { return };
         reservation.transfer_count = reservation.transfer_count.saturating_sub(1);
-        if reservation.transfer_count == 0 && reservation.acknowledged_height.is_none() {
+        if reservation.transfer_count == 0 && reservation.acknowledged_tick.is_none() {
             self.remove_reservation(deal_id);
         }
     }
 
-    /// Releases, at a new tip of `height`, the deals that are stale or that `is_settled` reports as recorded or invalid.
-    pub fn release_settled_deals(&mut self, height: Height, is_settled: impl Fn(&Deal) -> bool) {
+    /// Releases, at a new tip of `tick`, the deals that are stale or that `is_settled` reports as recorded or invalid.
+    pub fn release_settled_deals(&mut self, tick: Tick, is_settled: impl Fn(&Deal) -> bool) {
         let should_release = |_: &DealId, reservation: &mut Reservation| {
-            let is_stale =
-                |acknowledged_height| height.saturating_sub(acknowledged_height) >= RESERVATION_LIFETIME_BLOCKS;
-            (reservation.transfer_count == 0 && reservation.acknowledged_height.is_some_and(is_stale))
+            let is_stale = |acknowledged_tick| tick.saturating_sub(acknowledged_tick) >= RESERVATION_LIFETIME_TICKS;
+            (reservation.transfer_count == 0 && reservation.acknowledged_tick.is_some_and(is_stale))
                 || is_settled(&reservation.deal)
         };
         for (_, reservation) in self.reservations.extract_if(.., should_release).collect::<Vec<_>>() {
@@ -289,7 +302,7 @@ mod tests {
         }
         table.release_settled_deals(11, |deal| deal.sequence == 0);
         assert_eq!(table.totals.size, FILE_SIZE);
-        table.release_settled_deals(10 + RESERVATION_LIFETIME_BLOCKS, |_| false);
+        table.release_settled_deals(10 + RESERVATION_LIFETIME_TICKS, |_| false);
         assert_eq!((table.totals, table.account_totals.len()), (Totals::default(), 0));
     }
 

@@ -18,8 +18,10 @@ pub(crate) struct Context {
     pub now_ms: u64,
     /// The latest view, which may not be synced.
     pub view: Arc<ChainView>,
-    /// The monotonic time that corresponds to the timestamp of the tip. Clock skew shifts it.
-    pub tip_time_ms: u64,
+    /// The Unix time less the monotonic time, wrapping, as of the latest view.
+    pub unix_offset_ms: u64,
+    /// The bytes a second above which sealing has recently been late.
+    pub sealing_rate_limit: u64,
     pub free_disk_bytes: u64,
     pub actions: VecDeque<Action>,
     /// The earliest time that [`Self::is_due`] has found in the future since the duties last began to advance.
@@ -33,6 +35,11 @@ impl Context {
 
     pub fn parameters(&self) -> &Parameters {
         self.tip().parameters()
+    }
+
+    /// Returns the Unix time, which may jump and must not measure a duration.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.now_ms.wrapping_add(self.unix_offset_ms)
     }
 
     pub fn time_unit_ms(&self) -> u64 {

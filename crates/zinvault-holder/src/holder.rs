@@ -13,6 +13,7 @@ use zinvault_ledger::records::OperatorAction;
 
 use crate::audit::{Answers, Inventory, SpotChecks};
 use crate::context::Context;
+use crate::ingest::{Ingest, IngestState};
 use crate::outbox::Outbox;
 use crate::sealing::Sealing;
 use crate::{Action, Event, Signer};
@@ -36,6 +37,7 @@ pub struct Holder {
     /// The last synced view whose tip the duties have handled.
     handled_view: Option<Arc<ChainView>>,
     has_new_input: bool,
+    ingest: IngestState,
     sealing: Sealing,
     spot_checks: SpotChecks,
     answers: Answers,
@@ -51,8 +53,9 @@ impl Holder {
             operator_id,
             signer,
             now_ms,
+            unix_offset_ms: view.tip.state.timestamp_ms().wrapping_sub(now_ms),
             view,
-            tip_time_ms: now_ms,
+            sealing_rate_limit: u64::MAX,
             free_disk_bytes: 0,
             actions: VecDeque::new(),
             timeout_ms: now_ms,
@@ -60,6 +63,7 @@ impl Holder {
         Self {
             handled_view: None,
             has_new_input: true,
+            ingest: IngestState::default(),
             sealing: Sealing::new(&context),
             spot_checks: SpotChecks::new(secret_seed),
             answers: Answers::default(),
@@ -69,10 +73,10 @@ impl Holder {
         }
     }
 
-    /// Takes the engine's latest view. Views may be skipped. `unix_ms` only tells the age of the tip.
+    /// Takes the engine's latest view, and the Unix time that corresponds to `now_ms`. Views may be skipped.
     pub fn handle_view(&mut self, now_ms: u64, unix_ms: u64, view: Arc<ChainView>) {
         self.handle_timeout(now_ms);
-        self.context.tip_time_ms = now_ms.saturating_sub(unix_ms.saturating_sub(view.tip.state.timestamp_ms()));
+        self.context.unix_offset_ms = unix_ms.wrapping_sub(now_ms);
         self.context.view = view;
     }
 
@@ -81,6 +85,7 @@ impl Holder {
         self.handle_timeout(now_ms);
         let Self { context, sealing, outbox, .. } = self;
         match event {
+            Event::Ingest(event) => Ingest { context, state: &mut self.ingest }.handle_event(event),
             Event::VersionSealed(version) => sealing.handle_version(version),
             Event::SealingFinished { volume_id, result } => sealing.handle_task_result(context, volume_id, result),
             Event::RefreshWindowFailed { challenge } => sealing.refresh.handle_window_failure(context, challenge),
@@ -121,9 +126,10 @@ impl Holder {
         self.context.timeout_ms
     }
 
-    /// Returns the bytes a second above which sealing has recently been late.
-    pub fn get_rate_limit(&self) -> u64 {
-        self.sealing.get_rate_limit()
+    /// Returns the calls that answer the requests of clients and of entry holders. They cause no action.
+    pub fn access_ingest(&mut self, now_ms: u64) -> Ingest<'_> {
+        self.context.now_ms = self.context.now_ms.max(now_ms);
+        Ingest { context: &mut self.context, state: &mut self.ingest }
     }
 
     /// Returns the bytes that staged files and replicas may still take.
@@ -138,6 +144,7 @@ impl Holder {
 
     fn advance_duties(&mut self) {
         self.context.timeout_ms = u64::MAX;
+        self.access_ingest(self.context.now_ms).advance();
         self.sealing.advance(&mut self.context);
         if !self.context.view.is_synced() {
             return;

@@ -13,6 +13,7 @@ use zinvault_ledger::records::{AuditAnswer, KeyedSignature};
 use zinvault_seal::Hash;
 
 use crate::audit::{CheckFailure, SpotCheck};
+use crate::ingest::{IngestAction, IngestEvent};
 use crate::sealing::{SealedVersion, SealingTask, TicketOffer};
 
 /// Signs with the operator's key. The simulator substitutes one that needs no curve arithmetic and no proofs.
@@ -35,25 +36,47 @@ impl Signer for Keyring {
 /// Work for the driver, which starts the actions in order. Where an [`Event`] is named, exactly one must follow.
 #[derive(Debug, Clone)]
 pub enum Action {
+    Ingest(IngestAction),
     /// Add the batch to the engine's pool. The holder repeats what gets lost.
     SubmitBatch(VerifiedBatch),
     /// Prove an upload ticket and offer it to the engine.
     OfferTicket(TicketOffer),
     /// Keep every stored version of the volume for as long as a record signed at `tip_height` is valid.
-    RetainVersions { volume_id: VolumeId, tip_height: Height },
+    RetainVersions {
+        volume_id: VolumeId,
+        tip_height: Height,
+    },
     /// Run `task` under the challenge of `view`. Report each durable version with [`Event::VersionSealed`], and the
     /// end with [`Event::SealingFinished`]. With `is_retry`, avoid stored chunks of other forks and ask more peers.
-    StartSealing { task: SealingTask, view: Arc<ChainView>, is_retry: bool },
+    StartSealing {
+        task: SealingTask,
+        view: Arc<ChainView>,
+        is_retry: bool,
+    },
     /// Make the volume's running task commit what it has and finish.
-    CancelSealing { volume_id: VolumeId },
+    CancelSealing {
+        volume_id: VolumeId,
+    },
     /// Seal the refresh window of `view` and offer its best ticket, or report [`Event::RefreshWindowFailed`].
-    SealRefreshWindow { view: Arc<ChainView> },
+    SealRefreshWindow {
+        view: Arc<ChainView>,
+    },
     /// Seal the missed windows of the refresh of `recorded` under `salt`. Report [`Event::RefreshFinished`].
-    FinishRefresh { volume_id: VolumeId, recorded: ReplicaVersion, salt: Hash },
+    FinishRefresh {
+        volume_id: VolumeId,
+        recorded: ReplicaVersion,
+        salt: Hash,
+    },
     /// Request and verify the proofs of `check` within `timeout_ms`. Report [`Event::SpotCheckFinished`].
-    RunSpotCheck { check: SpotCheck, timeout_ms: u64 },
+    RunSpotCheck {
+        check: SpotCheck,
+        timeout_ms: u64,
+    },
     /// Read the proofs that `obligation` asks for. Report [`Event::AnswerBuilt`].
-    BuildAnswer { volume_id: VolumeId, obligation: Obligation },
+    BuildAnswer {
+        volume_id: VolumeId,
+        obligation: Obligation,
+    },
     /// Look for these versions of own replicas in the store. Report [`Event::VersionsSearched`].
     FindVersions(Vec<(VolumeId, ReplicaVersion)>),
     /// Dial all other operators. Report [`Event::OperatorsProbed`] without waiting for the dials.
@@ -63,6 +86,7 @@ pub enum Action {
 /// The result of an [`Action`], or a measurement.
 #[derive(Debug)]
 pub enum Event {
+    Ingest(IngestEvent),
     VersionSealed(SealedVersion),
     /// `result` has the bytes of ordinary uploads that the task sealed, or the cause of its failure.
     SealingFinished {

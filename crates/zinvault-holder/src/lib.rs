@@ -20,6 +20,7 @@ pub mod audit;
 pub mod batching;
 mod context;
 mod holder;
+pub mod ingest;
 mod interface;
 pub mod interim;
 mod outbox;

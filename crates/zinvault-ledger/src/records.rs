@@ -105,12 +105,17 @@ impl Acknowledgement {
         accepted: &[bool],
         unix_ms: u64,
     ) -> Self {
+        let unsigned = Self::new_unsigned(tip, operator_id, accepted, unix_ms);
+        let digest = unsigned.to_check(tip.network_id(), deals_hash).digest;
+        Self { signer: KeyedSignature::new(keyring, &digest), ..unsigned }
+    }
+
+    /// Builds what [`Self::new`] signs.
+    pub fn new_unsigned(tip: &State, operator_id: OperatorId, accepted: &[bool], unix_ms: u64) -> Self {
         let pack_byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
         let accepted_bitmap = accepted.chunks(8).map(pack_byte).collect();
         let clock_ms = (tip.protocol_version() > 1).then_some(unix_ms);
-        let unsigned = Self { operator_id, accepted_bitmap, clock_ms, signer: KeyedSignature::default() };
-        let digest = unsigned.to_check(tip.network_id(), deals_hash).digest;
-        Self { signer: KeyedSignature::new(keyring, &digest), ..unsigned }
+        Self { operator_id, accepted_bitmap, clock_ms, signer: KeyedSignature::default() }
     }
 
     /// Returns whether the holder accepts the deal at `deal_index`.

@@ -13,6 +13,7 @@ use zinvault_wire::time::get_current_time_ms;
 use crate::NodeContext;
 use crate::audit::Auditor;
 use crate::holder_handle::HolderHandle;
+use crate::ingest::Ingest;
 use crate::sealer::{Progress, Sealer};
 
 /// A sealing job waits while this many versions are unreported.
@@ -24,14 +25,21 @@ pub(crate) fn create_holder(context: &NodeContext, operator_id: OperatorId) -> A
     Arc::new(HolderHandle::new(Holder::new(0, config, context.chain.get_view())))
 }
 
-pub(crate) fn spawn(context: &Arc<NodeContext>, holder: Arc<HolderHandle>, sealer: Arc<Sealer>, auditor: Arc<Auditor>) {
+pub(crate) fn spawn(
+    context: &Arc<NodeContext>,
+    holder: Arc<HolderHandle>,
+    ingest: Arc<Ingest>,
+    sealer: Arc<Sealer>,
+    auditor: Arc<Auditor>,
+) {
     let (progress_sender, progress_receiver) = mpsc::channel(PROGRESS_QUEUE_LENGTH);
-    let driver = Driver { context: context.clone(), sealer, auditor, progress_sender, jobs: JoinSet::new() };
+    let driver = Driver { context: context.clone(), ingest, sealer, auditor, progress_sender, jobs: JoinSet::new() };
     context.spawn_service("holder", driver.run(holder, progress_receiver));
 }
 
 struct Driver {
     context: Arc<NodeContext>,
+    ingest: Arc<Ingest>,
     sealer: Arc<Sealer>,
     auditor: Arc<Auditor>,
     progress_sender: mpsc::Sender<Progress>,
@@ -73,6 +81,11 @@ impl Driver {
     fn perform_action(&mut self, action: Action) {
         let (sealer, auditor) = (self.sealer.clone(), self.auditor.clone());
         match action {
+            Action::Ingest(action) => {
+                for job in self.ingest.clone().start_action(action) {
+                    self.spawn_job(job.map(|event| event.map(Event::Ingest)));
+                }
+            }
             Action::SubmitBatch(batch) => drop(self.context.chain.queue_batch(batch)),
             Action::OfferTicket(offer) => self.spawn_job(sealer.offer_ticket(offer).map(|()| None)),
             Action::RetainVersions { volume_id, tip_height } => sealer.mark_active(volume_id, tip_height),

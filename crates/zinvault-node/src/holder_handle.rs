@@ -5,6 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use zinvault_holder::ingest::Ingest;
 use zinvault_holder::{Action, Event, Holder};
 
 /// The longest single sleep. It keeps a holder's timeout of `u64::MAX` within the range of [`Instant`].
@@ -26,6 +27,11 @@ impl HolderHandle {
     /// Calls the holder with its time, in a way that causes no action.
     pub fn query<T>(&self, query: impl FnOnce(&mut Holder, u64) -> T) -> T {
         query(&mut self.holder.lock(), self.start_time.elapsed().as_millis() as u64)
+    }
+
+    /// See [`Holder::access_ingest`].
+    pub fn call_ingest<T>(&self, call: impl FnOnce(Ingest<'_>) -> T) -> T {
+        self.query(|holder, now_ms| call(holder.access_ingest(now_ms)))
     }
 
     /// Gives `event` to the holder, and has the driver perform the resulting actions.

@@ -28,8 +28,6 @@ pub struct WorldConfig {
     pub account_count: usize,
     /// Sealed volumes that exist before the first block.
     pub full_volume_count: usize,
-    /// The uploads that one simulated deal stands for. It has their total size.
-    pub uploads_per_deal: u64,
     /// Each pair of nodes gets a fixed one-way delay from this range.
     pub link_delay_ms: RangeInclusive<u64>,
     /// Final blocks between state snapshots.
@@ -52,7 +50,6 @@ impl WorldConfig {
             node_count,
             account_count: 9 * node_count,
             full_volume_count: 0,
-            uploads_per_deal: 1,
             link_delay_ms: 0..=2_000,
             snapshot_interval: 16,
             retained_block_count: 32,

@@ -14,7 +14,7 @@ fn run_uploads_after(inject_fault: impl FnOnce(&mut Simulation)) -> Simulation {
     let mut simulation = Simulation::new(WorldConfig::new(0, 10, 10));
     simulation.run_for(120_000);
     inject_fault(&mut simulation);
-    let load = Load { phases: vec![(LOAD_DURATION_MS, 20)], mean_file_bytes: 16_000, uploads_per_deal: 1 };
+    let load = Load { phases: vec![(LOAD_DURATION_MS, 20)], mean_file_bytes: 16_000 };
     let clients = Clients::new(&mut simulation.world, &load);
     simulation.add_actor(clients);
     simulation.run_for(LOAD_DURATION_MS);

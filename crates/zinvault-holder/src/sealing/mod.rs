@@ -57,10 +57,6 @@ impl Sealing {
         }
     }
 
-    pub fn get_rate_limit(&self) -> u64 {
-        self.rate_estimator.get_rate_limit()
-    }
-
     pub fn handle_version(&mut self, version: SealedVersion) {
         self.records.handle_new_version();
         self.refresh.handle_new_version();
@@ -115,7 +111,8 @@ impl Sealing {
         self.records.start_round(context, &previous_view);
         let (sealed_bytes, duration_ms) = std::mem::take(&mut self.upload_sample);
         if let Some(operator) = context.tip().get_operator(&context.operator_id) {
-            self.rate_estimator.record_block(sealed_bytes, duration_ms, operator.profile.sealing_rate);
+            context.sealing_rate_limit =
+                self.rate_estimator.record_block(sealed_bytes, duration_ms, operator.profile.sealing_rate);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use zinvault_ledger::parameters::Parameters;
 
-use super::get_sealing_window_ms;
+use crate::admission::get_admission_window_ms;
 
 /// Tracks the rate at which a node really seals uploads, which load on its machine may push below the declared one.
 #[derive(Debug, Clone)]
@@ -16,15 +16,10 @@ impl RateEstimator {
     /// Starts without a limit.
     pub fn new(parameters: &Parameters) -> Self {
         Self {
-            window_ms: get_sealing_window_ms(parameters),
+            window_ms: get_admission_window_ms(parameters),
             min_rate: parameters.min_sealing_rate,
             rate_limit: u64::MAX,
         }
-    }
-
-    /// Returns the limit in bytes a second.
-    pub fn get_rate_limit(&self) -> u64 {
-        self.rate_limit
     }
 
     /// Records that one block's uploads of `sealed_bytes` took `duration_ms`, and returns the limit in bytes a second.

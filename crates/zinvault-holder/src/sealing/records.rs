@@ -90,7 +90,7 @@ impl SealRecords {
     pub fn start_round(&mut self, context: &Context, previous_view: &ChainView) {
         let window_ms = get_sealing_window_ms(context.parameters());
         // The cap limits the effect of clock skew.
-        let tip_age_ms = context.now_ms.saturating_sub(context.tip_time_ms).min(window_ms / 3);
+        let tip_age_ms = context.get_unix_ms().saturating_sub(context.tip().timestamp_ms()).min(window_ms / 3);
         self.partial_record_ms = context.add_delay((window_ms / 6).saturating_mul(5).saturating_sub(tip_age_ms));
         self.records.clear();
         (self.best_leaf, self.search_ms) = (None, Some(0));

@@ -1,22 +1,20 @@
 //! The requests between the holders of a volume during an upload.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use zinvault_ledger::ids::{DealId, Height, VolumeId};
-use zinvault_ledger::records::{Acknowledgement, KeyedDeal};
+use zinvault_holder::ingest::DealOffer;
+use zinvault_ledger::ids::DealId;
+use zinvault_ledger::records::Acknowledgement;
 
-/// The most deals in one [`AcknowledgeRequest`].
-pub(super) const MAX_REQUEST_DEALS: usize = 1024;
 /// The limit on every message without file bytes.
 pub(super) const MAX_CONTROL_LENGTH: usize = 4096;
 
 /// Asks a co-holder to store files and to acknowledge their deals.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct AcknowledgeRequest {
-    pub volume_id: VolumeId,
-    /// The sender's tip. A co-holder that lags behind it may not know the volume yet.
-    pub tip_height: Height,
-    pub deals: Vec<KeyedDeal>,
+    pub offer: Arc<DealOffer>,
     /// The bytes of each deal's file. Empty for a single large file, which the co-holder fetches by [`RangeRequest`].
     pub contents: Vec<Bytes>,
 }

@@ -9,7 +9,6 @@ use axum::http::HeaderMap;
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use zinvault_consensus::PauseReason;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
@@ -20,8 +19,9 @@ use zinvault_wire::{ErrorCode, UploadResponse, WireError, decode_deal_header};
 
 use super::errors::convert_content_mismatch;
 use super::range_transfer::stage_large_file;
-use super::replication::{Upload, replicate_uploads};
-use super::{Ingest, REQUEST_OVERHEAD_BYTES, batcher};
+use super::replication::Upload;
+use super::reservation::Reservation;
+use super::{Ingest, REQUEST_OVERHEAD_BYTES};
 use crate::run_blocking;
 
 /// The time allowed for a segment of the body is this plus its length over [`MIN_BODY_BYTES_PER_SECOND`].
@@ -62,7 +62,8 @@ async fn accept_upload(
 ) -> Result<VolumeId, WireError> {
     let deal = signed_deal.deal;
     // The reservation precedes the signature check, so that a refusal under overload costs no curve arithmetic.
-    let reservation = ingest.admission.reserve_deal(&deal, true)?;
+    let deal_id = ingest.holder.call_ingest(|mut holder| holder.reserve_upload(&deal))?;
+    let reservation = Reservation { holder: ingest.holder.clone(), deal_id };
     let keyed_deal = {
         let view = ingest.context.require_synced()?;
         let account_key = view.tip.state.get_account(&deal.account_id).map(|account| account.key).unwrap_or_default();
@@ -70,15 +71,12 @@ async fn accept_upload(
             let message = format!("the deal is not signed by {account_key}, the key of account {}", deal.account_id);
             return Err(WireError::new(ErrorCode::BadSignature, message));
         }
-        // Clients resend deals that are not recorded. New batches for them would only add to what delays the blocks.
-        if let Some(reason @ PauseReason::NoBlocks { .. }) = view.pause_reason {
-            return Err(WireError::new(ErrorCode::Busy, reason));
-        }
-        ingest.selector.lock().check_entry_holder(&view.tip.state, &ingest.context.network, &deal)?;
+        let is_connected = |peer: &_| ingest.context.network.is_connected(peer);
+        ingest.holder.call_ingest(|mut holder| holder.check_entry_holder(&deal, is_connected))?;
         KeyedDeal::new(signed_deal, account_key)
     };
 
-    let result_receiver = if deal.size <= MAX_SMALL_FILE_SIZE {
+    let small_file = if deal.size <= MAX_SMALL_FILE_SIZE {
         let permit_count = (deal.size as usize + REQUEST_OVERHEAD_BYTES) as u32;
         let buffer_permit = (ingest.buffer_permits.clone().try_acquire_many_owned(permit_count))
             .map_err(|_| WireError::new(ErrorCode::Busy, "the operator's upload buffer is full"))?;
@@ -88,17 +86,12 @@ async fn accept_upload(
         } else {
             run_blocking(move || VerifiedSmallFile::new(deal, content)).await
         };
-        let (upload, receiver) = Upload::new(keyed_deal, Some(file.map_err(convert_content_mismatch)?), reservation);
-        // The queue has room for every buffer permit. If it is closed, `receiver` reports that.
-        let _ = ingest.small_uploads.try_send(batcher::QueuedUpload { upload, buffer_permit });
-        receiver
+        Some((file.map_err(convert_content_mismatch)?, buffer_permit))
     } else {
         stage_large_file(ingest, deal, reader.stream_segments()).await?;
-        let (upload, receiver) = Upload::new(keyed_deal, None, reservation);
-        replicate_uploads(ingest, vec![upload]).await;
-        receiver
+        None
     };
-    result_receiver.await.unwrap_or_else(|_| Err(WireError::new(ErrorCode::Unavailable, "the node is shutting down")))
+    ingest.replicate_upload(keyed_deal, Upload { small_file, _reservation: reservation }).await
 }
 
 /// Splits a request body into segments, and checks its length against the deal's size.

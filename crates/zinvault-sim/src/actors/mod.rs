@@ -6,7 +6,7 @@ mod owners;
 mod reorgs;
 
 pub use self::clients::{Clients, Load};
-pub(crate) use self::clients::{LAST_FILER_WINDOW_MS, Transfer, build_deal};
+pub(crate) use self::clients::{LAST_FILER_WINDOW_MS, build_deal};
 pub use self::faults::{Fault, RandomFaults, has_spare_weight};
 pub use self::owners::{MembershipChange, Owners};
 pub use self::reorgs::ForcedReorgs;

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use zinvault_consensus::{ChainBlock, Message};
 use zinvault_ledger::batch::Batch;
+use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::Credits;
-use zinvault_ledger::records::DealBatch;
+use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_ledger::test_utils::derive_account_keyring;
 
 use super::Coalition;
-use crate::actors::{Transfer, build_deal};
+use crate::actors::build_deal;
 use crate::report::Property;
 use crate::simulation::Actor;
-use crate::world::{World, trust_batch};
+use crate::world::{World, make_signer, trust_batch};
 
 /// Above the `sequence` of every honest deal.
 const FIRST_SEQUENCE: u32 = 1 << 30;
@@ -61,18 +62,26 @@ impl JunkUploader {
         let sequences = self.next_sequence..self.next_sequence + self.files_per_batch + 1;
         self.next_sequence = sequences.end;
         let key = derive_account_keyring(0).public_key();
-        let deals = sequences.clone().map(|it| build_deal(world, &view.tip.state, key, JUNK_FILE_BYTES, it)).collect();
-        let mut batch = Transfer { volume_id, holders, deals }.acknowledge_deals(world)?;
-        let mut is_withheld = false;
-        for (acknowledgement, holder) in batch.acknowledgements.iter_mut().zip(holders) {
-            if !self.coalition.has_node(holder) {
-                acknowledgement.accepted_bitmap[0] &= !1;
-                world.nodes[holder].disk.files.staged_deals.remove(&sequences.start);
-                is_withheld = true;
-            }
+        if !holders.iter().all(|&it| world.can_exchange(holders[0], it) && world.nodes[it].get_synced_view().is_some())
+        {
+            return None;
         }
+        let expiry_tick = view.tip.state.tick() + view.tip.state.parameters().compute_deal_lifetime(0) / 2;
+        let deals = sequences.clone().map(|sequence| build_deal(world, &key, JUNK_FILE_BYTES, sequence));
+        let deals =
+            deals.map(|deal| KeyedDeal { deal: Deal { expiry_tick, ..deal }, signer: make_signer(key) }).collect();
+        let acknowledgements = holders.map(|holder| {
+            let has_file = |sequence: &u32| *sequence != sequences.start || self.coalition.has_node(holder);
+            let accepted: Vec<_> = sequences.clone().map(|sequence| has_file(&sequence)).collect();
+            let (now_ms, node) = (world.now_ms(), &mut world.nodes[holder]);
+            node.disk.files.staged_deals.extend(sequences.clone().filter(has_file));
+            let (operator_id, unix_ms) = (node.operator_id.unwrap_or_default(), node.read_unix_ms(now_ms));
+            let unsigned = Acknowledgement::new_unsigned(&view.tip.state, operator_id, &accepted, unix_ms);
+            Acknowledgement { signer: make_signer(node.keyring.public_key()), ..unsigned }
+        });
+        let is_withheld = !holders.iter().all(|&holder| self.coalition.has_node(holder));
         self.chargeable_sequences.extend(sequences.skip(is_withheld.into()));
-        Some(batch)
+        Some(DealBatch { volume_id, deals, acknowledgements })
     }
 
     /// Sums what the members have been paid and will be paid for their copies, and their part of the producers' pool.

@@ -31,7 +31,7 @@ fn draw_small_network(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Loa
 
     let duration_ms = options.compute_duration_ms(&config, random.random_range(20..=90));
     let phases = (0..4).map(|_| (duration_ms / 4, [0, 2, 10, 30][random.random_range(0..4)])).collect();
-    (config, Load { phases, mean_file_bytes: 16_000, uploads_per_deal: 1 })
+    (config, Load { phases, mean_file_bytes: 16_000 })
 }
 
 /// Starts a small random network under load. Returns it with the duration of the load.

@@ -120,16 +120,16 @@ fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64
     let peak_rate = PEAK_UPLOADS_PER_MINUTE * config.operator_count.min(60) as u64 / 60;
     let phases =
         phases.into_iter().map(|(duration_ms, is_peak)| (duration_ms, peak_rate * u64::from(is_peak))).collect();
-    Load { phases, mean_file_bytes: 280_000, uploads_per_deal: 8 }
+    Load { phases, mean_file_bytes: 280_000 }
 }
 
 /// Builds a load that keeps the chain from idling for `duration_ms`.
 fn build_light_load(duration_ms: u64) -> Load {
-    Load { phases: vec![(duration_ms, 20)], mean_file_bytes: 16_000, uploads_per_deal: 1 }
+    Load { phases: vec![(duration_ms, 20)], mean_file_bytes: 16_000 }
 }
 
 fn start_under_load(config: WorldConfig, load: &Load) -> Simulation {
-    let mut simulation = Simulation::new(WorldConfig { uploads_per_deal: load.uploads_per_deal, ..config });
+    let mut simulation = Simulation::new(config);
     let clients = Clients::new(&mut simulation.world, load);
     simulation.add_actor(clients);
     simulation

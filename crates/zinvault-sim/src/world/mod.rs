@@ -52,6 +52,8 @@ pub struct World {
     pub final_state: State,
     pub metrics: Metrics,
     pub backend: SimBackend,
+    /// See [`World::receive_upload`].
+    pub upload_results: BTreeMap<u64, Result<(), zinvault_wire::WireError>>,
     /// The actor to which a new timer belongs.
     pub(crate) current_actor: usize,
     genesis: Arc<Genesis>,
@@ -87,6 +89,7 @@ impl World {
             final_state: genesis_state.clone(),
             metrics: Metrics::default(),
             backend: SimBackend::default(),
+            upload_results: BTreeMap::new(),
             current_actor: 0,
             genesis: Arc::new(genesis),
             genesis_state,

@@ -21,6 +21,8 @@ pub struct Network {
     peers: Vec<Vec<NodeIndex>>,
     /// Nodes hear each other only if their sides are equal.
     sides: Vec<u8>,
+    /// The side of each running node when the overlay was last rebuilt.
+    detected_sides: Vec<Option<u8>>,
     /// Whether a higher side is still heard by a lower one.
     is_one_way: bool,
     /// The probability that one transmission is lost.
@@ -54,7 +56,17 @@ impl Network {
         }
         let (connections, mesh) = (vec![Vec::new(); node_count], vec![Vec::new(); node_count]);
         let sides = vec![0; node_count];
-        Self { delays_ms, peers, sides, is_one_way: false, loss_probability: 0.0, jitter_ms: 0, connections, mesh }
+        Self {
+            delays_ms,
+            peers,
+            sides,
+            detected_sides: vec![None; node_count],
+            is_one_way: false,
+            loss_probability: 0.0,
+            jitter_ms: 0,
+            connections,
+            mesh,
+        }
     }
 
     /// Returns the fixed one-way delay between two nodes.
@@ -65,6 +77,11 @@ impl Network {
     /// Returns whether a message from `sender` gets to `receiver`.
     pub fn is_open(&self, sender: NodeIndex, receiver: NodeIndex) -> bool {
         self.sides[sender] == self.sides[receiver] || (self.is_one_way && self.sides[sender] > self.sides[receiver])
+    }
+
+    /// Returns whether two nodes believe that they are connected. They notice a change only after some seconds.
+    pub fn is_connected(&self, first: NodeIndex, second: NodeIndex) -> bool {
+        self.detected_sides[first].is_some() && self.detected_sides[first] == self.detected_sides[second]
     }
 
     pub(super) fn set_sides(&mut self, sides: Vec<u8>, is_one_way: bool) {
@@ -84,6 +101,7 @@ impl Network {
     /// Connects the running overlay peers that hear each other, and draws a new mesh among them.
     pub(crate) fn rebuild_overlay(&mut self, is_running: &[bool], random: &mut impl Rng) {
         for index in 0..self.peers.len() {
+            self.detected_sides[index] = is_running[index].then_some(self.sides[index]);
             let is_connected = |&peer: &NodeIndex| is_running[index] && is_running[peer] && self.is_open(peer, index);
             let connections: Vec<_> = self.peers[index].iter().copied().filter(is_connected).collect();
             self.mesh[index].clear();

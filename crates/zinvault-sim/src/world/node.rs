@@ -91,6 +91,11 @@ impl Node {
         self.process.as_ref().is_some_and(|process| process.deferred_events.is_none())
     }
 
+    /// Returns whether the process exists and is frozen.
+    pub fn is_paused(&self) -> bool {
+        self.process.is_some() && !self.is_running()
+    }
+
     /// Returns the last view of a running node.
     pub fn get_view(&self) -> Option<&Arc<ChainView>> {
         self.process.as_ref().filter(|_| self.is_running())?.view.as_ref()

@@ -23,6 +23,16 @@ impl World {
         }
     }
 
+    /// Sends bytes of a request or a response between two nodes. Returns their delay, or `None` if they never arrive.
+    pub fn send_bytes(&mut self, sender: NodeIndex, receiver: NodeIndex, byte_count: u64) -> Option<u64> {
+        self.can_exchange(sender, receiver).then(|| self.network.get_delay_ms(sender, receiver) + byte_count / 125_000)
+    }
+
+    /// Returns the time that the bytes of a client's request take on the downlink of `receiver`.
+    pub fn receive_client_bytes(&mut self, _receiver: NodeIndex, byte_count: u64) -> u64 {
+        byte_count / 125_000
+    }
+
     /// Gossips `message` from `origin`. Each node that accepts it forwards it to its mesh.
     pub fn publish_message(&mut self, origin: NodeIndex, message: Message) {
         let message = match &mut self.bulk_gossip {

@@ -1,19 +1,23 @@
 //! Drives each operator's [`Holder`]. It models how long the holder's actions take, and makes no decision.
 
 mod audits;
+mod ingest;
 mod pool;
 mod sealing;
 mod tickets;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
 use zinvault_consensus::ChainView;
+use zinvault_holder::ingest::UploadId;
 use zinvault_holder::{Action, Event as HolderEvent, Holder, HolderConfig, Signer};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::{PublicKey, SigningDigest};
 use zinvault_ledger::records::KeyedSignature;
 
+use self::ingest::{OfferRequest, PendingUpload};
 use self::pool::SealingPool;
 pub(super) use self::tickets::TicketCache;
 pub(crate) use self::tickets::commit_to_ticket;
@@ -31,12 +35,14 @@ pub(super) struct HolderProcess {
     /// The time of the one timeout event that is not obsolete.
     timeout_ms: Option<u64>,
     pool: SealingPool,
+    uploads: BTreeMap<UploadId, PendingUpload>,
 }
 
 /// A scheduled step of a [`HolderProcess`].
 pub(super) enum HolderInput {
     Timeout,
     PoolStep,
+    Offer(Box<OfferRequest>),
     Event(Box<HolderEvent>),
 }
 
@@ -91,6 +97,7 @@ impl World {
                 }
             }
             HolderInput::PoolStep => self.handle_pool_step(index),
+            HolderInput::Offer(request) => self.receive_offer(index, *request),
             HolderInput::Event(event) => self.deliver_holder_event(index, *event),
         }
     }
@@ -105,7 +112,13 @@ impl World {
             let config = HolderConfig { operator_id, signer, secret_seed: self.random.random() };
             let mut holder = Holder::new(now_ms, config, view.clone());
             holder.handle_event(now_ms, HolderEvent::DiskMeasured { free_bytes: FREE_DISK_BYTES });
-            HolderProcess { id: self.random.random(), holder, timeout_ms: None, pool: SealingPool::default() }
+            HolderProcess {
+                id: self.random.random(),
+                holder,
+                timeout_ms: None,
+                pool: SealingPool::default(),
+                uploads: BTreeMap::new(),
+            }
         });
         process.holder.handle_view(now_ms, unix_ms, view.clone());
     }
@@ -125,6 +138,7 @@ impl World {
     /// Performs an action as the holder of node `index`.
     pub fn perform_holder_action(&mut self, index: NodeIndex, action: Action) {
         match action {
+            Action::Ingest(action) => self.perform_ingest_action(index, action),
             Action::SubmitBatch(batch) => {
                 self.call_engine(index, |engine, now_ms| drop(engine.submit_batch(now_ms, batch)));
             }

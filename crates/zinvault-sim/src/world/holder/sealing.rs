@@ -88,7 +88,7 @@ impl World {
             self.deliver_holder_event(index, Event::VersionSealed(template.describe_version(&version)));
             return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(0) });
         }
-        let class = WorkClass::select(state.parameters(), !is_staged, max_file_bytes / self.config.uploads_per_deal);
+        let class = WorkClass::select(state.parameters(), !is_staged, max_file_bytes);
         let source_ids = if is_staged { Vec::new() } else { list_sources(state, volume, is_retry) };
         let sources = source_ids.iter().map(|id| self.get_operator_index(id)).filter(|&peer| peer != index).collect();
         self.add_pool_job(index, template, class, first_chunk, sources);

@@ -1,0 +1,222 @@
+//! The decisions between an upload's request and a deal batch with three acknowledgements.
+//!
+//! The operator that the client contacts is the *entry holder*. It reserves sealing capacity, groups small uploads
+//! into batches, selects one of its open volumes and collects its co-holders' acknowledgements. The driver moves the
+//! bytes and verifies digests and signatures.
+
+mod replication;
+mod reservations;
+mod volume_selection;
+
+use std::sync::Arc;
+
+use zinvault_consensus::PauseReason;
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::error::DealError;
+use zinvault_ledger::ids::{DealId, Height, OperatorId, VolumeId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
+use zinvault_ledger::volume::Volume;
+use zinvault_wire::{ErrorCode, WireError};
+
+use self::replication::Replications;
+use self::reservations::{Reservations, convert_deal_error};
+pub use self::volume_selection::CoHolder;
+use self::volume_selection::VolumeSelector;
+use crate::context::Context;
+
+/// A file up to this size travels inside its request to a co-holder. A larger one is staged first and then fetched.
+pub const MAX_SMALL_FILE_SIZE: u64 = zinvault_seal::content::SEGMENT_LENGTH as u64;
+/// The most deals in one [`DealOffer`].
+pub const MAX_OFFERED_DEALS: usize = 1024;
+
+/// The driver's number for one request of a client.
+pub type UploadId = u64;
+
+/// Returns the time allowed for one round trip to a co-holder, with its signature checks and its `fdatasync`.
+pub fn get_request_timeout_ms(parameters: &Parameters) -> u64 {
+    parameters.delay_bound_ms.saturating_mul(3).saturating_add(2_000)
+}
+
+/// The deals that an entry holder asks a co-holder to store and acknowledge.
+#[derive(Debug, Clone, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct DealOffer {
+    pub volume_id: VolumeId,
+    /// The sender's tip. A co-holder that lags behind it may not know the volume yet.
+    pub tip_height: Height,
+    pub deals: Vec<KeyedDeal>,
+}
+
+/// Why a co-holder accepts none of the offered deals.
+#[derive(Debug, Clone)]
+pub struct OfferRefusal {
+    /// Whether it may accept other deals.
+    pub is_busy: bool,
+    pub reason: String,
+}
+
+impl From<WireError> for OfferRefusal {
+    fn from(error: WireError) -> Self {
+        Self { is_busy: error.code == ErrorCode::Busy, reason: error.message }
+    }
+}
+
+/// Names the request to one co-holder for one group of uploads.
+#[derive(Debug, Clone, Copy)]
+pub struct OfferId {
+    group_id: u64,
+    volume_id: VolumeId,
+    co_holder_id: OperatorId,
+}
+
+/// See [`crate::Action`]. Each upload ends in `AcceptUploads` or `RefuseUploads`.
+#[derive(Debug, Clone)]
+pub enum IngestAction {
+    /// Durably stage the small files of these uploads. Report [`IngestEvent::UploadsStaged`].
+    StageUploads {
+        group_id: u64,
+        upload_ids: Vec<UploadId>,
+    },
+    /// Send `offer` and the files of `upload_ids` to each co-holder. Report [`IngestEvent::OfferAnswered`] for each.
+    SendOffer {
+        offer: Arc<DealOffer>,
+        upload_ids: Vec<UploadId>,
+        requests: Vec<(OfferId, CoHolder)>,
+    },
+    /// Add `batch` to the engine's pool, and then answer the clients.
+    AcceptUploads {
+        batch: VerifiedBatch,
+        volume_id: VolumeId,
+        upload_ids: Vec<UploadId>,
+    },
+    RefuseUploads {
+        error: WireError,
+        upload_ids: Vec<UploadId>,
+    },
+}
+
+/// See [`crate::Event`].
+#[derive(Debug)]
+pub enum IngestEvent {
+    /// The bytes of a reserved deal have arrived and match it. A large file is already staged.
+    UploadReceived {
+        upload_id: UploadId,
+        deal: KeyedDeal,
+    },
+    UploadsStaged {
+        group_id: u64,
+        result: Result<(), WireError>,
+    },
+    /// The driver has verified the signature of an acknowledgement.
+    OfferAnswered {
+        offer_id: OfferId,
+        result: Result<Acknowledgement, OfferRefusal>,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct IngestState {
+    reservations: Reservations,
+    selector: VolumeSelector,
+    replications: Replications,
+}
+
+/// The calls of a holder that answer a request at once. See [`crate::Holder::access_ingest`].
+pub struct Ingest<'a> {
+    pub(crate) context: &'a mut Context,
+    pub(crate) state: &'a mut IngestState,
+}
+
+impl Ingest<'_> {
+    /// Checks a client's `deal` against the ledger, and reserves its price, its sealing time and its disk space.
+    pub fn reserve_upload(&mut self, deal: &Deal) -> Result<DealId, WireError> {
+        self.state.reservations.reserve_deal(self.context, deal, true)
+    }
+
+    /// Ends one reservation of `deal_id`. The capacity stays reserved if the holder has acknowledged the deal.
+    pub fn release_reservation(&mut self, deal_id: &DealId) {
+        self.state.reservations.table.finish_transfer(deal_id);
+    }
+
+    /// Checks, before the body of `deal` is read, that this operator should be its entry holder.
+    ///
+    /// `is_connected` takes a transport key. Volumes are selected by its latest answers.
+    pub fn check_entry_holder(
+        &mut self,
+        deal: &Deal,
+        is_connected: impl Fn(&PublicKey) -> bool,
+    ) -> Result<(), WireError> {
+        // Clients resend deals that are not recorded. New batches for them would only add to what delays the blocks.
+        if let Some(reason @ PauseReason::NoBlocks { .. }) = self.context.view.pause_reason {
+            return Err(WireError::new(ErrorCode::Busy, reason));
+        }
+        self.update_for_tip();
+        self.state.selector.update_connections(is_connected);
+        self.state.selector.check_entry_holder(self.context, deal)
+    }
+
+    /// Reserves the deals that this co-holder accepts from the peer `sender`. At least one result is `Some`.
+    pub fn reserve_offer(&mut self, sender: &PublicKey, offer: &DealOffer) -> Result<Vec<Option<DealId>>, WireError> {
+        reservations::require_synced(self.context)?;
+        self.update_for_tip();
+        let view = self.context.view.clone();
+        let is_sender = |id: &_| view.tip.state.get_operator(id).is_some_and(|it| it.keys.transport_key == *sender);
+        let is_shared = |volume: &&Volume| {
+            let holder_ids = volume.holder_ids();
+            holder_ids.contains(&self.context.operator_id) && holder_ids.iter().any(is_sender)
+        };
+        let volume = view.tip.state.get_volume(offer.volume_id).filter(is_shared).ok_or_else(|| {
+            let message = format!("the sender and the receiver are not both holders of volume {}", offer.volume_id);
+            // The block that opened the volume may still be on its way, so the sender must not avoid this node for it.
+            let is_behind = view.tip.block.height < offer.tip_height;
+            WireError::new(if is_behind { ErrorCode::Busy } else { ErrorCode::NoWritableVolume }, message)
+        })?;
+
+        let mut refusal = WireError::new(ErrorCode::BadRequest, "the request has no deal");
+        let mut deal_ids = Vec::new();
+        for keyed in &offer.deals {
+            deal_ids.push(self.reserve_offered_deal(volume, keyed).map_err(|error| refusal = error).ok());
+        }
+        match refusal.code {
+            _ if deal_ids.iter().any(Option::is_some) => Ok(deal_ids),
+            // Only a full disk or a closed volume says that the node will refuse the sender's other deals too.
+            ErrorCode::NoWritableVolume | ErrorCode::BadRequest => Err(refusal),
+            _ => Err(WireError { code: ErrorCode::Busy, ..refusal }),
+        }
+    }
+
+    /// Signs for those deals of `offer` that are `Some` in `deal_ids`, which must be reserved and durably staged.
+    pub fn acknowledge_offer(&mut self, offer: &DealOffer, deal_ids: &[Option<DealId>]) -> Acknowledgement {
+        let Context { view, operator_id, signer, .. } = &*self.context;
+        for deal_id in deal_ids.iter().flatten() {
+            self.state.reservations.table.mark_acknowledged(deal_id, view.tip.state.tick());
+        }
+        let accepted: Vec<bool> = deal_ids.iter().map(Option::is_some).collect();
+        let deals_hash = DealBatch::hash_deals(offer.volume_id, &offer.deals);
+        let unsigned =
+            Acknowledgement::new_unsigned(&view.tip.state, *operator_id, &accepted, self.context.get_unix_ms());
+        let digest = unsigned.to_check(view.tip.state.network_id(), &deals_hash).digest;
+        Acknowledgement { signer: signer.sign_digest(&digest), ..unsigned }
+    }
+
+    fn reserve_offered_deal(&mut self, volume: &Volume, keyed: &KeyedDeal) -> Result<DealId, WireError> {
+        let state = self.context.tip();
+        if !volume.can_append(keyed.deal.size, state.min_child_tick(), state.parameters()) {
+            return Err(convert_deal_error(DealError::VolumeClosed { volume_id: volume.id }));
+        }
+        if state.get_account(&keyed.deal.account_id).is_some_and(|account| account.key != keyed.signer.key) {
+            return Err(convert_deal_error(DealError::WrongKey { key: keyed.signer.key }));
+        }
+        let deal_id = self.state.reservations.reserve_deal(self.context, &keyed.deal, false)?;
+        self.state.selector.register_transfer(self.context, volume.id, &keyed.deal);
+        Ok(deal_id)
+    }
+
+    /// Runs only when an upload needs it, so that an idle holder does no work for a block.
+    fn update_for_tip(&mut self) {
+        self.state.reservations.update_for_tip(self.context);
+        self.state.selector.update_for_tip(self.context, &self.state.reservations.table);
+    }
+}

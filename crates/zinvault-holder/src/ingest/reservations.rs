@@ -1,0 +1,64 @@
+//! Applies the admission rules to the current tip, sealing rate and free disk space.
+
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::error::DealError;
+use zinvault_ledger::ids::DealId;
+use zinvault_seal::Hash;
+use zinvault_wire::{ErrorCode, WireError};
+
+use crate::admission::{AdmissionError, Capacity, ReservationTable};
+use crate::context::Context;
+
+/// The reservations and the capacity as of one tip, so that no deal counts both as reserved and as recorded.
+#[derive(Default)]
+pub(super) struct Reservations {
+    tip_hash: Hash,
+    capacity: Capacity,
+    pub table: ReservationTable,
+}
+
+impl Reservations {
+    pub fn update_for_tip(&mut self, context: &Context) {
+        let state = context.tip();
+        if std::mem::replace(&mut self.tip_hash, state.tip_hash()) != state.tip_hash() {
+            self.capacity = Capacity::new(state, &context.operator_id, context.sealing_rate_limit);
+            self.table.release_settled_deals(state.tick(), |deal| state.check_deal(deal).is_err());
+        }
+    }
+
+    pub fn reserve_deal(&mut self, context: &Context, deal: &Deal, is_entry_holder: bool) -> Result<DealId, WireError> {
+        require_synced(context)?;
+        self.update_for_tip(context);
+        let price = context.tip().check_deal(deal).map_err(convert_deal_error)?;
+        let balance = context.tip().get_account(&deal.account_id).map_or(0, |account| account.balance);
+        let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..self.capacity };
+        let capacity = if is_entry_holder { capacity.reduce_for_entry_holder() } else { capacity };
+        self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
+    }
+}
+
+pub(super) fn require_synced(context: &Context) -> Result<(), WireError> {
+    let build_error = |reason| WireError::new(ErrorCode::Syncing, format!("the node is not synced: {reason}"));
+    context.view.unsynced_reason.map(build_error).map_or(Ok(()), Err)
+}
+
+pub(super) fn convert_deal_error(error: DealError) -> WireError {
+    let code = match error {
+        DealError::TooLarge { .. } => ErrorCode::FileTooLarge,
+        DealError::Expired { .. } | DealError::ExpiryTooFar { .. } => ErrorCode::BadExpiry,
+        DealError::Replay => ErrorCode::AlreadyRecorded,
+        DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+        DealError::WrongKey { .. } => ErrorCode::BadSignature,
+        DealError::VolumeClosed { .. } | DealError::NotAcknowledged => ErrorCode::NoWritableVolume,
+    };
+    WireError::new(code, error)
+}
+
+fn convert_admission_error(error: AdmissionError) -> WireError {
+    let code = match error {
+        AdmissionError::PendingCharges { .. } => ErrorCode::InsufficientBalance,
+        AdmissionError::SealingBacklog { .. } | AdmissionError::AccountShare { .. } => ErrorCode::Busy,
+        AdmissionError::DiskFull { .. } => ErrorCode::NoWritableVolume,
+    };
+    WireError::new(code, error)
+}

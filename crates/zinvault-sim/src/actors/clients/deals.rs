@@ -1,0 +1,99 @@
+//! What final blocks say about the clients' deals, and how operators answer look-ups for them.
+
+use std::collections::BTreeMap;
+
+use zinvault_consensus::ChainBlock;
+use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_ledger::outcome::Outcome;
+use zinvault_upload::{DealStatus, KnownDeal, LookupResult, compute_quorum};
+
+use super::{SEQUENCES_PER_UPLOAD, UploadIndex};
+use crate::report::Property;
+use crate::world::{Node, World};
+
+/// The holders that must agree that a volume has no live deal.
+const ABSENCE_QUORUM: usize = 2;
+
+pub(super) struct FinalDeal {
+    pub volume_id: VolumeId,
+    pub end_chunk: u64,
+    pub status: DealStatus,
+    /// Once it is saved, the heights of its last seal record and of the outcome.
+    pub saved_heights: Option<(Height, Height)>,
+}
+
+impl FinalDeal {
+    pub fn list_holders<'a>(&self, world: &'a World) -> impl Iterator<Item = &'a Node> + use<'a> {
+        let holder_ids = world.final_state.get_volume(self.volume_id).into_iter().flat_map(|it| it.holder_ids());
+        holder_ids.map(|holder_id| &world.nodes[world.get_operator_index(&holder_id)])
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FinalDeals {
+    /// By sequence.
+    deals: BTreeMap<u32, FinalDeal>,
+    /// The sequences of each volume's pending deals.
+    pending_sequences: BTreeMap<VolumeId, Vec<u32>>,
+}
+
+impl FinalDeals {
+    pub fn list_deals(&self, index: UploadIndex) -> impl Iterator<Item = (&u32, &FinalDeal)> {
+        self.deals.range(index * SEQUENCES_PER_UPLOAD..(index + 1) * SEQUENCES_PER_UPLOAD)
+    }
+
+    /// Records the deals of `block` whose sequence is below `end_sequence`, and their outcomes.
+    pub fn apply_block(&mut self, world: &mut World, block: &ChainBlock, end_sequence: u32) {
+        for appended in &block.applied.appended {
+            for entry in appended.entries.iter().filter(|entry| entry.sequence < end_sequence) {
+                let earlier_deals = self.list_deals(entry.sequence / SEQUENCES_PER_UPLOAD);
+                if earlier_deals.map(|(_, deal)| deal.status).any(|status| status != DealStatus::Ended) {
+                    world.report_violation(Property::Credits, format!("deal {} is charged twice", entry.sequence));
+                }
+                let (volume_id, end_chunk) = (appended.volume_id, entry.end_chunk());
+                let deal = FinalDeal { volume_id, end_chunk, status: DealStatus::Pending, saved_heights: None };
+                self.deals.insert(entry.sequence, deal);
+                self.pending_sequences.entry(volume_id).or_default().push(entry.sequence);
+            }
+        }
+        for outcome in &block.applied.outcomes {
+            let Some(sequences) = outcome.volume_id().and_then(|id| self.pending_sequences.get_mut(&id)) else {
+                continue;
+            };
+            sequences.retain(|sequence| {
+                let Some(deal) = self.deals.get_mut(sequence) else { return false };
+                match outcome {
+                    Outcome::Saved(saved) if deal.end_chunk <= saved.saved_chunk_count => {
+                        deal.status = DealStatus::Saved;
+                        deal.saved_heights = Some((saved.seal_height(), block.header().height));
+                    }
+                    Outcome::DealsVoided { prefix, .. } | Outcome::DealsReleased { prefix, .. }
+                        if deal.end_chunk > prefix.chunk_count =>
+                    {
+                        deal.status = DealStatus::Ended;
+                    }
+                    _ => {}
+                }
+                deal.status == DealStatus::Pending
+            });
+        }
+    }
+
+    /// Answers a look-up with what the synced operators know.
+    pub fn look_up(&self, world: &World, index: UploadIndex) -> LookupResult {
+        let is_synced = |node: &&Node| node.get_synced_view().is_some();
+        let quorum = compute_quorum(world.config.operator_count);
+        let index_count = world.nodes[..world.config.list_joiners().end].iter().filter(is_synced).take(quorum).count();
+        let index_error = (index_count < quorum).then(|| "too few indexes answer".to_owned());
+        let mut result = LookupResult { index_error, ..LookupResult::default() };
+        for (&sequence, deal) in self.list_deals(index) {
+            let holder_quorum = if deal.status == DealStatus::Ended { ABSENCE_QUORUM } else { 1 };
+            if deal.list_holders(world).filter(is_synced).count() >= holder_quorum {
+                result.deals.push(KnownDeal { sequence, status: deal.status, expires_at_ms: 0 });
+            } else if world.final_state.get_volume(deal.volume_id).is_some() {
+                result.holder_error = Some("too few holders answer".to_owned());
+            }
+        }
+        result
+    }
+}

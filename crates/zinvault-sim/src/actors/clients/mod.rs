@@ -1,0 +1,299 @@
+//! Drives one [`Upload`] for each arrival, and measures the time to its receipt. It models only the clients' requests.
+
+mod deals;
+mod follower;
+mod load;
+mod transfers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use zinvault_consensus::{ChainBlock, ChainView};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::{AccountId, DealId, Height};
+use zinvault_upload::{Context, NodeHealth, SendPass, Step, Upload, compute_quorum};
+
+use self::deals::FinalDeals;
+use self::follower::Follower;
+use self::load::Arrival;
+pub(crate) use self::load::LAST_FILER_WINDOW_MS;
+pub use self::load::Load;
+use self::transfers::{Transfer, TransferStage};
+use crate::report::Property;
+use crate::simulation::Actor;
+use crate::world::{NodeIndex, World};
+
+/// Files of one size are equal, so each upload has a range of sequence numbers to itself.
+const SEQUENCES_PER_UPLOAD: u32 = 64;
+const FOLLOWER_PERIOD_MS: u64 = 1_000;
+const FOLLOWER_TOKEN: u64 = 0;
+const ARRIVAL_TOKEN: u64 = 1;
+
+/// An index into `Clients::arrivals`.
+type UploadIndex = u32;
+
+enum Phase {
+    /// A request other than a transfer is under way, or the upload is backing off.
+    Querying,
+    Sending(Box<SendPass>),
+    Waiting {
+        is_recorded: bool,
+    },
+    /// The receipt can be proved once the client's tip and last final block have reached these heights.
+    Confirming {
+        tip_height: Height,
+        finalized_height: Height,
+    },
+}
+
+struct ActiveUpload {
+    machine: Upload,
+    deal_id: DealId,
+    phase: Phase,
+    /// Tasks with a lower token belong to an earlier phase.
+    first_token: u64,
+}
+
+/// What happens to an upload when a timer fires.
+enum Task {
+    Step(Step),
+    FinishLookup,
+    FinishHolderQuery,
+    WaitTimeout,
+    PassTimeout,
+    Transfer(Transfer, TransferStage),
+    FinishReceipt,
+}
+
+/// Offers a [`Load`] through one client, which reaches every running operator.
+pub struct Clients {
+    arrivals: Vec<Arrival>,
+    arrived_count: usize,
+    uploads: BTreeMap<UploadIndex, ActiveUpload>,
+    /// By timer token.
+    tasks: BTreeMap<u64, (UploadIndex, Task)>,
+    next_token: u64,
+    context: Context,
+    /// By node index.
+    health: Vec<NodeHealth>,
+    follower: Follower,
+    final_deals: FinalDeals,
+}
+
+fn draw_client_delay_ms(world: &mut World) -> u64 {
+    world.random.random_range(world.config.link_delay_ms.clone())
+}
+
+/// Builds the deal for the file of `size` zeros, without an expiry.
+pub(crate) fn build_deal(world: &mut World, account_key: &PublicKey, size: u64, sequence: u32) -> Deal {
+    let (digest, account_id) = (world.content.get_file_digest(size), AccountId::from_first_key(account_key));
+    Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_tick: 0 }
+}
+
+impl Clients {
+    /// Draws all arrivals of `load`, which starts now.
+    pub fn new(world: &mut World, load: &Load) -> Self {
+        let arrivals = load.draw_arrivals(world);
+        world.metrics.pending_upload_count += arrivals.len();
+        Self {
+            arrivals,
+            arrived_count: 0,
+            uploads: BTreeMap::new(),
+            tasks: BTreeMap::new(),
+            next_token: 0,
+            context: Context::new(world.config.parameters.clone(), world.random.random()),
+            health: vec![NodeHealth::default(); world.config.list_joiners().end],
+            follower: Follower::default(),
+            final_deals: FinalDeals::default(),
+        }
+    }
+
+    fn register_task(&mut self, index: UploadIndex, build_task: impl FnOnce(u64) -> Task) -> u64 {
+        self.tasks.insert(self.next_token, (index, build_task(self.next_token)));
+        self.next_token += 1;
+        self.next_token - 1
+    }
+
+    fn schedule_task(&mut self, world: &mut World, delay_ms: u64, index: UploadIndex, task: Task) {
+        world.set_timer(delay_ms, self.register_task(index, |_| task));
+    }
+
+    fn enter_phase(&mut self, index: UploadIndex, phase: Phase) -> &mut ActiveUpload {
+        let upload = self.uploads.get_mut(&index).expect("only unfinished uploads take steps");
+        (upload.phase, upload.first_token) = (phase, self.next_token);
+        upload
+    }
+
+    fn start_due_uploads(&mut self, world: &mut World) {
+        while let Some(&Arrival { time_ms, account_key, size, .. }) = self.arrivals.get(self.arrived_count) {
+            if time_ms > world.now_ms() {
+                return world.set_timer(time_ms - world.now_ms(), ARRIVAL_TOKEN);
+            }
+            let index = self.arrived_count as UploadIndex;
+            self.arrived_count += 1;
+            let deal = build_deal(world, &account_key, size, index * SEQUENCES_PER_UPLOAD);
+            let (machine, deal_id) = (Upload::new(deal, false), deal.compute_id());
+            self.uploads.insert(index, ActiveUpload { machine, deal_id, phase: Phase::Querying, first_token: 0 });
+            self.perform_step(world, index, Step::LookUp);
+        }
+    }
+
+    fn perform_step(&mut self, world: &mut World, index: UploadIndex, step: Step) {
+        self.enter_phase(index, Phase::Querying);
+        let upload = self.uploads.get_mut(&index).expect("it has entered a phase");
+        match step {
+            Step::LookUp => {
+                upload.machine.start_lookup(&self.context);
+                let delays_ms = (0..compute_quorum(world.config.operator_count)).map(|_| draw_client_delay_ms(world));
+                let round_trip_ms = 2 * delays_ms.max().unwrap_or(0);
+                self.schedule_task(world, round_trip_ms, index, Task::FinishLookup);
+            }
+            Step::Send { deal_id } => {
+                upload.deal_id = deal_id;
+                self.start_pass(world, index);
+            }
+            Step::Wait { deal_index } => {
+                upload.phase = Phase::Waiting { is_recorded: deal_index.is_some() };
+                self.perform_task(world, index, Task::WaitTimeout);
+            }
+            Step::Verify { .. } => {
+                let saved_heights = self.final_deals.list_deals(index).find_map(|(_, deal)| deal.saved_heights);
+                let (seal_height, finalized_height) = saved_heights.expect("only a saved deal is verified");
+                let tip_height = seal_height + world.config.parameters.confirmation_depth;
+                upload.phase = Phase::Confirming { tip_height, finalized_height };
+                self.follow_chain(world, index);
+            }
+            Step::BackOff { delay_ms, .. } => self.schedule_task(world, delay_ms, index, Task::Step(Step::LookUp)),
+            Step::Fail(error) => {
+                world.report_violation(Property::Progress, format!("the funded upload {index} failed: {error}"));
+                self.remove_upload(world, index);
+            }
+        }
+    }
+
+    fn perform_task(&mut self, world: &mut World, index: UploadIndex, task: Task) {
+        let machine = &mut self.uploads.get_mut(&index).expect("only unfinished uploads have tasks").machine;
+        let step = match task {
+            Task::Step(step) => step,
+            Task::FinishLookup => machine.handle_lookup(&mut self.context, self.final_deals.look_up(world, index)),
+            Task::FinishHolderQuery => {
+                machine.handle_saved_deals(&self.context, &self.final_deals.look_up(world, index).deals)
+            }
+            Task::WaitTimeout => match machine.handle_timeout(&self.context) {
+                Step::Wait { .. } => {
+                    let delay_ms = machine.poll_timeout() - world.now_ms();
+                    return self.schedule_task(world, delay_ms, index, Task::WaitTimeout);
+                }
+                step => step,
+            },
+            Task::PassTimeout => return self.advance_pass(world, index),
+            Task::Transfer(transfer, stage) => return self.advance_transfer(world, index, transfer, stage),
+            Task::FinishReceipt => {
+                let Arrival { time_ms, is_last_filer, .. } = self.arrivals[index as usize];
+                let latency_ms = world.now_ms() - time_ms;
+                world.metrics.receipt_latencies_ms.push(latency_ms);
+                world.metrics.last_filer_latencies_ms.extend(is_last_filer.then_some(latency_ms));
+                return self.remove_upload(world, index);
+            }
+        };
+        self.perform_step(world, index, step);
+    }
+
+    fn remove_upload(&mut self, world: &mut World, index: UploadIndex) {
+        self.uploads.remove(&index);
+        world.metrics.pending_upload_count -= 1;
+    }
+
+    /// Tells an upload that waits for blocks what the followed view has for it.
+    fn follow_chain(&mut self, world: &mut World, index: UploadIndex) {
+        let (Some(upload), Some(view)) = (self.uploads.get_mut(&index), &self.follower.view) else { return };
+        let chain = self.context.chain;
+        match &mut upload.phase {
+            Phase::Waiting { is_recorded } => {
+                let is_on_chain = view.tip.state.has_recent_deal(&upload.deal_id);
+                if std::mem::replace(is_recorded, is_on_chain) != is_on_chain {
+                    upload.machine.handle_recording(&self.context, is_on_chain);
+                }
+                let saved_heights = self.final_deals.list_deals(index).find_map(|(_, deal)| deal.saved_heights);
+                if saved_heights.is_some_and(|(_, outcome_height)| outcome_height <= chain.finalized_height) {
+                    self.request_after_block(world, index, Task::FinishHolderQuery);
+                }
+            }
+            &mut Phase::Confirming { tip_height, finalized_height }
+                if tip_height <= chain.tip_height && finalized_height <= chain.finalized_height =>
+            {
+                self.request_after_block(world, index, Task::FinishReceipt);
+            }
+            _ => {}
+        }
+    }
+
+    /// Performs `task` after a node has announced its block, and the client has made one request.
+    fn request_after_block(&mut self, world: &mut World, index: UploadIndex, task: Task) {
+        self.enter_phase(index, Phase::Querying);
+        let announcement_ms = (self.follower.update_ms + draw_client_delay_ms(world)).saturating_sub(world.now_ms());
+        let delay_ms = announcement_ms + 2 * draw_client_delay_ms(world);
+        self.schedule_task(world, delay_ms, index, task);
+    }
+
+    fn update_view(&mut self, world: &mut World) {
+        self.context.now_ms = world.now_ms();
+        if self.follower.update_view(world) {
+            self.context.chain = self.follower.get_position();
+            Vec::from_iter(self.uploads.keys().copied()).into_iter().for_each(|index| self.follow_chain(world, index));
+        }
+    }
+
+    /// Gives up on the uploads whose three holders were destroyed after a seal record and before the receipt.
+    fn abandon_stranded_uploads(&mut self, world: &mut World) {
+        let is_stranded = |&index: &UploadIndex| {
+            self.final_deals.list_deals(index).any(|(_, deal)| {
+                let Some(volume) = world.final_state.get_volume(deal.volume_id) else { return false };
+                // Version 2 releases every deal that is not saved.
+                let is_kept = deal.saved_heights.is_some() || world.final_state.protocol_version() == 1;
+                let is_sealed = volume.holders().iter().any(|it| it.version.sealed_chunk_count >= deal.end_chunk);
+                is_kept && is_sealed && deal.list_holders(world).all(|node| node.is_destroyed)
+            })
+        };
+        for index in Vec::from_iter(self.uploads.keys().copied().filter(is_stranded)) {
+            self.remove_upload(world, index);
+            *world.metrics.extra_figures.entry("stranded_deals").or_default() += 1.0;
+        }
+    }
+}
+
+impl Actor for Clients {
+    fn handle_timer(&mut self, world: &mut World, token: u64) {
+        self.context.now_ms = world.now_ms();
+        if self.next_token == 0 || token == ARRIVAL_TOKEN {
+            self.next_token = self.next_token.max(ARRIVAL_TOKEN + 1);
+            self.start_due_uploads(world);
+        }
+        if token == FOLLOWER_TOKEN {
+            world.set_timer(FOLLOWER_PERIOD_MS, token);
+            self.follower.replace_nodes(world);
+            self.update_view(world);
+        }
+        if let Some((index, task)) = self.tasks.remove(&token)
+            && self.uploads.get(&index).is_some_and(|upload| upload.first_token <= token)
+        {
+            self.perform_task(world, index, task);
+        }
+        world.upload_results.remove(&token);
+    }
+
+    fn handle_view(&mut self, world: &mut World, index: NodeIndex, _: Option<&ChainView>, _: &ChainView) {
+        if self.follower.is_following(index) {
+            self.update_view(world);
+        }
+    }
+
+    fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        self.final_deals.apply_block(world, block, self.arrivals.len() as u32 * SEQUENCES_PER_UPLOAD);
+        if world.nodes.iter().any(|node| node.is_destroyed) {
+            self.abandon_stranded_uploads(world);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The requests of an upload: from the client to its entry holder, and from there to the co-holders.
+
+use std::sync::Arc;
+
+use zinvault_holder::Event;
+use zinvault_holder::ingest::{
+    DealOffer, IngestAction, IngestEvent, MAX_SMALL_FILE_SIZE, OfferId, OfferRefusal, UploadId, get_request_timeout_ms,
+};
+use zinvault_ledger::ids::DealId;
+use zinvault_ledger::records::KeyedDeal;
+use zinvault_wire::{ErrorCode, WireError};
+
+use super::HolderInput;
+use crate::world::events::{ActorTimer, Event as WorldEvent};
+use crate::world::{NodeIndex, World};
+
+/// The time that the `fdatasync` of staged files takes.
+const STAGING_DURATION_MS: u64 = 3;
+/// The length of a deal in an offer, and of an acknowledgement.
+const RECORD_BYTES: u64 = 212;
+
+/// A client's request that the entry holder has not answered.
+pub(super) struct PendingUpload {
+    deal_id: DealId,
+    sequence: u32,
+    actor: usize,
+}
+
+/// An offer on its way to a co-holder.
+pub(in crate::world) struct OfferRequest {
+    sender: NodeIndex,
+    sender_process_id: u64,
+    offer_id: OfferId,
+    offer: Arc<DealOffer>,
+}
+
+impl World {
+    /// Gives a client's request with all its bytes to node `index`. `token` must be new for each request.
+    ///
+    /// Unless the node refuses it at once or stops, the current actor later gets a timer with `token`, and finds the
+    /// answer in [`World::upload_results`].
+    pub fn receive_upload(&mut self, index: NodeIndex, deal: KeyedDeal, token: UploadId) -> Result<(), WireError> {
+        let (now_ms, actor) = (self.now_ms(), self.current_actor);
+        let process = self.nodes[index].process.as_mut().and_then(|process| process.holder.take());
+        let mut process = process.ok_or_else(|| WireError::new(ErrorCode::Syncing, "the node is starting"))?;
+        let mut ingest = process.holder.access_ingest(now_ms);
+        let result = ingest.reserve_upload(&deal.deal).and_then(|deal_id| {
+            let result = ingest
+                .check_entry_holder(&deal.deal, |peer| self.network.is_connected(index, self.get_peer_index(peer)));
+            result.map(|()| deal_id).inspect_err(|_| ingest.release_reservation(&deal_id))
+        });
+        if let Ok(deal_id) = result {
+            process.uploads.insert(token, PendingUpload { deal_id, sequence: deal.deal.sequence, actor });
+            process.holder.handle_event(now_ms, Event::Ingest(IngestEvent::UploadReceived { upload_id: token, deal }));
+        }
+        self.nodes[index].process.as_mut().expect("the holder was taken from it").holder = Some(process);
+        self.mark_active(index);
+        result.map(drop)
+    }
+
+    pub(super) fn perform_ingest_action(&mut self, index: NodeIndex, action: IngestAction) {
+        let Some(process) = self.get_holder_process(index) else { return };
+        match action {
+            IngestAction::StageUploads { group_id, .. } => {
+                let event = Event::Ingest(IngestEvent::UploadsStaged { group_id, result: Ok(()) });
+                self.schedule_holder_event(index, STAGING_DURATION_MS, event);
+            }
+            IngestAction::SendOffer { offer, requests, .. } => {
+                let sender_process_id = process.id;
+                for (offer_id, co_holder) in requests {
+                    let request = OfferRequest { sender: index, sender_process_id, offer_id, offer: offer.clone() };
+                    self.send_offer(self.get_operator_index(&co_holder.id), request);
+                }
+            }
+            IngestAction::AcceptUploads { batch, upload_ids, .. } => {
+                let sequences: Vec<_> =
+                    upload_ids.iter().map(|upload_id| process.uploads[upload_id].sequence).collect();
+                self.nodes[index].disk.files.staged_deals.extend(sequences);
+                let result = self.call_engine(index, |engine, now_ms| engine.submit_batch(now_ms, batch));
+                let result = result.unwrap_or(Ok(())).map_err(|error| WireError::new(ErrorCode::Unavailable, error));
+                self.answer_uploads(index, &upload_ids, &result);
+            }
+            IngestAction::RefuseUploads { error, upload_ids } => self.answer_uploads(index, &upload_ids, &Err(error)),
+        }
+    }
+
+    fn answer_uploads(&mut self, index: NodeIndex, upload_ids: &[UploadId], result: &Result<(), WireError>) {
+        for &token in upload_ids {
+            let Some(upload) = self.get_holder_process(index).and_then(|it| it.uploads.remove(&token)) else {
+                continue;
+            };
+            self.call_holder(index, |holder, now_ms| holder.access_ingest(now_ms).release_reservation(&upload.deal_id));
+            self.upload_results.insert(token, result.clone());
+            self.events.schedule(0, WorldEvent::Actor(ActorTimer { actor: upload.actor, token }));
+        }
+    }
+
+    /// The sender always gets a timeout, which its holder ignores after an answer.
+    fn send_offer(&mut self, receiver: NodeIndex, request: OfferRequest) {
+        let OfferRequest { sender, offer_id, .. } = request;
+        let byte_count = request.offer.deals.iter().map(|keyed| keyed.deal.size + RECORD_BYTES).sum();
+        let mut timeout_ms = get_request_timeout_ms(&self.config.parameters);
+        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, byte_count) {
+            // The receiver fetches a large file, which takes another round trip and times out only without progress.
+            if request.offer.deals[0].deal.size > MAX_SMALL_FILE_SIZE {
+                delay_ms += 2 * self.network.get_delay_ms(sender, receiver);
+                timeout_ms += delay_ms;
+            }
+            self.schedule_holder_input(receiver, delay_ms, HolderInput::Offer(Box::new(request)));
+        }
+        let result = Err(OfferRefusal { is_busy: false, reason: "the request timed out".to_owned() });
+        self.schedule_holder_event(sender, timeout_ms, Event::Ingest(IngestEvent::OfferAnswered { offer_id, result }));
+    }
+
+    pub(super) fn receive_offer(&mut self, index: NodeIndex, request: OfferRequest) {
+        let OfferRequest { sender, sender_process_id, offer_id, offer } = request;
+        let sender_key = self.nodes[sender].peer_id;
+        let result = self.call_holder(index, |holder, now_ms| {
+            let mut ingest = holder.access_ingest(now_ms);
+            let deal_ids = ingest.reserve_offer(&sender_key, &offer)?;
+            let acknowledgement = ingest.acknowledge_offer(&offer, &deal_ids);
+            deal_ids.iter().flatten().for_each(|deal_id| ingest.release_reservation(deal_id));
+            Ok(acknowledgement)
+        });
+        let Some(result) = result else { return };
+        if let Ok(acknowledgement) = &result {
+            let accepted = offer.deals.iter().enumerate().filter(|(index, _)| acknowledgement.is_accepted(*index));
+            self.nodes[index].disk.files.staged_deals.extend(accepted.map(|(_, keyed)| keyed.deal.sequence));
+        }
+        if let Some(delay_ms) = self.send_bytes(index, sender, RECORD_BYTES) {
+            let input = HolderInput::Event(Box::new(Event::Ingest(IngestEvent::OfferAnswered { offer_id, result })));
+            let answer = WorldEvent::Holder { index: sender, process_id: sender_process_id, input };
+            self.events.schedule(STAGING_DURATION_MS + delay_ms, answer);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What all uploads of one client share.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use zinvault_ledger::ids::{Height, Tick};
+use zinvault_ledger::parameters::Parameters;
+
+use crate::LatencyEstimate;
+
+/// How far the answer to a look-up may lag behind the client's last final block.
+pub const MAX_LAG_BLOCKS: u64 = 3;
+const MAX_QUORUM: usize = 5;
+
+/// Computes how many of `operator_count` operators must agree on a statement that has no proof.
+///
+/// In a small network this exceeds a third of the operators, which is the most that can be cut off while the others
+/// finalize blocks.
+pub fn compute_quorum(operator_count: usize) -> usize {
+    (operator_count / 3).saturating_add(1).clamp(2, MAX_QUORUM).min(operator_count.max(1))
+}
+
+/// How far the chain has come, as the client knows it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ChainPosition {
+    pub tip_height: Height,
+    pub finalized_height: Height,
+    pub finalized_tick: Tick,
+}
+
+/// The driver sets `now_ms` and `chain` before each input.
+#[derive(Debug)]
+pub struct Context {
+    /// The time of a monotonic clock with any origin.
+    pub now_ms: u64,
+    pub chain: ChainPosition,
+    pub(crate) parameters: Parameters,
+    pub(crate) rng: ChaCha8Rng,
+    /// The time from sending a small file to its acknowledgement.
+    pub(crate) small_file_latency: LatencyEstimate,
+}
+
+impl Context {
+    /// `seed` selects operators and back-off delays.
+    pub fn new(parameters: Parameters, seed: u64) -> Self {
+        let (chain, small_file_latency) = Default::default();
+        Self { now_ms: 0, chain, parameters, rng: ChaCha8Rng::seed_from_u64(seed), small_file_latency }
+    }
+
+    pub(crate) fn time_unit_ms(&self) -> u64 {
+        self.parameters.time_unit_ms()
+    }
+
+    pub(crate) fn add_delay(&self, delay_ms: u64) -> u64 {
+        self.now_ms.saturating_add(delay_ms.max(1))
+    }
+}

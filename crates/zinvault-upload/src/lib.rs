@@ -1,0 +1,26 @@
+//! A Zinvault client's decisions for one upload, without I/O. The client library and the simulator both drive it.
+//!
+//! An [`Upload`] answers each input with the next [`Step`]. During [`Step::Send`], a [`SendPass`] decides which
+//! operators get the bytes. All uploads of one client share a [`Context`].
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::arithmetic_side_effects,
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
+mod context;
+mod health;
+mod pass;
+mod upload;
+
+pub use self::context::{ChainPosition, Context, MAX_LAG_BLOCKS, compute_quorum};
+pub use self::health::{LatencyEstimate, NodeHealth};
+pub use self::pass::{Candidate, MAX_SMALL_FILE_SIZE, PassAction, SendPass, TransferError, TransferFailure};
+pub use self::upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
