@@ -139,7 +139,8 @@ measure_resume() {
     measure_command "put, with nothing left to do" put tree
     paid=$((initial_balance - $(get_balance)))
     echo "quoted $price credits, paid $paid"
-    ((paid == price))
+    # Above 50,000 files, the sizes of the catalog's commits depend on timing.
+    ((number > 50000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
 }

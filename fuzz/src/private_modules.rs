@@ -12,7 +12,7 @@ use zinvault_ledger::codec;
 use crate::fixture::CONTENT;
 use crate::targets::Case;
 
-#[path = "../../crates/zinvault-client/src/archive/manifest.rs"]
+#[path = "../../crates/zinvault-client/src/catalog/manifest.rs"]
 mod manifest;
 #[path = "../../crates/zinvault-gateway/src/http/range.rs"]
 mod range;
@@ -37,15 +37,13 @@ fn write_temporary_file(content: &[u8]) -> tempfile::NamedTempFile {
 }
 
 fn build_manifest(digest: FileDigest) -> Vec<u8> {
-    let [root_name, path] = ["...", "a/.b/c./..d"].map(|path| manifest::ArchivePath::new(path.into()).unwrap());
-    let mut builder = manifest::ManifestBuilder::new(vec![root_name]).unwrap();
-    builder.add_entry(&manifest::ManifestEntry { path, digest }).unwrap();
-    std::fs::read(builder.write_file(None).unwrap().0).unwrap()
+    let path = manifest::ArchivePath::new("a/.b/c./..d".into()).unwrap();
+    manifest::encode_manifest(None, &[manifest::ManifestEntry { path, digest }]).unwrap()
 }
 
 /// No path in a manifest leaves the output directory.
 fn check_manifest(input: &[u8]) -> bool {
-    let Ok(reader) = manifest::ManifestReader::new(write_temporary_file(input).into_file()) else { return false };
+    let Ok(reader) = manifest::ManifestReader::new(input.to_vec().into()) else { return false };
     let root_names = reader.header.root_names.clone();
     for path in reader.map_while(Result::ok).map(|entry| entry.path).chain(root_names) {
         assert!(path.as_path().components().all(|component| matches!(component, Component::Normal(_))), "{path:?}");

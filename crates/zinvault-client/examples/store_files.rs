@@ -30,5 +30,5 @@ async fn main() -> Result<(), Box<dyn Error>> {
         assert_eq!(client.open_file(receipt.entry().file_id).await?.read_to_vec().await?, bytes);
     }
     println!("receipts after {upload_time:.2?}, sequential reads in {:.2?}", start_time.elapsed() - upload_time);
-    Ok(())
+    Ok(client.publish_catalogs().await?)
 }

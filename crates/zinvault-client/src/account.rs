@@ -141,19 +141,4 @@ impl Client {
         let height = self.light_client.get_finalized_height() + MAX_STATE_LAG_BLOCKS;
         self.light_client.wait_for_status(|status| ChainPosition::from(status).finalized_height >= height).await;
     }
-
-    /// Makes `manifest_id` the account's newest manifest. Returns `false` if `previous_id` no longer is the newest.
-    pub(crate) async fn replace_manifest_id(
-        &self,
-        account: &AccountKey,
-        previous_id: Option<FileId>,
-        manifest_id: FileId,
-    ) -> Result<bool, ClientError> {
-        let mut status = self.get_account(account.id).await?;
-        while status.manifest_id == previous_id {
-            let action = AccountAction::SetManifest { manifest: manifest_id };
-            status = self.submit_account_action(account, status.nonce, action).await?;
-        }
-        Ok(status.manifest_id == Some(manifest_id))
-    }
 }

@@ -68,14 +68,14 @@ impl FileAudit {
 }
 
 impl Client {
-    /// Has each holder of the deal of [`Client::get_receipt`] prove `sample_count` random chunks, or all of them.
+    /// Has each holder of the deal of [`Client::get_latest_receipt`] prove `sample_count` random chunks, or all of them.
     pub async fn audit_file(
         &self,
         file_id: FileId,
         account_id: Option<AccountId>,
         sample_count: u64,
     ) -> Result<FileAudit, ClientError> {
-        let receipt = self.get_receipt(file_id, account_id).await?;
+        let receipt = self.get_latest_receipt(file_id, account_id).await?;
         let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
         let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
         let (chunk_count, sample_count) = (entry.chunk_count(), sample_count.clamp(1, entry.chunk_count()));

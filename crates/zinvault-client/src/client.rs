@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::catalog::Catalogs;
 use crate::chain::{LightClient, ProofCache, StateReader};
 use crate::config::ClientConfig;
 use crate::lookup::Lookup;
@@ -26,6 +27,7 @@ pub struct Client {
     pub(crate) sender: Sender,
     pub(crate) tracker: Arc<Tracker>,
     pub(crate) segment_delay: HedgeDelay,
+    pub(crate) catalogs: Catalogs,
     next_warning_time: Mutex<Instant>,
     /// Dropping the client aborts them.
     _tasks: JoinSet<()>,
@@ -40,11 +42,12 @@ impl Client {
         node_urls: &[String],
         data_directory: Option<PathBuf>,
     ) -> Result<Arc<Self>, SetupError> {
-        let light_client = Arc::new(LightClient::new(network, node_urls, data_directory)?);
+        let light_client = Arc::new(LightClient::new(network, node_urls, data_directory.clone())?);
         let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone())), JoinSet::new());
         light_client.spawn_tasks(&mut tasks);
         tasks.spawn(tracker.clone().follow_events());
-        Ok(Arc::new(Self {
+        Ok(Arc::new_cyclic(|client| Self {
+            catalogs: Catalogs::new(client.clone(), data_directory),
             state: StateReader::spawn(&light_client),
             proofs: ProofCache::new(light_client.clone()),
             lookup: Lookup::spawn(&light_client),

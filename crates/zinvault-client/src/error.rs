@@ -22,6 +22,9 @@ pub enum ClientError {
     /// The bytes to upload could not be read. Nothing was charged.
     #[error("cannot read the content to upload: {0}")]
     Content(String),
+    /// The account's catalog could not be read or written.
+    #[error("{0}")]
+    Catalog(String),
 }
 
 impl From<ClientError> for WireError {
@@ -29,7 +32,9 @@ impl From<ClientError> for WireError {
         match error {
             ClientError::Refused(refusal) => refusal,
             ClientError::NotFound { .. } => Self::new(ErrorCode::NotFound, error),
-            ClientError::Unavailable(_) | ClientError::Content(_) => Self::new(ErrorCode::Unavailable, error),
+            ClientError::Unavailable(_) | ClientError::Content(_) | ClientError::Catalog(_) => {
+                Self::new(ErrorCode::Unavailable, error)
+            }
         }
     }
 }

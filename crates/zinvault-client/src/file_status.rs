@@ -11,7 +11,7 @@ use crate::wire::{ErrorCode, WireError};
 use crate::{Client, ClientError, FileDigest, Progress};
 
 /// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
-const RECEIPT_ATTEMPT_COUNT: usize = 3;
+pub(crate) const RECEIPT_ATTEMPT_COUNT: usize = 3;
 
 /// A deal in a final block.
 #[derive(Debug, Clone)]
@@ -87,12 +87,6 @@ impl Client {
         }
     }
 
-    /// Fetches and verifies the receipt of [`Client::find_deal`]. A pending file is an error.
-    pub async fn get_receipt(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<Receipt, ClientError> {
-        let receipt = self.find_deal(file_id, account_id).await?.receipt;
-        receipt.ok_or_else(|| ClientError::Unavailable(format!("file {file_id} is recorded but not saved yet")))
-    }
-
     /// Proves `receipt` again from the newest final block, so that a current checkpoint verifies it.
     ///
     /// Every node keeps the headers for this, so it needs no holder and also works after the file has expired.
@@ -106,12 +100,23 @@ impl Client {
 
     /// Returns what an upload would cost `account_id` now: nothing if it has a live deal for the file.
     pub async fn quote_price(&self, account_id: AccountId, digest: &FileDigest) -> Result<Credits, ClientError> {
-        let search = self.lookup.find_deals(digest.file_id, Some(account_id)).await;
-        if search.deals.iter().any(|deal| deal.is_live(get_current_time_ms())) {
-            return Ok(0);
+        let live_deal = self.find_live_deal(account_id, digest.file_id).await?;
+        Ok(if live_deal.is_some() { 0 } else { self.network().compute_price(digest.size) })
+    }
+
+    /// Finds the unproven deal that an upload by `account_id` would continue with.
+    pub(crate) async fn find_live_deal(
+        &self,
+        account_id: AccountId,
+        file_id: FileId,
+    ) -> Result<Option<DealEntry>, ClientError> {
+        let search = self.lookup.find_deals(file_id, Some(account_id)).await;
+        let live_deals = search.deals.iter().filter(|deal| deal.is_live(get_current_time_ms()));
+        if let Some(deal) = live_deals.max_by_key(|deal| deal.get_rank()) {
+            return Ok(Some(deal.entry));
         }
-        match search.into_error(digest.file_id) {
-            ClientError::NotFound { .. } => Ok(self.network().compute_price(digest.size)),
+        match search.into_error(file_id) {
+            ClientError::NotFound { .. } => Ok(None),
             error => Err(error),
         }
     }

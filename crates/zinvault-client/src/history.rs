@@ -10,12 +10,13 @@ use zinvault_ledger::light::verify_ancestor;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::saved::RecordedSeal;
 
+use crate::receipt::Receipt;
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
 use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest, Request};
 use crate::{Client, ClientError};
 
-/// The deal of a [`FileHistory`]. Times are RFC 3339.
+/// A deal of a [`FileHistory`]. Times are RFC 3339.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct HistoryDeal {
     pub account_id: AccountId,
@@ -24,6 +25,22 @@ pub struct HistoryDeal {
     pub height: Height,
     pub recorded_at: String,
     pub expires_at: String,
+    pub volume_id: VolumeId,
+}
+
+impl From<&Receipt> for HistoryDeal {
+    fn from(receipt: &Receipt) -> Self {
+        let entry = receipt.entry();
+        Self {
+            account_id: entry.account_id,
+            size: entry.size,
+            price: entry.price,
+            height: entry.height,
+            recorded_at: format_timestamp(entry.recorded_at_ms),
+            expires_at: format_timestamp(entry.expires_at_ms),
+            volume_id: receipt.saved().volume_id,
+        }
+    }
 }
 
 /// An audit or repair outcome in a final block.
@@ -36,13 +53,17 @@ pub struct HistoryEvent {
     pub outcome: Outcome,
 }
 
-/// All that the ledger has recorded for one deal. Every part is proven against a final header.
+/// All that the ledger has recorded for one file. Every part is proven against a final header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct FileHistory {
     pub file_id: FileId,
+    /// The volume of `events`: that of the earliest deal whose volume still exists.
     pub volume_id: VolumeId,
+    /// The earliest deal.
     pub deal: HistoryDeal,
-    /// The seal records in the receipt.
+    /// All deals, earliest first.
+    pub deals: Vec<HistoryDeal>,
+    /// The seal records in the receipt of `deal`.
     pub seals: [RecordedSeal; REPLICA_COUNT],
     /// Oldest first.
     pub events: Vec<HistoryEvent>,
@@ -57,9 +78,14 @@ impl Client {
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<FileHistory, ClientError> {
-        let receipt = self.get_receipt(file_id, account_id).await?;
-        let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
-        let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
+        let (receipts, mut stored_deal) = (self.list_receipts(file_id, account_id).await?, None);
+        for receipt in &receipts {
+            if let Some(volume) = self.state.volumes.run_query(receipt.saved().volume_id).await? {
+                stored_deal = Some((receipt.entry(), receipt.saved().volume_id, volume));
+                break;
+            }
+        }
+        let (entry, volume_id, volume) = stored_deal.ok_or(ClientError::NotFound { file_id })?;
         let holder_ids: BTreeSet<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
         let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
         nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
@@ -81,16 +107,9 @@ impl Client {
             let message = format!("no holder supplied the history of volume {volume_id} ({})", failures.join("; "));
             return Err(ClientError::Unavailable(message));
         }
-        let deal = HistoryDeal {
-            account_id: entry.account_id,
-            size: entry.size,
-            price: entry.price,
-            height: entry.height,
-            recorded_at: format_timestamp(entry.recorded_at_ms),
-            expires_at: format_timestamp(entry.expires_at_ms),
-        };
-        let (seals, events) = (receipt.saved().seals, events.into_values().collect());
-        Ok(FileHistory { file_id, volume_id, deal, seals, events, source_count })
+        let (deal, deals) = ((&receipts[0]).into(), receipts.iter().map(HistoryDeal::from).collect());
+        let (seals, events) = (receipts[0].saved().seals, events.into_values().collect());
+        Ok(FileHistory { file_id, volume_id, deal, deals, seals, events, source_count })
     }
 
     /// Fetches and verifies every page of one node. Positions must rise, so a node cannot repeat pages for ever.

@@ -10,6 +10,7 @@
 //! let receipt = client.upload_file(&UploadRequest::from_bytes(account, "a filing")).await?;
 //! let bytes = client.open_file(receipt.entry().file_id).await?.read_to_vec().await?;
 //! assert_eq!(bytes, b"a filing");
+//! client.publish_catalogs().await?;
 //! # Ok(())
 //! # }
 //! ```
@@ -17,6 +18,7 @@
 mod account;
 pub mod archive;
 mod audit;
+pub mod catalog;
 mod chain;
 mod client;
 pub mod config;
@@ -29,6 +31,7 @@ mod network_status;
 mod read;
 mod read_ahead;
 pub mod receipt;
+mod secrets;
 mod transport;
 mod upload;
 
@@ -42,6 +45,7 @@ pub use history::{FileHistory, HistoryDeal, HistoryEvent};
 pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;
+pub use secrets::SecretScanner;
 pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_wire::{self as wire, run_blocking, time};

@@ -213,16 +213,17 @@ impl<'a> Workload<'a> {
         let early_uploads = self.saved_uploads.lock().clone();
         run_in_parallel(&early_uploads, wait_for_copies);
         wait_until(get_timeout(), || self.pending_count.load(SeqCst) == 0);
-        let tip_height = nodes.iter().filter_map(|&node| self.api.get_tip_height(node)).max().unwrap_or(0);
         let uploads = self.saved_uploads.lock().clone();
         run_in_parallel(&uploads[early_uploads.len()..], wait_for_copies);
         run_in_parallel(&uploads, |upload| {
             wait_until(get_timeout(), || self.api.read_file((upload.gateway + 1) % GATEWAY_COUNT, upload, None));
         });
+        // Gateways still pay for their catalogs, so the history needs every block that the balances include.
+        self.record_balances();
+        let tip_height = nodes.iter().filter_map(|&node| self.api.get_tip_height(node)).max().unwrap_or(0);
         wait_until(self.get_recovery_timeout(), || {
             nodes.iter().all(|&node| self.next_heights[node].load(SeqCst) > tip_height + 1)
         });
-        self.record_balances();
     }
 
     /// Runs `zinvault verify` on every receipt that arrived.

@@ -3,7 +3,7 @@
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
@@ -42,8 +42,20 @@ pub fn commit_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
     sync_directory(get_parent_directory(path))
 }
 
-/// Creates or replaces the file at `path`.
+/// Follows the symbolic links at `path`, since a rename would replace a link, a device or a pipe instead of writing to it.
+pub fn resolve_output_path(path: &Path) -> io::Result<PathBuf> {
+    match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => Err(io::Error::other("it is not a regular file")),
+        // This includes links that form a loop.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ if path.is_symlink() => resolve_output_path(&get_parent_directory(path).join(path.read_link()?)),
+        _ => Ok(path.to_owned()),
+    }
+}
+
+/// Creates or replaces the file at `path`, or the target of a symbolic link there.
 pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    let path = &resolve_output_path(path)?;
     let mut file = create_temporary_file(path, mode)?;
     file.write_all(content)?;
     commit_file(file, path)

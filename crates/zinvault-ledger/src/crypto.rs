@@ -160,6 +160,11 @@ impl Keyring {
         self.transport_key.to_bytes()
     }
 
+    /// Derives a secret for the purpose `domain`, which reveals nothing about the keys.
+    pub fn derive_secret(&self, domain: &'static str) -> [u8; 32] {
+        hash_value("derived-secret", &(domain, self.signing_key.to_bytes())).0
+    }
+
     /// Signs `digest`.
     pub fn sign(&self, digest: &SigningDigest) -> Signature {
         Signature(self.signing_key.sign(&digest.0.0).to_bytes())

@@ -8,9 +8,9 @@ use zinvault_ledger::saved::SavedProof;
 
 /// The unit of a verified read. A segment is one subtree of the file's BLAKE3 tree.
 pub const SEGMENT_LENGTH: u64 = zinvault_seal::content::SEGMENT_LENGTH as u64;
-/// The most volumes that a node lists for one file. It lists the newest.
+/// The most volumes that a node lists for one file. It lists the newest and the oldest.
 pub const MAX_FILE_VOLUMES: usize = 1024;
-/// The most deals that a holder returns for one [`DealQuery`]. It prefers saved deals, then newer ones.
+/// The most deals that a holder returns for one [`DealQuery`]. It prefers the first, then saved and newer ones.
 pub const MAX_QUERY_DEALS: usize = 8;
 
 /// Asks any node's index which volumes may contain each file.

@@ -14,13 +14,11 @@ use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file};
 
 impl Client {
     /// Writes the file to `output_path` and returns its size. After a failure, `output_path` is unchanged.
+    ///
+    /// If `output_path` is a symbolic link, its target is written.
     pub async fn download_file(self: &Arc<Self>, file_id: FileId, output_path: &Path) -> Result<u64, ArchiveError> {
-        // The rename would replace a device or a pipe instead of writing to it.
-        if output_path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-            return Err(std::io::Error::other("it is not a regular file")).with_path("replace", output_path);
-        }
-        let file = download_to_temporary_file(self.open_file(file_id).await?, output_path).await?;
-        let path = output_path.to_owned();
+        let path = zinvault_fs::resolve_output_path(output_path).with_path("replace", output_path)?;
+        let file = download_to_temporary_file(self.open_file(file_id).await?, &path).await?;
         let size = file.as_file().metadata().with_path("write", output_path)?.len();
         run_blocking(move || commit_file(file, &path)).await.with_path("write", output_path)?;
         Ok(size)

@@ -1,34 +1,44 @@
-//! Whole directories: storing them with a manifest, listing and restoring them, and renewing their files.
+//! An account's files as a whole: storing directories, restoring and renewing them, and what they cost.
 
-mod catalog;
 mod download;
 mod group_writer;
-mod manifest;
+mod naming;
 mod put;
 mod put_progress;
+mod quote;
 mod receipt_store;
 mod renew;
 mod restore;
+mod restore_plan;
 mod scan;
+mod stable_file;
+mod statement;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-pub use catalog::ManifestSummary;
-pub use manifest::{ArchivePath, ManifestEntry};
-pub use put::{FileReport, PutOptions, PutSummary, Quote, StoredFile};
+pub use put::{FileReport, PutOptions, PutSummary, StoredFile};
 pub use put_progress::{PutCounts, PutProgress};
+pub use quote::Quote;
 pub use receipt_store::{ReceiptStore, read_receipt_file, write_standalone_receipt};
-pub use renew::OwnedFile;
+pub use renew::{OwnedFile, Renewal};
+pub use statement::{LineKind, StatementLine};
 
-use crate::receipt::ReceiptError;
+pub use crate::catalog::ArchivePath;
+use crate::catalog::Catalog;
+use crate::receipt::{Receipt, ReceiptError, ReceiptForm};
 use crate::run_blocking;
 use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// Bounds the segments that concurrent downloads hold in memory.
 const MAX_BUFFERED_SEGMENTS: usize = 48;
+const MAX_CONCURRENT_LOOKUPS: usize = 2048;
+/// As long as a standalone receipt with 600 voters.
+const PROBE_FILE_LENGTH: usize = 128 << 10;
 
 /// Why an operation on local files and the network failed.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +51,12 @@ pub enum ArchiveError {
     Io { action: &'static str, path: PathBuf, cause: std::io::Error },
     #[error("no result within the timeout of {timeout_s} s; the same command resumes without paying twice")]
     Timeout { timeout_s: u64 },
+    #[error("nothing was stored, since {paths:?} contain no files")]
+    NoFiles { paths: Vec<PathBuf> },
+    #[error("the account's catalog has no path or file id {path:?}; `zinvault ls` lists them")]
+    UnknownPath { path: String },
+    #[error("the catalog does not list this run's files yet, so run the same command again: {0}")]
+    Unpublished(Box<ArchiveError>),
 }
 
 /// Adds the action and the path to an I/O error.
@@ -68,6 +84,33 @@ impl Archive {
     pub fn new(client: Arc<Client>, account: Arc<AccountKey>, receipt_directory: &Path) -> Self {
         let receipts = Arc::new(ReceiptStore::new(receipt_directory, account.id, client.network().create_verifier()));
         Self { client, account, receipts, download_permits: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENTS)) }
+    }
+
+    /// Returns the account's catalog.
+    pub fn catalog(&self) -> Result<Arc<Catalog>, ClientError> {
+        self.client.open_catalog(&self.account)
+    }
+
+    /// Like [`Catalog::publish_changes`], with a timeout.
+    pub async fn publish_catalog(&self, timeout: Duration) -> Result<(), ArchiveError> {
+        let result = put::apply_timeout(timeout, self.catalog()?.publish_changes()).await;
+        result.map_err(|error| ArchiveError::Unpublished(error.into()))
+    }
+
+    /// Fails unless receipts and catalog changes can be written to the local disk. Call it before paying.
+    pub fn check_directories(&self) -> Result<(), ArchiveError> {
+        let catalog_directory = self.client.catalogs.get_directory(&self.client, &self.account.id);
+        for directory in self.receipts.list_directories().into_iter().chain(catalog_directory) {
+            let file = zinvault_fs::create_temporary_file(&directory.join("probe"), zinvault_fs::DEFAULT_MODE);
+            let result = file.and_then(|mut file| file.write_all(&vec![0; PROBE_FILE_LENGTH]));
+            result.with_path("write to", &directory)?;
+        }
+        Ok(())
+    }
+
+    /// Saves `receipt` in the receipt directory.
+    async fn keep_receipt(&self, receipt: Receipt, form: ReceiptForm) -> Result<StoredFile, ArchiveError> {
+        Ok(StoredFile { receipt_path: self.receipts.save_receipt(receipt.clone(), form).await?, receipt })
     }
 
     /// Waits until there is memory for the download of a file of `size` bytes.

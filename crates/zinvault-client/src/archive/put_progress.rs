@@ -16,7 +16,7 @@ pub struct PutCounts {
     pub failed_count: u64,
     /// The running uploads. A stage without any is absent.
     pub counts_by_stage: BTreeMap<Progress, u64>,
-    pub is_storing_manifest: bool,
+    pub is_publishing_catalog: bool,
 }
 
 impl PutCounts {

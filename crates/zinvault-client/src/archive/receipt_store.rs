@@ -15,9 +15,10 @@ use zinvault_fs::{DEFAULT_MODE, FileWrite, get_parent_directory, replace_file};
 
 /// Bounds the encoded receipts in memory: one group is written while the next fills.
 const MAX_CONCURRENT_WRITES: usize = 2 * MAX_GROUP_LENGTH;
+const PROOF_DIRECTORY_NAME: &str = "proofs";
 
 fn get_proof_path(receipt_directory: &Path, chain_hash: &Hash) -> PathBuf {
-    receipt_directory.join("proofs").join(format!("{chain_hash}.proof"))
+    receipt_directory.join(PROOF_DIRECTORY_NAME).join(format!("{chain_hash}.proof"))
 }
 
 fn read_bounded_text(path: &Path) -> io::Result<String> {
@@ -71,13 +72,24 @@ impl ReceiptStore {
         &self.directory
     }
 
-    /// Returns the path of the receipt for `file_id`.
-    pub fn get_receipt_path(&self, file_id: &FileId) -> PathBuf {
-        self.directory.join(format!("{file_id}{}", self.get_name_suffix()))
+    /// Lists the directories that receive files.
+    pub(super) fn list_directories(&self) -> [PathBuf; 2] {
+        [self.directory.clone(), self.directory.join(PROOF_DIRECTORY_NAME)]
     }
 
-    fn get_name_suffix(&self) -> String {
-        format!("-{:.8}.json", self.account_id)
+    /// Returns the path of the receipt of the first deal for `file_id`.
+    pub fn get_receipt_path(&self, file_id: &FileId) -> PathBuf {
+        self.directory.join(format!("{file_id}{}json", self.get_name_infix()))
+    }
+
+    fn get_name_infix(&self) -> String {
+        format!("-{:.8}.", self.account_id)
+    }
+
+    /// Fails if the receipt for `file_id` could not be saved. Blocks the thread.
+    pub(super) fn check_receipt_path(&self, file_id: &FileId) -> Result<(), ArchiveError> {
+        let path = self.get_receipt_path(file_id);
+        if path.is_dir() { Err(io::ErrorKind::IsADirectory).with_path("write", &path) } else { Ok(()) }
     }
 
     /// Returns the stored receipt for `file_id` if it verifies and has not expired. Blocks the thread.
@@ -95,21 +107,28 @@ impl ReceiptStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             result => result.with_path("list", &self.directory)?,
         };
-        let (suffix, mut file_ids) = (self.get_name_suffix(), Vec::new());
+        let (infix, mut file_ids) = (self.get_name_infix(), Vec::new());
         for entry in entries {
             let name = entry.with_path("list", &self.directory)?.file_name();
-            file_ids.extend(name.to_str().and_then(|name| name.strip_suffix(&suffix)?.parse::<FileId>().ok()));
+            file_ids.extend(name.to_str().and_then(|name| name.split_once(&infix)?.0.parse::<FileId>().ok()));
         }
         Ok(file_ids)
     }
 
-    /// Writes `receipt` durably and returns its path.
+    /// Writes `receipt` durably and returns its path. Each deal has its own, so a renewal replaces no receipt.
     pub async fn save_receipt(&self, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
         let _permit = self.write_permits.acquire().await;
+        let (entry, mut path) = (receipt.entry(), self.get_receipt_path(&receipt.entry().file_id));
+        if entry.sequence > 0 {
+            path.set_extension(format!("{}.json", entry.sequence));
+        }
         if form == ReceiptForm::Compact {
+            // The saved receipt may be standalone.
+            if read_receipt_file(&path, &self.verifier).is_ok_and(|saved| saved.entry() == entry) {
+                return Ok(path);
+            }
             self.save_chain_proof(&receipt).await?;
         }
-        let path = self.get_receipt_path(&receipt.entry().file_id);
         let content = encode_document(&receipt, form).with_path("write", &path)?;
         let write = FileWrite { path: path.clone(), content, may_replace: true };
         self.writer.write_file(write).await.with_path("write", &path).map(|()| path)

@@ -1,17 +1,19 @@
-//! Restores the files of an account's manifests, with their receipts.
+//! Restores the files of an account's catalog, with their receipts.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use futures::TryStreamExt;
-use zinvault_ledger::ids::FileId;
+use futures::{StreamExt, TryStreamExt};
 
 use super::download::download_to_temporary_file;
 use super::group_writer::GroupWriter;
-use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, ManifestEntry, StoredFile, run_blocking};
-use crate::FileDigest;
+use super::restore_plan::RestorePlan;
+use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, StoredFile, run_blocking};
+use crate::catalog::{Entry, ManifestEntry, View};
 use crate::receipt::ReceiptForm;
+use crate::time::get_current_time_ms;
+use crate::{ClientError, FileDigest};
 use zinvault_fs::{FileWrite, publish_new_file};
 
 /// High enough to fill look-up batches. [`Archive::reserve_download`] bounds the memory.
@@ -20,40 +22,61 @@ const MAX_CONCURRENT_FILES: usize = 1024;
 const MAX_GROUPED_FILE_SIZE: u64 = 64 << 10;
 
 impl Archive {
-    /// Restores [`Archive::list_entries`] under `output_directory`, and passes each result to `report_file`.
+    /// Restores the paths of `view` at and below `tree_path`, and passes each result to `report_file`.
     ///
+    /// A file that has expired and is no longer stored is skipped with a warning.
     /// An existing file is never replaced: with the expected content it counts as restored, otherwise as failed.
     /// The files and receipts are durable on return. A power loss before that leaves each one complete or missing.
     pub async fn restore_files(
         &self,
-        manifest_id: FileId,
+        view: &View,
+        tree_path: &[u8],
         output_directory: &Path,
         report_file: impl Fn(FileReport),
     ) -> Result<(), ArchiveError> {
         zinvault_fs::create_directory(output_directory).with_path("create", output_directory)?;
         let (report_file, writer) = (&report_file, &GroupWriter::default());
-        let restore_entry = |entry: ManifestEntry| async move {
+        let restore_entry = |entry: Entry| async move {
             let result = self.restore_file(&entry, output_directory, writer).await;
-            report_file(FileReport { path: output_directory.join(entry.path.as_path()), result });
-            Ok(())
+            let is_dropped = matches!(result, Err(ArchiveError::Client(ClientError::NotFound { .. })));
+            if is_dropped && entry.expires_at_ms.is_none_or(|expiry_ms| expiry_ms <= get_current_time_ms()) {
+                tracing::warn!("skipping {:?}, which has expired and is no longer stored", entry.as_path());
+            } else {
+                report_file(FileReport { path: output_directory.join(entry.as_path()), result });
+            }
         };
         let mut directories = BTreeSet::new();
-        let entries = self.list_entries(Some(manifest_id)).inspect_ok(|entry| {
-            directories.extend(entry.path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
-        });
-        let result = entries.try_for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry).await;
-        result.and(run_blocking(move || sync_directories(&directories)).await)
+        let plan = RestorePlan::new(view, tree_path).await;
+        futures::stream::unfold(plan, |mut plan| async { Some((plan.read_entry().await?, plan)) })
+            // S3 clients mark a directory with an empty object.
+            .filter(|entry| std::future::ready(entry.digest.size > 0 || !entry.path.ends_with(b"/")))
+            .inspect(|entry| {
+                let Ok(path) = ArchivePath::new(entry.path.clone()) else { return };
+                directories.extend(path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
+            })
+            .for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry)
+            .await;
+        run_blocking(move || sync_directories(&directories)).await
     }
 
+    /// Saves every receipt of the file, and returns the earliest.
     async fn restore_file(
         &self,
-        entry: &ManifestEntry,
+        entry: &Entry,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
-        self.restore_content(entry, output_directory, writer).await?;
-        let receipt = self.client.get_receipt(entry.digest.file_id, Some(self.account.id)).await?;
-        self.keep_receipt(receipt, ReceiptForm::Compact).await
+        let path = ArchivePath::new(entry.path.clone()).with_path("restore", entry.as_path())?;
+        self.restore_content(&ManifestEntry { path, digest: entry.digest }, output_directory, writer).await?;
+        let mut receipts = match self.client.list_receipts(entry.digest.file_id, Some(self.account.id)).await {
+            // Another account's published manifest lists that account's files.
+            Err(ClientError::NotFound { file_id }) => vec![self.client.get_receipt(file_id, None).await?],
+            result => result?,
+        };
+        for receipt in receipts.split_off(1) {
+            self.keep_receipt(receipt, ReceiptForm::Compact).await?;
+        }
+        self.keep_receipt(receipts.remove(0), ReceiptForm::Compact).await
     }
 
     async fn restore_content(

@@ -1,7 +1,5 @@
 //! Lists and hashes the files under the paths given to `put`, in an order that is the same on every run.
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -11,8 +9,11 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
 use walkdir::WalkDir;
+use zinvault_ledger::ids::Credits;
 
-use super::{ArchiveError, ArchivePath, IoContext, ManifestEntry, ReceiptStore, run_blocking};
+use super::stable_file::{FileVersion, hash_stable_file};
+use super::{ArchiveError, ArchivePath, IoContext, ReceiptStore, run_blocking};
+use crate::catalog::Origin;
 use crate::receipt::Receipt;
 use crate::{FileDigest, Network};
 
@@ -24,23 +25,49 @@ pub(super) struct ScannedFile {
     pub path: PathBuf,
     /// Set if the file itself was given, and not a directory above it.
     pub is_root: bool,
-    pub entry: Result<ManifestEntry, ArchiveError>,
+    pub origin: Origin,
+    pub content: Result<ScannedContent, ArchiveError>,
+}
+
+pub(super) struct ScannedContent {
+    pub archive_path: ArchivePath,
+    pub digest: FileDigest,
+    pub version: FileVersion,
     /// The valid receipt that an earlier run left.
     pub local_receipt: Option<Receipt>,
 }
 
-struct WalkedFile {
-    path: PathBuf,
+pub(super) struct WalkedFile {
+    pub path: PathBuf,
+    pub size: u64,
+    pub archive_path: io::Result<ArchivePath>,
     is_root: bool,
-    archive_path: io::Result<ArchivePath>,
+    origin: Origin,
 }
 
-/// The given paths, each with its name in the manifest.
+/// A given path with its name in the catalog.
+#[derive(Clone)]
+pub(super) struct Root {
+    pub path: PathBuf,
+    pub name: ArchivePath,
+    pub origin: Origin,
+}
+
 pub(super) struct Scan {
-    roots: Vec<(PathBuf, ArchivePath)>,
+    roots: Vec<Root>,
     /// Device and inode numbers.
     excluded_files: Vec<(u64, u64)>,
     network: Network,
+}
+
+/// The totals of a scan without hashing.
+#[derive(Default)]
+pub(super) struct ScanTotals {
+    /// The number of items that [`Scan::hash_files`] yields.
+    pub file_count: u64,
+    pub path_byte_count: u64,
+    /// The price if every file is new.
+    pub max_price: Credits,
 }
 
 fn get_identity(metadata: &Metadata) -> (u64, u64) {
@@ -48,61 +75,66 @@ fn get_identity(metadata: &Metadata) -> (u64, u64) {
 }
 
 impl Scan {
-    /// Names each of `paths` by its last component, with a suffix such as `~2` if that name is taken.
-    pub fn new(paths: &[PathBuf], excluded_paths: &[PathBuf], network: &Network) -> Result<Arc<Self>, ArchiveError> {
-        let (mut roots, mut used_names) = (Vec::new(), BTreeSet::new());
-        for path in paths {
-            let get_canonical_name = || Some(path.canonicalize().ok()?.file_name()?.to_owned());
-            let base_name = path.file_name().map(OsString::from).or_else(get_canonical_name).unwrap_or("root".into());
-            let (mut name, mut copy_number) = (base_name.clone(), 1);
-            while !used_names.insert(name.clone()) {
-                copy_number += 1;
-                name = OsString::from_iter([base_name.clone(), format!("~{copy_number}").into()]);
-            }
-            roots.push((path.clone(), ArchivePath::new(name.into_vec()).with_path("store", path)?));
-        }
+    /// Creates a scan without roots.
+    pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
-        Ok(Arc::new(Self { roots, excluded_files: excluded_files.collect(), network: network.clone() }))
+        Self { roots: Vec::new(), excluded_files: excluded_files.collect(), network: network.clone() }
     }
 
-    /// Lists the names of the given paths.
-    pub fn list_root_names(&self) -> Vec<ArchivePath> {
-        self.roots.iter().map(|(_, name)| name.clone()).collect()
+    pub fn with_roots(&self, roots: Vec<Root>) -> Self {
+        Self { roots, excluded_files: self.excluded_files.clone(), network: self.network.clone() }
     }
 
-    /// Counts the items that [`Scan::hash_files`] yields.
-    pub async fn count_files(self: Arc<Self>) -> u64 {
-        run_blocking(move || self.walk_files().count() as u64).await
+    pub async fn compute_totals(self: Arc<Self>) -> ScanTotals {
+        run_blocking(move || {
+            self.walk_files().fold(ScanTotals::default(), |totals, file| ScanTotals {
+                file_count: totals.file_count + 1,
+                path_byte_count: totals.path_byte_count + file.archive_path.map_or(0, |it| it.as_bytes().len() as u64),
+                max_price: totals.max_price.saturating_add(self.network.compute_price(file.size)),
+            })
+        })
+        .await
+    }
+
+    pub fn list_files(self: Arc<Self>) -> impl Stream<Item = WalkedFile> + Unpin {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(WALK_QUEUE_LENGTH);
+        tokio::task::spawn_blocking(move || self.walk_files().all(|file| sender.blocking_send(file).is_ok()));
+        futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
     /// Hashes every file, and finds its receipt in `receipts`.
     pub fn hash_files(self: Arc<Self>, receipts: Arc<ReceiptStore>) -> impl Stream<Item = ScannedFile> + Unpin {
-        let (sender, mut receiver) = tokio::sync::mpsc::channel(WALK_QUEUE_LENGTH);
-        tokio::task::spawn_blocking(move || self.walk_files().all(|file| sender.blocking_send(file).is_ok()));
         let start_hash = move |file| {
             let receipts = receipts.clone();
             run_blocking(move || hash_file(file, &receipts))
         };
-        futures::stream::poll_fn(move |context| receiver.poll_recv(context))
-            .map(start_hash)
-            .buffered(MAX_CONCURRENT_HASHES)
+        self.list_files().map(start_hash).buffered(MAX_CONCURRENT_HASHES)
     }
 
     fn walk_files(&self) -> impl Iterator<Item = WalkedFile> {
-        self.roots.iter().flat_map(move |(root, root_name)| {
-            let walk = WalkDir::new(root).sort_by_file_name().into_iter();
+        self.roots.iter().flat_map(move |root| {
+            let walk = WalkDir::new(&root.path).sort_by_file_name().into_iter();
             let walk = walk.filter_entry(|entry| entry.depth() == 0 || !self.is_excluded(entry.path()));
-            walk.filter_map(move |entry| match entry {
-                Ok(entry) if entry.file_type().is_dir() || (entry.depth() == 0 && root.is_dir()) => None,
-                Ok(entry) => {
-                    let archive_path = self.build_archive_path(root, root_name, entry.path());
-                    Some(WalkedFile { is_root: entry.depth() == 0, path: entry.into_path(), archive_path })
-                }
-                Err(error) => {
-                    let path = error.path().unwrap_or(root).to_owned();
-                    let cause = error.into_io_error().unwrap_or_else(|| io::Error::other("symbolic links form a loop"));
-                    Some(WalkedFile { path, is_root: false, archive_path: Err(cause) })
-                }
+            walk.filter_map(move |entry| {
+                let (is_root, result, path) = match entry {
+                    Ok(entry) if entry.file_type().is_dir() || (entry.depth() == 0 && root.path.is_dir()) => {
+                        return None;
+                    }
+                    Ok(entry) => (entry.depth() == 0, self.inspect_file(root, entry.path()), entry.into_path()),
+                    Err(error) => {
+                        let path = error.path().unwrap_or(&root.path).to_owned();
+                        let cause = error.into_io_error();
+                        (false, Err(cause.unwrap_or_else(|| io::Error::other("symbolic links form a loop"))), path)
+                    }
+                };
+                let size = result.as_ref().map_or(0, |(_, size)| *size);
+                Some(WalkedFile {
+                    path,
+                    size,
+                    archive_path: result.map(|(path, _)| path),
+                    is_root,
+                    origin: root.origin,
+                })
             })
         })
     }
@@ -111,23 +143,26 @@ impl Scan {
         path.metadata().is_ok_and(|metadata| self.excluded_files.contains(&get_identity(&metadata)))
     }
 
-    fn build_archive_path(&self, root: &Path, root_name: &ArchivePath, path: &Path) -> io::Result<ArchivePath> {
+    /// Returns the file's path in the catalog and its size.
+    fn inspect_file(&self, root: &Root, path: &Path) -> io::Result<(ArchivePath, u64)> {
         let metadata = path.metadata()?;
         if !metadata.is_file() {
             return Err(io::Error::other("it is neither a regular file nor a symbolic link to one"));
         }
-        if self.excluded_files.contains(&get_identity(&metadata)) {
-            return Err(io::Error::other("it is the account's key file, and stored files are public"));
-        }
         self.network.check_file_size(metadata.len()).map_err(io::Error::other)?;
-        let names = root_name.as_path().iter().chain(path.strip_prefix(root).map_err(io::Error::other)?);
-        ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())
+        let names = root.name.as_path().iter().chain(path.strip_prefix(&root.path).map_err(io::Error::other)?);
+        Ok((ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?, metadata.len()))
     }
 }
 
 fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
-    let entry =
-        file.archive_path.and_then(|path| Ok(ManifestEntry { path, digest: FileDigest::from_file(&file.path)? }));
-    let local_receipt = entry.as_ref().ok().and_then(|entry| receipts.find_valid_receipt(&entry.digest.file_id));
-    ScannedFile { entry: entry.with_path("store", &file.path), path: file.path, is_root: file.is_root, local_receipt }
+    let WalkedFile { path, archive_path, is_root, origin, .. } = file;
+    let scan_content = || {
+        let archive_path = archive_path.with_path("store", &path)?;
+        let (digest, version) = hash_stable_file(&path).with_path("store", &path)?;
+        let local_receipt = receipts.find_valid_receipt(&digest.file_id);
+        receipts.check_receipt_path(&digest.file_id)?;
+        Ok(ScannedContent { archive_path, digest, version, local_receipt })
+    };
+    ScannedFile { content: scan_content(), path, is_root, origin }
 }

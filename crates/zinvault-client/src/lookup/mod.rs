@@ -59,6 +59,17 @@ impl Lookup {
 
     /// Finds the final deals for `file_id`: all of those of `account_id`, or else some of any account.
     pub async fn find_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealSearch {
+        let max_saved_count = if account_id.is_some() { usize::MAX } else { MAX_CONCURRENT_VOLUMES };
+        self.search_volumes(file_id, account_id, max_saved_count).await
+    }
+
+    /// Searches the newest volumes first, and stops once it has found `max_saved_count` saved deals.
+    pub async fn search_volumes(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        max_saved_count: usize,
+    ) -> DealSearch {
         let min_height = self.light_client.get_recent_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
         let FileVolumes { volumes, error } = (self.index_batcher.run_query(file_id).await)
             .unwrap_or_else(|error| FileVolumes { volumes: Vec::new(), error: Some(error) });
@@ -72,7 +83,7 @@ impl Lookup {
                 Err(error) => search.holder_error = Some(error),
             }
             let saved_deals = search.deals.iter().filter(|deal| matches!(deal.state, DealState::Saved(_)));
-            if account_id.is_none() && saved_deals.count() >= MAX_CONCURRENT_VOLUMES {
+            if saved_deals.count() >= max_saved_count {
                 break;
             }
         }

@@ -1,6 +1,7 @@
 //! Receipts, and the verified proofs that they consist of.
 
 mod document;
+mod search;
 mod verifier;
 
 use std::sync::Arc;
@@ -107,6 +108,13 @@ impl VolumeProof {
     }
 }
 
+/// The parts of a receipt that no node can rebuild once its volume has expired.
+#[derive(Debug, Clone, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct ReceiptProofs {
+    pub deal: DealProof,
+    pub saved: SavedProof,
+}
+
 /// Verified evidence that a file is saved.
 #[derive(Debug, Clone)]
 pub struct Receipt {
@@ -134,6 +142,10 @@ impl Receipt {
     /// Returns the chain proof.
     pub fn shared_proof(&self) -> &Arc<SharedProof> {
         &self.volume.chain
+    }
+
+    pub(crate) fn to_proofs(&self) -> ReceiptProofs {
+        ReceiptProofs { deal: DealProof::clone(&self.deal), saved: self.volume.proof.clone() }
     }
 
     /// Returns the request that a newer chain proof for this receipt answers.

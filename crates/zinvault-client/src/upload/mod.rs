@@ -81,11 +81,8 @@ impl UploadRequest {
 }
 
 impl Client {
-    /// Stores a file and waits for its verified receipt. If the account has stored it before, nothing is charged.
-    ///
-    /// Temporary failures are retried without limit, so apply a timeout if you need one. Dropping the future is safe:
-    /// the deal may still be recorded, and a later call finds it. An error means that the account was not charged.
-    pub async fn upload_file(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
+    /// Does the work of [`Client::upload_named_file`] on the network, without any check of the content or the catalog.
+    pub(crate) async fn save_deal(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
         self.network().check_file_size(request.digest.size).map_err(ClientError::Refused)?;
         let deal_id = DealId::new(&request.account.id, &request.digest.file_id, request.min_sequence);
         let mut upload = Upload {
@@ -200,6 +197,10 @@ impl Upload<'_> {
         let now_ms = get_current_time_ms();
         deals.retain(|deal| deal.entry.sequence >= self.request.min_sequence);
         let last_sequence = deals.iter().map(|deal| deal.entry.sequence).max()?;
+        if !deals.iter().any(|deal| deal.is_live(now_ms)) {
+            let voided_deals = deals.iter().filter(|deal| matches!(deal.state, DealState::Voided));
+            voided_deals.for_each(|deal| self.client.record_refund(&deal.entry));
+        }
         deals.retain(|deal| deal.is_live(now_ms));
         let Some(FoundDeal { volume_id, entry, state }) = deals.into_iter().max_by_key(FoundDeal::get_rank) else {
             self.sequence = self.sequence.max(last_sequence.saturating_add(1));

@@ -77,7 +77,8 @@ pub fn check_results(history: &History) -> Vec<String> {
     violations
 }
 
-/// An account has one deal for a file, and its balance changes by exactly its deposits and the prices of its receipts.
+/// An account has one deal for a file, and its balance changes by exactly its deposits, the prices of its receipts,
+/// and the deals of its catalog up to some block. Those are its deals for the files that no client sent.
 pub fn check_charges(history: &History) -> Vec<String> {
     let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
     let mut deposits = BTreeMap::<&String, u64>::new();
@@ -96,10 +97,13 @@ pub fn check_charges(history: &History) -> Vec<String> {
             .filter_map(|receipts| receipts.iter().find(|(_, receipt)| receipt.account_id == *account_id));
         let expected_charge: u64 = receipts.map(|(_, receipt)| receipt.price).sum();
         let deposited = deposits.get(account_id).unwrap_or(&0);
-        if !matches!(balances[..], [first, .., last] if first + deposited == last + expected_charge) {
+        let catalog_charges = list_catalog_charges(history, account_id);
+        let is_exact =
+            |charge| matches!(balances[..], [first, .., last] if first + deposited == last + expected_charge + charge);
+        if !catalog_charges.iter().any(is_exact) {
             violations.push(format!(
                 "account {account_id} has balances {balances:?}, expected deposits of {deposited} \
-                 and a charge of {expected_charge}"
+                 and a charge of {expected_charge} plus one of {catalog_charges:?} for its catalog"
             ));
         }
         for (file_id, deals) in &history.deals {
@@ -111,6 +115,20 @@ pub fn check_charges(history: &History) -> Vec<String> {
         }
     }
     violations
+}
+
+/// Lists what the account's catalog has cost before its first deal and after each.
+fn list_catalog_charges(history: &History, account_id: &str) -> Vec<u64> {
+    let mut unsent_files = BTreeMap::from_iter(history.deals.iter().map(|(file_id, deals)| (*file_id, deals)));
+    for entry in history.entries {
+        if let Event::Upload { file_id, .. } = &entry.event {
+            unsent_files.remove(file_id.as_str());
+        }
+    }
+    let first_deals = unsent_files.values().filter_map(|deals| deals.iter().find(|deal| deal.account_id == account_id));
+    let mut deals: Vec<_> = first_deals.collect();
+    deals.sort_by_key(|deal| deal.height);
+    (0..=deals.len()).map(|count| deals[..count].iter().map(|deal| deal.price).sum()).collect()
 }
 
 /// A refused or failed upload has no deal unless it later gets a receipt, and one that is sent again gets a receipt.

@@ -34,6 +34,7 @@ pub(super) fn build_pending_response(file_id: FileId, progress: Progress) -> Res
 }
 
 /// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
+/// Of the selected deals the earliest counts, except that a request which waits for a pending upload gets its receipt.
 pub(super) async fn get_receipt(
     State(services): State<Arc<Services>>,
     FileIdParameter(file_id): FileIdParameter,
@@ -45,7 +46,12 @@ pub(super) async fn get_receipt(
     let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
-            return wait_for_upload(&upload, deadline).await;
+            return match upload.result.get() {
+                Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
+                    Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await)
+                }
+                _ => wait_for_upload(&upload, deadline).await,
+            };
         }
         match Box::pin(wait_for_network(&services.client, file_id, Some(account_id), deadline)).await {
             Err(ClientError::NotFound { .. }) if parameters.account_id.is_none() => {}
@@ -53,12 +59,25 @@ pub(super) async fn get_receipt(
         }
     }
     let uploads = services.uploads.list_uploads(&file_id);
-    if let Some(upload) = uploads.iter().rfind(|upload| !upload.has_failed()) {
+    if let Some(upload) = uploads.iter().rfind(|upload| upload.result.get().is_none()) {
         return wait_for_upload(upload, deadline).await;
+    }
+    let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
+    if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
+        return Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, None)).await);
     }
     match (Box::pin(wait_for_network(&services.client, file_id, None, deadline)).await, uploads.last()) {
         (Err(_), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
         (result, _) => Ok(result?),
+    }
+}
+
+/// Responds with the earliest receipt that the network supplies in time, or else with `known_receipt`.
+async fn prefer_earlier_receipt(client: &Client, known_receipt: &Receipt, account_id: Option<AccountId>) -> Response {
+    let search = client.get_receipt(known_receipt.entry().file_id, account_id);
+    match tokio::time::timeout(2 * client.network().time_unit(), search).await {
+        Ok(Ok(receipt)) if receipt.entry().height < known_receipt.entry().height => build_receipt_response(&receipt),
+        _ => build_receipt_response(known_receipt),
     }
 }
 
@@ -81,7 +100,7 @@ async fn wait_for_network(
 ) -> Result<Response, ClientError> {
     loop {
         let position = client.get_chain_position();
-        if let Some(receipt) = client.find_deal(file_id, account_id).await?.receipt {
+        if let Some(receipt) = client.find_receipt(file_id, account_id).await? {
             return Ok(build_receipt_response(&receipt));
         }
         if Instant::now() >= deadline || timeout_at(deadline, client.wait_for_chain_change(position)).await.is_err() {

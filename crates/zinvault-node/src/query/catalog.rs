@@ -196,5 +196,8 @@ pub(super) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec
         Some(VolumeLocation { volume_id, operator_ids: replicas.iter().map(|replica| replica.operator_id).collect() })
     };
     let entries_by_volume = entries.chunk_by(|left, right| left.volume_id == right.volume_id);
-    entries_by_volume.rev().filter_map(locate_volume).take(MAX_FILE_VOLUMES).collect()
+    // The newest volumes last longest, and the oldest have the deal that proves the filing date.
+    let mut locations = entries_by_volume.filter_map(locate_volume);
+    let oldest_locations: Vec<_> = locations.by_ref().take(MAX_FILE_VOLUMES / 4).collect();
+    locations.rev().take(MAX_FILE_VOLUMES - oldest_locations.len()).chain(oldest_locations.into_iter().rev()).collect()
 }

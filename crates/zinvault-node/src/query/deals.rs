@@ -82,7 +82,9 @@ impl Catalog {
             .collect();
         matches.sort_by_key(|&(deal_index, _)| Reverse((deal_index < copy.volume.saved_prefix.deal_count, deal_index)));
         matches.dedup();
-        matches.truncate(MAX_QUERY_DEALS);
+        // The first deal proves the filing date, so later ones must not displace it.
+        let omitted_matches = matches.split_off(matches.len().min(MAX_QUERY_DEALS - 1));
+        matches.extend(omitted_matches.into_iter().min_by_key(|&(deal_index, _)| deal_index));
         Ok(matches)
     }
 }

@@ -85,7 +85,7 @@ impl ReceiptFetcher {
     }
 
     /// Waits for the receipt of an upload that was just accepted. Holding the permit delays the next request.
-    pub async fn wait_for_receipt(&self, file_id: FileId) -> Result<(Bytes, SemaphorePermit<'_>)> {
+    pub async fn wait_for_receipt(&self, file_id: FileId, token: &str) -> Result<(Bytes, SemaphorePermit<'_>)> {
         // The deal takes one block and its seals another.
         let earliest_height = self.tip_height.load(Relaxed) + 2 + self.confirmation_depth;
         let mut sweeps = self.sweeps.subscribe();
@@ -98,22 +98,22 @@ impl ReceiptFetcher {
             }
             if *sweeps.borrow() >= earliest_height {
                 let permit = self.sweep_permits.acquire().await?;
-                if let Some(receipt) = Box::pin(self.request_receipt(file_id, 0)).await? {
+                if let Some(receipt) = Box::pin(self.request_receipt(file_id, token, 0)).await? {
                     return Ok((receipt, permit));
                 }
             }
         };
         loop {
-            if let Some(receipt) = Box::pin(self.request_receipt(file_id, LONG_POLL_MS)).await? {
+            if let Some(receipt) = Box::pin(self.request_receipt(file_id, token, LONG_POLL_MS)).await? {
                 return Ok((receipt, permit));
             }
             sleep(self.block_interval / 100).await;
         }
     }
 
-    async fn request_receipt(&self, file_id: FileId, wait_ms: u64) -> Result<Option<Bytes>> {
+    async fn request_receipt(&self, file_id: FileId, token: &str, wait_ms: u64) -> Result<Option<Bytes>> {
         let url = format!("{}/v1/files/{file_id}/receipt?wait_ms={wait_ms}", self.gateway_url);
-        let response = self.http.get(url).send().await?;
+        let response = self.http.get(url).bearer_auth(token).send().await?;
         self.response_count.fetch_add(1, Relaxed);
         match (response.status(), response.bytes().await?) {
             (StatusCode::OK, body) => Ok(Some(body)),
@@ -142,8 +142,8 @@ mod tests {
         let fetcher = ReceiptFetcher::new(&url, Duration::from_secs(1), 0, 1).unwrap();
         tokio::select! {
             biased;
-            result = fetcher.wait_for_receipt(slow_id) => panic!("the slow upload ended: {result:?}"),
-            result = fetcher.wait_for_receipt(saved_id) => assert_eq!(result.unwrap().0, "receipt"),
+            result = fetcher.wait_for_receipt(slow_id, "token") => panic!("the slow upload ended: {result:?}"),
+            result = fetcher.wait_for_receipt(saved_id, "token") => assert_eq!(result.unwrap().0, "receipt"),
             _ = tokio::time::timeout(Duration::from_secs(10), fetcher.schedule_sweeps()) => panic!("no sweep in 10 s"),
         }
     }

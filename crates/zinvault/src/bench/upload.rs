@@ -136,7 +136,9 @@ pub async fn fetch_verified_receipt(
     deadline: Instant,
 ) -> Result<(Receipt, Duration)> {
     let fetch_receipt = async {
-        let result = timeout_at(deadline, run.fetchers[upload.gateway_index].wait_for_receipt(upload.file_id)).await;
+        let token = &run.cluster.clients[upload.client_index].token;
+        let result =
+            timeout_at(deadline, run.fetchers[upload.gateway_index].wait_for_receipt(upload.file_id, token)).await;
         let (json, connection_permit) = result.context("no receipt before the timeout")??;
         let receipt_offset = run.start_time.elapsed();
         let _queue_permit = run.verification_permits.acquire().await?;

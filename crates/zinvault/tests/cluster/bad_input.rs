@@ -10,8 +10,8 @@ use crate::harness::{Devnet, generate_content, run_command, run_failing_command}
 fn refused_requests_name_their_cause_and_cost_nothing() {
     let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=100000");
     let content = generate_content(1, 100_000);
-    devnet.save_file(&content);
     let balance = devnet.get_balance();
+    let first_price = devnet.save_file(&content)["price"].as_u64().unwrap();
 
     // The second client's key is replaced by one that has no deposit.
     let unfunded_key = devnet.cluster.clients[1].config.with_extension("key");
@@ -52,6 +52,6 @@ fn refused_requests_name_their_cause_and_cost_nothing() {
     std::fs::write(&path, &content).unwrap();
     run_command(&[&"put", &path, &"--config", &funded.config, &"--receipt-dir", &receipt_directory]);
     let price = devnet.save_file(&generate_content(4, 10))["price"].as_u64().unwrap();
-    assert_eq!(devnet.get_balance(), balance - price);
+    devnet.assert_charged(balance, first_price + price);
     devnet.assert_readable(&content);
 }

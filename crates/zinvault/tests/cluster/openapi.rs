@@ -112,6 +112,8 @@ fn gateway_responds_as_its_openapi_document_says() {
         (build_post("/v1/receipts/verify", "{}"), 400),
         (devnet.build_get("/v1/account").bearer_auth(token), 200),
         (devnet.build_get("/v1/account"), 401),
+        (devnet.build_get("/v1/account/files").bearer_auth(token), 200),
+        (devnet.build_get("/v1/account/files"), 401),
         (devnet.build_get("/v1/network"), 200),
         (devnet.build_get("/v1/status"), 200),
         (devnet.build_get(&format!("/v1/files/{}", compute_file_id(b"unknown"))), 404),

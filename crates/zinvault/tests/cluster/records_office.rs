@@ -15,23 +15,23 @@ use crate::harness::{
 };
 
 /// Builds a command that runs in the test's directory with the configuration file `config`.
-fn build_client_command(devnet: &Devnet, config: &Path, arguments: &str) -> Command {
+pub fn build_client_command(devnet: &Devnet, config: &Path, arguments: &str) -> Command {
     let mut command = build_command(&[]);
     command.args(arguments.split_whitespace()).arg("--config").arg(config).current_dir(devnet.get_path(""));
     command
 }
 
 #[track_caller]
-fn run_as_first_client(devnet: &Devnet, arguments: &str) -> Vec<Value> {
+pub fn run_as_first_client(devnet: &Devnet, arguments: &str) -> Vec<Value> {
     parse_success(build_client_command(devnet, &devnet.cluster.clients[0].config, arguments).output().unwrap())
 }
 
-fn write_file(path: &Path, content: &[u8]) {
+pub fn write_file(path: &Path, content: &[u8]) {
     std::fs::create_dir_all(path.parent().unwrap()).unwrap();
     std::fs::write(path, content).unwrap();
 }
 
-fn read_tree(root: &Path) -> BTreeMap<PathBuf, String> {
+pub fn read_tree(root: &Path) -> BTreeMap<PathBuf, String> {
     let hash_file =
         |path: PathBuf| (path.strip_prefix(root).unwrap().to_owned(), compute_file_id(&std::fs::read(path).unwrap()));
     list_files(root).into_iter().map(hash_file).collect()
@@ -116,6 +116,7 @@ fn failed_files_are_named_and_later_runs_extend_the_listing() {
 fn renewal_extends_the_term_at_the_quoted_price() {
     let devnet = Devnet::start("--operators 4");
     write_file(&devnet.get_path("deed"), b"a deed");
+    let initial_balance = devnet.get_balance();
     let stored = &run_as_first_client(&devnet, "put deed")[0];
     assert!(run_as_first_client(&devnet, "expiries --within 1day").is_empty());
     assert_eq!(run_as_first_client(&devnet, "expiries --within 20years")[0]["expires_at"], stored["expires_at"]);
@@ -125,7 +126,16 @@ fn renewal_extends_the_term_at_the_quoted_price() {
     let renewed = &run_as_first_client(&devnet, &format!("renew {}", compute_file_id(b"a deed")))[0];
     assert!(renewed["expires_at"].as_str() > stored["expires_at"].as_str());
     assert_eq!(run_as_first_client(&devnet, "expiries --within 20years")[0]["expires_at"], renewed["expires_at"]);
+    let file_id = compute_file_id(b"a deed");
+    assert_eq!(run_as_first_client(&devnet, &format!("renew {file_id}"))[0]["renewed"], false);
     assert_eq!(devnet.get_balance(), balance - price);
+    let statement = run_as_first_client(&devnet, "statement");
+    let types: Vec<_> = statement.iter().map(|line| line["type"].as_str().unwrap()).collect();
+    assert!(types == ["other", "deal", "catalog", "deal", "catalog"] && statement[0]["amount"] == initial_balance);
+
+    let first_receipt = std::fs::read(stored["receipt_path"].as_str().unwrap()).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&first_receipt).unwrap()["expires_at"], stored["expires_at"]);
+    assert_eq!(devnet.wait_for_receipt(&file_id)["expires_at"], stored["expires_at"]);
 
     run_as_first_client(&devnet, "checkpoint --output checkpoint.json");
     let (receipt_path, checkpoint_path) =

@@ -213,10 +213,9 @@ fn full_disks_get_no_repairs_refuse_uploads_and_serve_reads() {
     assert!(holders.contains(&other_nodes[0]), "the holders are {holders:?}");
 
     set_disk_quota(&mut devnet, &holders, Some(1));
-    let balance = devnet.get_balance();
     let file_id = devnet.start_upload(&generate_content(100, 5000));
     assert!(devnet.poll_receipt(&file_id, devnet.get_intervals(20)).is_none());
-    assert_eq!(devnet.get_balance(), balance);
+    assert!(devnet.list_deals().iter().all(|(paid_id, _)| *paid_id != file_id));
     devnet.assert_readable(&files[0].content);
 
     set_disk_quota(&mut devnet, &holders, None);

@@ -34,7 +34,7 @@ fn killing_one_node_or_all_processes_loses_nothing() {
         assert_eq!(devnet.wait_for_receipt(file_id)["block_hash"], receipt["block_hash"]);
         assert_eq!(devnet.get_holders(file_id).len(), 3);
     }
-    assert_eq!(devnet.get_balance(), initial_balance - total_price);
+    devnet.assert_charged(initial_balance, total_price);
 }
 
 #[test]

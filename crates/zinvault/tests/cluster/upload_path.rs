@@ -62,7 +62,7 @@ fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
     wait_until("the deal is recorded", devnet.get_intervals(30), is_recorded);
     // A later file of the same size has the same price, and its receipt shows that the first charge is final.
     let price = devnet.save_file(&generate_content(3, content.len()))["price"].as_u64().unwrap();
-    assert_eq!(devnet.get_balance(), balance - 2 * price);
+    devnet.assert_charged(balance, 2 * price);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use zinvault_client::{FileHistory, HistoryDeal};
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::outcome::Outcome;
 
-use super::session::ConfigArguments;
+use super::session::{ConfigArguments, open_optional_catalog};
 use crate::output::Output;
 
 /// Selects one deal of a saved file.
@@ -13,7 +13,7 @@ use crate::output::Output;
 pub struct DealArguments {
     /// The file's BLAKE3 hash.
     pub file_id: FileId,
-    /// Use this account's deal [default: the deal that expires last].
+    /// Use only this account's deals [default: those of all accounts].
     #[arg(long, value_name = "ACCOUNT_ID")]
     pub account: Option<AccountId>,
     #[command(flatten)]
@@ -22,14 +22,23 @@ pub struct DealArguments {
 
 pub async fn show_history(arguments: DealArguments, output: Output) -> Result<()> {
     let DealArguments { file_id, account, config } = arguments;
-    let history =
-        config.run_with_client(async |client, _| Ok(client.get_file_history(file_id, account).await?)).await?;
+    let operation = config.run_with_client(async |client, config| {
+        // It has the first receipt of a renewed file.
+        open_optional_catalog(client, config)?;
+        Ok(client.get_file_history(file_id, account).await?)
+    });
+    let history = operation.await?;
     output.print_result(&history, format_history(&history))
 }
 
 fn format_history(history: &FileHistory) -> String {
-    let HistoryDeal { account_id, size, price, height, recorded_at, expires_at } = &history.deal;
-    let mut rows = vec![(*height, format!("account {account_id:.12} paid {price} credits ({recorded_at})"))];
+    let describe_deal = |HistoryDeal { account_id, price, height, recorded_at, expires_at, .. }: &HistoryDeal| {
+        (
+            *height,
+            format!("account {account_id:.12} paid {price} credits ({recorded_at}) for a term until {expires_at}"),
+        )
+    };
+    let mut rows: Vec<_> = history.deals.iter().map(describe_deal).collect();
     rows.extend(
         history.seals.map(|seal| (seal.height, format!("operator {:.12} recorded its sealed copy", seal.operator_id))),
     );
@@ -37,7 +46,8 @@ fn format_history(history: &FileHistory) -> String {
         rows.push((event.height, format!("{} ({})", describe_outcome(&event.outcome), event.recorded_at)));
     }
     rows.sort_by_key(|(height, _)| *height);
-    let title = format!("{}: {size} bytes in volume {}, paid until {expires_at}", history.file_id, history.volume_id);
+    let FileHistory { file_id, volume_id, deal: HistoryDeal { size, recorded_at, .. }, .. } = history;
+    let title = format!("{file_id}: {size} bytes in volume {volume_id}, first recorded at {recorded_at}");
     std::iter::once(title).chain(rows.iter().map(|(height, text)| format!("\n  block {height:>8}  {text}"))).collect()
 }
 

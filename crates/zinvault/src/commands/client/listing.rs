@@ -1,88 +1,211 @@
-//! `zinvault ls` and `zinvault restore`, which need only the account's key and the genesis file.
+//! `zinvault ls`, `zinvault restore` and `zinvault publish`, which need only the account's key and the genesis file.
 
-use std::path::PathBuf;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use futures::TryStreamExt;
+use anyhow::{Result, ensure};
 use serde_json::json;
-use zinvault_client::FileDigest;
-use zinvault_client::archive::{Archive, ManifestSummary};
+use zinvault_client::archive::{Archive, ArchiveError, ArchivePath};
+use zinvault_client::catalog::{
+    Catalog, ManifestEntry, PathVersion, Revision, View, encode_manifest, get_real_time, is_at_or_below,
+};
+use zinvault_client::time::{format_timestamp, get_current_time_ms};
+use zinvault_client::{ClientError, UploadRequest};
 use zinvault_ledger::ids::FileId;
 
 use super::report::{Reporter, describe_path, format_path, merge_fields};
-use super::session::ArchiveArguments;
+use super::session::{ArchiveArguments, PaymentArguments};
 use crate::output::Output;
 
 #[derive(clap::Args)]
-struct ManifestArguments {
+struct SelectionArguments {
+    /// Only this path of the catalog and the paths below it.
+    #[arg(value_name = "PATH")]
+    path: Option<OsString>,
     #[command(flatten)]
     archive: ArchiveArguments,
-    /// Use the files as of this manifest, from `ls --manifests`, instead of the newest.
+    /// Use this earlier state of the catalog, from `ls --manifests`, or this published manifest.
     #[arg(long, value_name = "MANIFEST_ID")]
     manifest: Option<FileId>,
 }
 
-impl ManifestArguments {
-    async fn select_manifest(&self, archive: &Archive) -> Result<Option<FileId>> {
-        Ok(if self.manifest.is_some() { self.manifest } else { archive.get_newest_manifest_id().await? })
+impl SelectionArguments {
+    async fn fetch_view(&self, archive: &Archive) -> Result<View> {
+        Ok(match self.manifest {
+            Some(revision_id) => archive.catalog()?.fetch_revision_view(revision_id).await?,
+            None => archive.catalog()?.fetch_view().await?,
+        })
     }
+
+    fn get_path(&self) -> &[u8] {
+        let path = self.path.as_deref().unwrap_or_default().as_bytes();
+        path.strip_suffix(b"/").unwrap_or(path)
+    }
+
+    /// Fails if `view` was incomplete, or if the selected path has no entries.
+    fn check_results(&self, view: &View, has_entries: bool) -> Result<()> {
+        view.check_complete()?;
+        let path = String::from_utf8_lossy(self.get_path()).into_owned();
+        ensure!(has_entries || path.is_empty(), ArchiveError::UnknownPath { path });
+        Ok(())
+    }
+}
+
+fn to_path(bytes: &[u8]) -> &Path {
+    Path::new(OsStr::from_bytes(bytes))
 }
 
 #[derive(clap::Args)]
 pub struct ListArguments {
     #[command(flatten)]
-    selection: ManifestArguments,
-    /// List the manifests, newest first, instead of their files.
-    #[arg(long)]
+    selection: SelectionArguments,
+    /// List the catalog's states, newest first, instead of its files.
+    #[arg(long, conflicts_with_all = ["versions", "path"])]
     manifests: bool,
+    /// List every version of each path with its deals, replaced and deleted ones included.
+    #[arg(long)]
+    versions: bool,
 }
 
-pub async fn list_files(ListArguments { selection, manifests }: ListArguments, output: Output) -> Result<()> {
+pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> {
+    let ListArguments { selection, manifests, versions } = arguments;
     let operation = selection.archive.run_with_archive(async |archive, _| {
-        let manifest_id = selection.select_manifest(archive).await?;
-        if manifests {
-            return archive
-                .list_manifests(manifest_id)
-                .err_into()
-                .try_for_each(async |it| print_manifest(it, output))
-                .await;
-        }
-        let mut entries = archive.list_entries(manifest_id);
-        while let Some(entry) = entries.try_next().await? {
-            let (path, FileDigest { file_id, sha256, size }) = (entry.path.as_path(), entry.digest);
-            let fields = merge_fields(describe_path(path), json!({"file_id": file_id, "sha256": sha256, "size": size}));
-            output.print_result(&fields, format_args!("{file_id} {size:>12}  {}", format_path(path)))?;
-        }
-        Ok(())
+        let (view, path) = (selection.fetch_view(archive).await?, selection.get_path());
+        let has_entries = match (manifests, versions) {
+            (true, _) => return print_revisions(&*archive.catalog()?, view.revision_id(), output).await,
+            (_, true) => print_versions(&view, path, output).await?,
+            _ => print_entries(&view, path, output).await?,
+        };
+        selection.check_results(&view, has_entries)
     });
     operation.await
 }
 
-fn print_manifest(
-    ManifestSummary { manifest_id, root_names, file_count }: ManifestSummary,
-    output: Output,
-) -> Result<()> {
-    let roots: Vec<_> = root_names.iter().map(|name| format_path(name.as_path())).collect();
-    let fields = json!({"manifest_id": manifest_id, "file_count": file_count, "roots": roots});
-    output.print_result(&fields, format_args!("{manifest_id} {file_count:>9} files  {}", roots.join(", ")))
+async fn print_entries(view: &View, path: &[u8], output: Output) -> Result<bool> {
+    let (mut entries, mut has_entries, now_ms) = (view.list_tree(path), false, get_current_time_ms());
+    while let Some(entry) = entries.read_entry().await {
+        let (file_id, size, path) = (entry.digest.file_id, entry.digest.size, format_path(entry.as_path()));
+        let remark = if entry.is_expired(now_ms) { "  (expired)" } else { "" };
+        output.print_result(&entry.to_document(), format_args!("{file_id} {size:>12}  {path}{remark}"))?;
+        has_entries = true;
+    }
+    Ok(has_entries)
+}
+
+async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool> {
+    let (rules, mut files, mut rows) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
+    while let Some(mut file) = files.read_file().await {
+        let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.versions));
+        if versions.is_empty() && file.get_latest_deal().is_some() {
+            versions.push(PathVersion { path: Vec::new(), modified_at_ms: 0 });
+        }
+        versions.retain(|version| is_at_or_below(&version.path, path));
+        rows.extend(versions.into_iter().map(|version| (version, is_renewed, file.clone())));
+    }
+    rows.sort_by(|(left, ..), (right, ..)| (&left.path, right.modified_at_ms).cmp(&(&right.path, left.modified_at_ms)));
+    for (version, is_renewed, file) in &rows {
+        let is_current = view.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == file.file_id);
+        let deals = file.deals.iter().filter(|deal| deal.is_saved).map(|deal| {
+            let [recorded_at, expires_at] = [deal.recorded_at_ms, deal.expires_at_ms].map(format_timestamp);
+            json!({"recorded_at": recorded_at, "expires_at": expires_at, "height": deal.height, "price": deal.price})
+        });
+        let modified_at = get_real_time(version.modified_at_ms).map(format_timestamp);
+        let (file_id, size, path) = (file.file_id, file.size, to_path(&version.path));
+        let fields = json!({
+            "file_id": file_id,
+            "size": size,
+            "modified_at": modified_at,
+            "expires_at": file.get_latest_deal().map(|deal| format_timestamp(deal.expires_at_ms)),
+            "current": is_current,
+            "renew": is_renewed,
+            "deals": Vec::from_iter(deals),
+        });
+        let (time, state) = (modified_at.as_deref().unwrap_or("-"), if is_current { "current" } else { "earlier" });
+        let remark = if *is_renewed { "" } else { "  (not renewed)" };
+        let text = format!("{file_id} {size:>12}  {time:24}  {state}  {}{remark}", format_path(path));
+        output.print_result(&merge_fields(describe_path(path), fields), text)?;
+    }
+    Ok(!rows.is_empty())
+}
+
+async fn print_revisions(catalog: &Catalog, newest_id: Option<FileId>, output: Output) -> Result<()> {
+    let mut next_id = newest_id;
+    while let Some(revision_id) = next_id {
+        let Revision { previous_id, root_names, changed_path_count, .. } =
+            match catalog.read_revision(revision_id).await {
+                Err(error @ (ClientError::NotFound { .. } | ClientError::Catalog(_))) if next_id != newest_id => {
+                    tracing::warn!("the older states have expired or precede a key rotation: {error}");
+                    break;
+                }
+                result => result?,
+            };
+        let roots: Vec<_> = root_names.iter().map(|name| format_path(to_path(name))).collect();
+        let fields = json!({"manifest_id": revision_id, "file_count": changed_path_count, "roots": roots});
+        output.print_result(&fields, format!("{revision_id} {changed_path_count:>9} files  {}", roots.join(", ")))?;
+        next_id = previous_id;
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
     #[command(flatten)]
-    selection: ManifestArguments,
+    selection: SelectionArguments,
     /// The directory to restore into. Files that exist in it are never replaced.
     #[arg(long, short, value_name = "DIR")]
     output: PathBuf,
 }
 
 pub async fn restore_files(arguments: RestoreArguments, output: Output) -> Result<()> {
-    let operation = arguments.selection.archive.run_with_archive(async |archive, _| {
-        let manifest_id = (arguments.selection.select_manifest(archive).await?)
-            .with_context(|| format!("account {} has stored no manifest", archive.account.id))?;
-        let reporter = Reporter::new(output);
-        archive.restore_files(manifest_id, &arguments.output, |report| reporter.report_file(report)).await?;
+    let RestoreArguments { selection, output: output_directory } = arguments;
+    let operation = selection.archive.run_with_archive(async |archive, _| {
+        let (view, path, reporter) =
+            (selection.fetch_view(archive).await?, selection.get_path(), Reporter::new(output));
+        if view.list_tree(path).read_entry().await.is_none() {
+            selection.check_results(&view, false)?;
+            anyhow::bail!("the catalog of account {} lists no files", archive.account.id);
+        }
+        archive.restore_files(&view, path, &output_directory, |report| reporter.report_file(report)).await?;
+        view.check_complete()?;
         reporter.check_no_failures()
+    });
+    operation.await
+}
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    #[command(flatten)]
+    selection: SelectionArguments,
+    /// Publish every path of the catalog.
+    #[arg(long, required_unless_present = "path", conflicts_with = "path")]
+    all: bool,
+    #[command(flatten)]
+    payment: PaymentArguments,
+}
+
+pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Result<()> {
+    let PublishArguments { selection, all, payment } = arguments;
+    ensure!(all || !selection.get_path().is_empty(), "PATH is empty; pass --all to publish every path");
+    let operation = selection.archive.run_with_archive(async |archive, _| {
+        let (view, client) = (selection.fetch_view(archive).await?, &archive.client);
+        let (mut cursor, mut entries) = (view.list_tree(selection.get_path()), Vec::new());
+        while let Some(entry) = cursor.read_entry().await {
+            entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });
+        }
+        selection.check_results(&view, !entries.is_empty())?;
+        ensure!(!entries.is_empty(), "the catalog of account {} lists no files", archive.account.id);
+        let request = UploadRequest::from_bytes(archive.account.clone(), encode_manifest(None, &entries)?);
+        let (manifest_id, file_count) = (request.digest.file_id, entries.len());
+        if payment.dry_run {
+            let price = client.quote_price(archive.account.id, &request.digest).await?;
+            let text = format!("a manifest of {file_count} paths costs {price} credits, plus its catalog entry");
+            return output.print_result(&json!({"file_count": file_count, "price": price}), text);
+        }
+        tokio::time::timeout(payment.get_timeout(client), client.upload_file(&request)).await??;
+        archive.publish_catalog(payment.get_timeout(client)).await?;
+        let text = format!("published {file_count} paths; any account lists them with `ls --manifest {manifest_id}`");
+        output.print_result(&json!({"manifest_id": manifest_id, "file_count": file_count}), text)
     });
     operation.await
 }

@@ -9,6 +9,7 @@ mod read;
 mod renewal;
 mod report;
 pub(super) mod session;
+mod statement;
 mod status;
 mod verify;
 
@@ -39,17 +40,21 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Save the latest verified checkpoint, for `verify --checkpoint`.
     Checkpoint(status::CheckpointArguments),
-    /// List the files in the account's manifests.
+    /// List the files in the account's catalog.
     Ls(listing::ListArguments),
-    /// Download the files in the account's manifests, with their receipts.
+    /// Download the files in the account's catalog, with their receipts.
     Restore(listing::RestoreArguments),
+    /// Store a public manifest of some of the catalog's paths. It cannot be recalled.
+    Publish(listing::PublishArguments),
     /// Write one file's receipt so that it needs no other file.
     ExportReceipt(read::ExportArguments),
     /// Show the account's balance.
     Balance(account::Arguments),
+    /// List the account's deals, refunds, deposits and withdrawals.
+    Statement(statement::Arguments),
     /// List the account's files whose paid term ends soon.
     Expiries(renewal::ExpiriesArguments),
-    /// Pay for a new term for some of the account's files.
+    /// Pay for a new term for some of the account's files, or stop renewing a path.
     Renew(renewal::RenewArguments),
 }
 
@@ -75,8 +80,10 @@ impl Command {
             Self::Checkpoint(arguments) => status::save_checkpoint(arguments, output).await,
             Self::Ls(arguments) => listing::list_files(arguments, output).await,
             Self::Restore(arguments) => listing::restore_files(arguments, output).await,
+            Self::Publish(arguments) => listing::publish_listing(arguments, output).await,
             Self::ExportReceipt(arguments) => read::export_receipt(arguments, output).await,
             Self::Balance(arguments) => account::show_balance(arguments, output).await,
+            Self::Statement(arguments) => statement::show_statement(arguments, output).await,
             Self::Expiries(arguments) => renewal::list_expiries(arguments, output).await,
             Self::Renew(arguments) => renewal::renew_files(arguments, output).await,
         }

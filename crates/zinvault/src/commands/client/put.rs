@@ -2,14 +2,15 @@
 
 use std::collections::HashSet;
 use std::fmt::Write;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use zinvault_client::archive::{Archive, FileReport, PutCounts, PutOptions, PutProgress, Quote};
+use zinvault_client::archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
 
 use super::report::{Reporter, format_path, merge_fields};
 use super::session::{ArchiveArguments, PaymentArguments};
@@ -26,17 +27,24 @@ pub struct Arguments {
     archive: ArchiveArguments,
     #[command(flatten)]
     payment: PaymentArguments,
-    /// Do not store the public list of a directory's file names, which `ls` and `restore` need.
-    #[arg(long)]
+    /// List the one given path under this path in the catalog, instead of under its last component.
+    #[arg(long = "as", value_name = "PATH")]
+    root_name: Option<PathBuf>,
+    /// List the files as `unnamed/FILE_ID` in the catalog, without their names.
+    #[arg(long, conflicts_with = "root_name")]
     no_manifest: bool,
 }
 
 pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { paths, archive, payment, no_manifest } = arguments;
+    let Arguments { paths, archive, payment, root_name, no_manifest } = arguments;
+    ensure!(root_name.is_none() || paths.len() == 1, "--as needs exactly one PATH, but {} were given", paths.len());
+    let root_name = root_name.map(|name| ArchivePath::new(name.components().as_path().as_os_str().as_bytes().into()));
+    let root_name = root_name.transpose().context("invalid value of --as")?;
     archive
         .run_with_archive(async |archive, config| {
             let options = PutOptions {
                 store_manifest: !no_manifest,
+                root_name,
                 timeout: payment.get_timeout(&archive.client),
                 excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
             };
@@ -56,7 +64,7 @@ async fn print_quote(archive: &Archive, paths: &[PathBuf], options: &PutOptions,
     let Quote { file_count, new_file_count, new_byte_count, manifest_price, price, .. } = quote;
     let text = format!(
         "{new_file_count} of {file_count} files are new ({new_byte_count} bytes).\n\
-         Price: {price} credits, of which {manifest_price} for the manifest. Balance: {balance} credits."
+         Price: {price} credits, of which {manifest_price} for the catalog. Balance: {balance} credits."
     );
     output.print_result(&merge_fields(json!(quote), json!({"balance": balance})), text)?;
     reporter.check_no_failures()
@@ -87,8 +95,8 @@ async fn store_paths(archive: &Archive, paths: &[PathBuf], options: &PutOptions,
     let summary = result?;
     let receipt_dir = archive.receipts.directory().display();
     tracing::info!(saved_count = summary.saved_count, %receipt_dir, "receipts saved");
-    if let Some(manifest_id) = summary.manifest_id {
-        tracing::info!(%manifest_id, "manifest saved");
+    if summary.replaced_count > 0 {
+        tracing::warn!("{} paths have a new version; `ls --versions` lists the earlier ones", summary.replaced_count);
     }
     let failed_count = summary.failed_count;
     ensure!(failed_count == 0, "{failed_count} of the files have no receipt; the same command retries only those");
@@ -119,5 +127,5 @@ fn format_counts(counts: &PutCounts) -> String {
     for (stage, count) in counts.counts_by_stage.iter().rev() {
         let _ = write!(text, ", {count} {stage}");
     }
-    text + if counts.is_storing_manifest { ", storing the manifest" } else { "" }
+    text + if counts.is_publishing_catalog { ", publishing the catalog" } else { "" }
 }

@@ -1,21 +1,25 @@
 //! `zinvault get` and `zinvault export-receipt`.
 
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use zinvault_client::archive::{read_receipt_file, write_standalone_receipt};
-use zinvault_client::{AccountKey, ClientError};
+use zinvault_client::config::ClientConfig;
+use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::FileId;
 
 use super::report::{describe_path, format_path, merge_fields};
-use super::session::ConfigArguments;
+use super::session::{ConfigArguments, open_optional_catalog};
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct GetArguments {
-    /// The file's BLAKE3 hash in hexadecimal.
-    file_id: FileId,
+    /// The file's BLAKE3 hash in hexadecimal, or its path in the account's catalog.
+    #[arg(value_name = "FILE_ID_OR_PATH")]
+    source: OsString,
     #[command(flatten)]
     config: ConfigArguments,
     /// The file to write. It appears only when it is complete.
@@ -23,16 +27,33 @@ pub struct GetArguments {
     output: PathBuf,
 }
 
+async fn resolve_file_id(client: &Client, config: &ClientConfig, source: &OsStr) -> Result<FileId> {
+    if let Ok(file_id) = source.to_string_lossy().parse() {
+        return Ok(file_id);
+    }
+    let message = format!("{source:?} is no file id of 64 hexadecimal digits");
+    let catalog = open_optional_catalog(client, config)?;
+    let view =
+        catalog.with_context(|| format!("{message}, and a path needs the account's key_file"))?.fetch_view().await?;
+    let entry = view.find_entry(source.as_bytes()).await;
+    view.check_complete()?;
+    Ok(entry.with_context(|| format!("{message}, and no path that `zinvault ls` lists"))?.digest.file_id)
+}
+
 pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
-    let GetArguments { file_id, config, output: path } = arguments;
-    let size = config.run_with_client(async |client, _| Ok(client.download_file(file_id, &path).await?)).await?;
+    let GetArguments { source, config, output: path } = arguments;
+    let operation = config.run_with_client(async |client, config| {
+        let file_id = resolve_file_id(client, config, &source).await?;
+        Ok((file_id, client.download_file(file_id, &path).await?))
+    });
+    let (file_id, size) = operation.await?;
     let fields = merge_fields(describe_path(&path), json!({"file_id": file_id, "size": size}));
     output.print_result(&fields, format_args!("wrote {size} verified bytes to {}", format_path(&path)))
 }
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
-    /// A saved receipt, which is converted offline, or a file id, whose receipt is fetched from the network.
+    /// A saved receipt, which is converted offline, or a file id, whose earliest receipt is fetched from the network.
     #[arg(value_name = "RECEIPT_OR_FILE_ID")]
     source: PathBuf,
     #[command(flatten)]
@@ -48,8 +69,8 @@ pub async fn export_receipt(arguments: ExportArguments, output: Output) -> Resul
         let Some(file_id) = source.to_str().and_then(|text| text.parse().ok()) else {
             return Ok(read_receipt_file(&source, &client.network().create_verifier())?);
         };
-        let account = config.key_file.as_ref().map(|_| AccountKey::from_config(config)).transpose()?;
-        Ok(match client.get_receipt(file_id, account.map(|account| account.id)).await {
+        let account_id = open_optional_catalog(client, config)?.map(|catalog| catalog.account_id());
+        Ok(match client.get_receipt(file_id, account_id).await {
             Err(ClientError::NotFound { .. }) => client.get_receipt(file_id, None).await?,
             result => result?,
         })

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use zinvault_client::archive::Archive;
+use zinvault_client::catalog::Catalog;
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client};
 
@@ -36,6 +37,12 @@ impl ConfigArguments {
         client.save_checkpoint().await;
         result
     }
+}
+
+/// Opens the account's catalog if `config` has a key.
+pub fn open_optional_catalog(client: &Client, config: &ClientConfig) -> Result<Option<Arc<Catalog>>> {
+    let open_catalog = |_| Ok(client.open_catalog(&AccountKey::from_config(config)?)?);
+    config.key_file.as_ref().map(open_catalog).transpose()
 }
 
 #[derive(clap::Args)]

@@ -1,12 +1,13 @@
 //! Calls of the first gateway's HTTP API, as the first client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqwest::StatusCode;
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
-use super::{Devnet, compute_file_id, poll_until};
+use super::{Devnet, compute_file_id, poll_until, wait_until};
 
 impl Devnet {
     pub fn build_get(&self, path: &str) -> RequestBuilder {
@@ -74,6 +75,30 @@ impl Devnet {
     pub fn get_holders(&self, file_id: &str) -> Vec<usize> {
         let response = self.build_get(&format!("/v1/files/{file_id}/status")).send().unwrap();
         response.error_for_status().map_or(Vec::new(), |response| self.list_holders(&response.json().unwrap()))
+    }
+
+    /// Lists the file ids and prices of the account's deals in the blocks of the first node.
+    pub fn list_deals(&self) -> Vec<(String, u64)> {
+        let blocks = (1..=self.get_tip_height(0)).map(|height| self.get_node_json(0, &format!("/v1/blocks/{height}")));
+        let records = blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone());
+        let account_id = self.cluster.clients[0].account_id.to_string();
+        let deals = records.filter(|record| record["type"] == "deal" && record["account_id"] == account_id);
+        deals.map(|deal| (deal["file_id"].as_str().unwrap().to_owned(), deal["price"].as_u64().unwrap())).collect()
+    }
+
+    /// Asserts that the account has paid exactly `expected` beside its catalog, since it had its `first_balance`.
+    #[track_caller]
+    pub fn assert_charged(&self, first_balance: u64, expected: u64) {
+        let is_catalog_file = |file_id: &str| {
+            let response = self.build_get(&format!("/v1/files/{file_id}")).send().unwrap();
+            response.bytes().unwrap().starts_with(b"zinvault-catalog/")
+        };
+        // A catalog deal may be in a block that the balance does not include yet.
+        wait_until(&format!("the files have cost {expected} credits"), self.get_intervals(60), || {
+            let catalog_deals: BTreeMap<_, _> =
+                self.list_deals().into_iter().filter(|it| is_catalog_file(&it.0)).collect();
+            self.get_balance() + catalog_deals.values().sum::<u64>() + expected == first_balance
+        });
     }
 
     pub fn get_balance(&self) -> u64 {

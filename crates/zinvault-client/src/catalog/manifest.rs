@@ -1,13 +1,12 @@
-//! The manifest format: a header, then one entry per file. It is written and read as a stream.
+//! Manifests: public lists of paths. Release 0.1.0 stored one for each `put` of a directory.
 
 use std::ffi::OsStr;
-use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tempfile::NamedTempFile;
+use bytes::Bytes;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
@@ -37,9 +36,14 @@ impl ArchivePath {
         Path::new(OsStr::from_bytes(&self.0))
     }
 
-    /// Hashes the path.
-    pub(super) fn compute_hash(&self) -> blake3::Hash {
-        blake3::hash(&self.0)
+    /// Returns the path's bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns the path's bytes.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0
     }
 }
 
@@ -67,64 +71,28 @@ pub(super) struct ManifestHeader {
     pub entries_hash: Hash,
 }
 
-/// Collects entries in a temporary file. Every method blocks the thread.
-pub(super) struct ManifestBuilder {
-    root_names: Vec<ArchivePath>,
-    entries: BufWriter<File>,
-    entry_count: u64,
-    hasher: blake3::Hasher,
-}
-
-impl ManifestBuilder {
-    /// Starts a manifest without entries.
-    pub fn new(root_names: Vec<ArchivePath>) -> io::Result<Self> {
-        Ok(Self {
-            root_names,
-            entries: BufWriter::new(tempfile::tempfile()?),
-            entry_count: 0,
-            hasher: blake3::Hasher::new(),
-        })
-    }
-
-    /// Appends `entry`.
-    pub fn add_entry(&mut self, entry: &ManifestEntry) -> io::Result<()> {
-        let bytes = borsh::to_vec(entry)?;
-        self.hasher.update(&bytes);
-        self.entry_count += 1;
-        self.entries.write_all(&bytes)
-    }
-
-    /// Builds the header.
-    pub fn build_header(&self, previous_manifest_id: Option<FileId>) -> ManifestHeader {
-        let (root_names, entries_hash) = (self.root_names.clone(), self.hasher.finalize().into());
-        ManifestHeader { previous_manifest_id, root_names, entry_count: self.entry_count, entries_hash }
-    }
-
-    /// Writes the whole manifest to a new temporary file.
-    pub fn write_file(&mut self, previous_manifest_id: Option<FileId>) -> io::Result<(NamedTempFile, FileDigest)> {
-        let mut file = NamedTempFile::new()?;
-        file.write_all(&borsh::to_vec(&(MAGIC, self.build_header(previous_manifest_id)))?)?;
-        self.entries.rewind()?;
-        io::copy(self.entries.get_mut(), &mut file)?;
-        let digest = FileDigest::from_file(file.path())?;
-        Ok((file, digest))
-    }
+/// Encodes a manifest that extends the one with `previous_manifest_id`.
+pub fn encode_manifest(previous_manifest_id: Option<FileId>, entries: &[ManifestEntry]) -> io::Result<Vec<u8>> {
+    let mut body = Vec::new();
+    entries.iter().try_for_each(|entry| entry.serialize(&mut body))?;
+    let (entry_count, entries_hash) = (entries.len() as u64, blake3::hash(&body).into());
+    let header = ManifestHeader { previous_manifest_id, root_names: Vec::new(), entry_count, entries_hash };
+    Ok([borsh::to_vec(&(MAGIC, header))?, body].concat())
 }
 
 /// Iterates over the entries of a manifest.
 pub(super) struct ManifestReader {
     pub header: ManifestHeader,
-    reader: BufReader<File>,
+    reader: io::Cursor<Bytes>,
     remaining_count: u64,
 }
 
 impl ManifestReader {
     /// Reads the header at the start of `file`.
-    pub fn new(mut file: File) -> io::Result<Self> {
-        file.rewind()?;
-        let mut reader = BufReader::new(file);
+    pub fn new(file: Bytes) -> io::Result<Self> {
+        let mut reader = io::Cursor::new(file);
         if <[u8; MAGIC.len()]>::deserialize_reader(&mut reader)? != MAGIC {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the file is not a manifest of version 1"));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it is no catalog or manifest of version 1"));
         }
         let header = ManifestHeader::deserialize_reader(&mut reader.by_ref().take(MAX_HEADER_LENGTH))?;
         Ok(Self { remaining_count: header.entry_count, header, reader })
@@ -145,15 +113,14 @@ mod tests {
     use super::*;
 
     fn round_trip_path(path: ArchivePath) -> io::Result<ArchivePath> {
-        let mut builder = ManifestBuilder::new(Vec::new())?;
-        builder.add_entry(&ManifestEntry { path, digest: FileDigest::from_bytes(b"") })?;
-        let mut reader = ManifestReader::new(builder.write_file(None)?.0.into_file())?;
+        let entry = ManifestEntry { path, digest: FileDigest::from_bytes(b"") };
+        let mut reader = ManifestReader::new(encode_manifest(None, &[entry])?.into())?;
         Ok(reader.next().unwrap()?.path)
     }
 
     #[test]
     fn released_manifest_still_opens() {
-        let file = File::open(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/release-0.1.0/manifest")).unwrap();
+        let file = Bytes::from_static(include_bytes!("../../tests/release-0.1.0/manifest"));
         let entries: Vec<_> = ManifestReader::new(file).unwrap().map(Result::unwrap).collect();
         let path = ArchivePath::new(b"tree/filing.txt".into()).unwrap();
         assert_eq!(entries, [ManifestEntry { path, digest: FileDigest::from_bytes(b"A filing.\n") }]);

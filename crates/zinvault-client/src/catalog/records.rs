@@ -1,0 +1,308 @@
+//! The keys and values of a catalog.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `B` name | whether the bucket exists |
+//! | `C` time, previous head | the price of one commit |
+//! | `F` file id, 0, height | a [`ListedDeal`] |
+//! | `F` file id, 1, path | the file's size; the path has or had this content |
+//! | `F` file id, 2 | the proofs of the first receipt |
+//! | `N` path | the current content, or none after a deletion |
+//! | `R` path | whether the files at and below the path are renewed |
+//!
+//! A value starts with a [`Rank`], which decides between concurrent writers.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{Credits, FileId, Height};
+use zinvault_ledger::{Hash, codec};
+
+use super::tree::{Charge, Record};
+use crate::FileDigest;
+use crate::receipt::ReceiptProofs;
+use crate::time::format_timestamp;
+
+pub(super) const BUCKET_SECTION: u8 = b'B';
+pub(super) const CHARGE_SECTION: u8 = b'C';
+pub(super) const FILE_SECTION: u8 = b'F';
+pub(super) const NAME_SECTION: u8 = b'N';
+pub(super) const RENEWAL_SECTION: u8 = b'R';
+const DEAL_TAG: u8 = 0;
+const PATH_TAG: u8 = 1;
+const RECEIPT_TAG: u8 = 2;
+
+pub(super) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
+    [&[section], name].concat()
+}
+
+fn build_file_key(file_id: &FileId, tag: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[FILE_SECTION][..], &file_id.0, &[tag], suffix].concat()
+}
+
+pub(super) fn build_deal_key(deal: &DealEntry) -> Vec<u8> {
+    build_file_key(&deal.file_id, DEAL_TAG, &deal.height.to_be_bytes())
+}
+
+/// The later change wins, and of two copies of one change, that with the later expiry.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rank {
+    pub time_ms: u64,
+    /// Zero if there is none, or if it is not known.
+    pub expiry_ms: u64,
+}
+
+impl Rank {
+    /// Splits `value` into its rank and its body.
+    pub fn split_value(value: &[u8]) -> Option<(Self, &[u8])> {
+        let (rank, body) = value.split_first_chunk()?;
+        let rank = u128::from_be_bytes(*rank);
+        Some((Self { time_ms: (rank >> 64) as u64, expiry_ms: rank as u64 }, body))
+    }
+}
+
+pub(super) fn decode_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T)> {
+    let (rank, body) = Rank::split_value(value)?;
+    Some((rank, codec::decode(body, body.len()).ok()?))
+}
+
+/// How a path got its content.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// Through a gateway or the library.
+    #[default]
+    Upload,
+    /// From a manifest of release 0.1.0.
+    Manifest,
+    /// From the argument of `put` whose absolute path has this hash.
+    LocalPath(u64),
+}
+
+/// What a writer states about a path, beside its content.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attributes {
+    pub origin: Origin,
+    pub content_type: Option<String>,
+    /// The other stored headers of an S3 object by their lower-case names, such as `etag` and `x-amz-meta-mtime`.
+    pub headers: BTreeMap<String, String>,
+}
+
+/// A path with its current content.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Entry {
+    /// Any bytes. Only those of an [`ArchivePath`](super::ArchivePath) can be restored.
+    pub path: Vec<u8>,
+    pub digest: FileDigest,
+    /// When the path got this content. For [`Origin::Manifest`] it only orders the manifests.
+    pub modified_at_ms: u64,
+    /// Unknown for [`Origin::Manifest`] until a renewal.
+    pub expires_at_ms: Option<u64>,
+    pub attributes: Attributes,
+}
+
+/// The JSON form of an [`Entry`]. Times are RFC 3339.
+#[derive(Debug, serde::Serialize)]
+pub struct EntryDocument {
+    path: String,
+    /// The exact bytes of a path that is not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path_hex: Option<String>,
+    file_id: FileId,
+    sha256: Hash,
+    size: u64,
+    content_type: String,
+    modified_at: Option<String>,
+    expires_at: Option<String>,
+}
+
+impl Entry {
+    /// Describes the file of `deal` at `path`.
+    pub fn new(path: Vec<u8>, deal: &DealEntry, attributes: Attributes, modified_at_ms: u64) -> Self {
+        Self { path, digest: deal.into(), modified_at_ms, expires_at_ms: Some(deal.expires_at_ms), attributes }
+    }
+
+    /// Returns the path.
+    pub fn as_path(&self) -> &Path {
+        Path::new(OsStr::from_bytes(&self.path))
+    }
+
+    /// Returns the stated content type, or else the usual one of the path's extension.
+    pub fn get_content_type(&self) -> &str {
+        match &self.attributes.content_type {
+            Some(content_type) => content_type,
+            None => mime_guess::from_path(self.as_path()).first_raw().unwrap_or("application/octet-stream"),
+        }
+    }
+
+    /// Returns whether the paid term is known to have ended at `now_ms`.
+    pub fn is_expired(&self, now_ms: u64) -> bool {
+        self.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms)
+    }
+
+    /// Builds the JSON form.
+    pub fn to_document(&self) -> EntryDocument {
+        EntryDocument {
+            path: String::from_utf8_lossy(&self.path).into(),
+            path_hex: str::from_utf8(&self.path).is_err().then(|| hex::encode(&self.path)),
+            file_id: self.digest.file_id,
+            sha256: self.digest.sha256,
+            size: self.digest.size,
+            content_type: self.get_content_type().into(),
+            modified_at: super::get_real_time(self.modified_at_ms).map(format_timestamp),
+            expires_at: self.expires_at_ms.map(format_timestamp),
+        }
+    }
+
+    /// Returns `None` for a deleted path.
+    pub(super) fn decode(path: &[u8], value: &[u8]) -> Option<Self> {
+        let (Rank { time_ms, expiry_ms }, content) = decode_value::<Option<_>>(value)?;
+        let ((digest, attributes), expires_at_ms) = (content?, (expiry_ms > 0).then_some(expiry_ms));
+        Some(Self { path: path.to_vec(), digest, modified_at_ms: time_ms, expires_at_ms, attributes })
+    }
+}
+
+/// One of the account's deals. The fields are those of [`DealEntry`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListedDeal {
+    /// Otherwise the deal was removed from its volume and refunded.
+    pub is_saved: bool,
+    pub size: u64,
+    pub sequence: u32,
+    pub price: Credits,
+    pub height: Height,
+    #[borsh(skip)]
+    pub recorded_at_ms: u64,
+    #[borsh(skip)]
+    pub expires_at_ms: u64,
+}
+
+impl From<&DealEntry> for ListedDeal {
+    fn from(&DealEntry { size, sequence, price, height, recorded_at_ms, expires_at_ms, .. }: &DealEntry) -> Self {
+        Self { is_saved: true, size, sequence, price, height, recorded_at_ms, expires_at_ms }
+    }
+}
+
+/// A path that has or had a file's content.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PathVersion {
+    pub path: Vec<u8>,
+    /// See [`Entry::modified_at_ms`].
+    pub modified_at_ms: u64,
+}
+
+/// All that a catalog has about one content.
+#[derive(Debug, Clone, Default)]
+pub struct ListedFile {
+    pub file_id: FileId,
+    pub size: u64,
+    /// Oldest first. Empty for a file that only a manifest listed.
+    pub deals: Vec<ListedDeal>,
+    pub versions: Vec<PathVersion>,
+    /// Kept from the first renewal on, since holders keep it only for the first term.
+    pub(crate) first_receipt: Option<Box<ReceiptProofs>>,
+}
+
+impl From<FileId> for ListedFile {
+    fn from(file_id: FileId) -> Self {
+        Self { file_id, ..Self::default() }
+    }
+}
+
+impl ListedFile {
+    /// Returns the saved deal that expires last.
+    pub fn get_latest_deal(&self) -> Option<&ListedDeal> {
+        self.deals.iter().filter(|deal| deal.is_saved).max_by_key(|deal| deal.expires_at_ms)
+    }
+
+    /// Returns the path that got this content last.
+    pub fn get_latest_path(&self) -> Option<&Path> {
+        let version = self.versions.iter().max_by_key(|version| version.modified_at_ms)?;
+        Some(Path::new(OsStr::from_bytes(&version.path)))
+    }
+
+    /// Returns the file id in `key`, and the bytes after it.
+    pub(super) fn split_key(key: &[u8]) -> Option<(FileId, &[u8])> {
+        key.get(1..)?.split_first_chunk().map(|(file_id, suffix)| (Hash(*file_id), suffix))
+    }
+
+    pub(super) fn add_record(&mut self, key_suffix: &[u8], value: &[u8]) -> Option<()> {
+        match key_suffix.split_first()? {
+            (&DEAL_TAG, _) => {
+                let (Rank { time_ms, expiry_ms }, deal) = decode_value::<ListedDeal>(value)?;
+                self.deals.push(ListedDeal { recorded_at_ms: time_ms, expires_at_ms: expiry_ms, ..deal });
+                self.size = deal.size;
+            }
+            (&PATH_TAG, path) => {
+                let (rank, size) = decode_value(value)?;
+                self.versions.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                self.size = size;
+            }
+            (&RECEIPT_TAG, _) => self.first_receipt = Some(decode_value::<([u8; 8], _)>(value)?.1.1),
+            _ => {}
+        }
+        Some(())
+    }
+}
+
+/// Records that reach a catalog together.
+#[derive(Clone, Default)]
+pub struct Change(pub(super) Vec<Record>);
+
+impl Change {
+    fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
+        let value = [&time_ms.to_be_bytes()[..], &expiry_ms.to_be_bytes(), &codec::encode(body)].concat();
+        self.0.push((key.into(), value.into()));
+    }
+
+    /// Lists a deal that has a receipt.
+    pub fn add_deal(&mut self, deal: &DealEntry) {
+        self.add_record(build_deal_key(deal), deal.recorded_at_ms, deal.expires_at_ms, &ListedDeal::from(deal));
+    }
+
+    /// Lists a deal that was refunded.
+    pub fn add_refund(&mut self, deal: &DealEntry) {
+        self.add_record(build_deal_key(deal), deal.recorded_at_ms, 0, &ListedDeal { is_saved: false, ..deal.into() });
+    }
+
+    /// Makes `entry` a version of its path. The version with the latest `modified_at_ms` is the current one.
+    pub fn set_entry(&mut self, entry: &Entry) {
+        let Entry { path, digest, modified_at_ms, expires_at_ms, attributes } = entry;
+        let content = Some((digest, attributes));
+        self.add_record(build_key(NAME_SECTION, path), *modified_at_ms, expires_at_ms.unwrap_or(0), &content);
+        self.add_version(digest.file_id, digest.size, path, *modified_at_ms);
+    }
+
+    pub(super) fn add_version(&mut self, file_id: FileId, size: u64, path: &[u8], time_ms: u64) {
+        self.add_record(build_file_key(&file_id, PATH_TAG, path), time_ms, 0, &size);
+    }
+
+    /// Deletes the name `path`. Its versions stay stored and listed.
+    pub fn remove_entry(&mut self, path: &[u8], time_ms: u64) {
+        self.add_record(build_key(NAME_SECTION, path), time_ms, 0, &None::<()>);
+    }
+
+    /// Creates or deletes a bucket, which is a first path component that exists without any path below it.
+    pub fn set_bucket(&mut self, name: &str, exists: bool, time_ms: u64) {
+        self.add_record(build_key(BUCKET_SECTION, name.as_bytes()), time_ms, 0, &exists);
+    }
+
+    /// Resumes or stops the renewal of the files at and below `path`, or of the file with that id.
+    pub fn set_renewal(&mut self, path: &[u8], is_renewed: bool, time_ms: u64) {
+        self.add_record(build_key(RENEWAL_SECTION, path), time_ms, 0, &is_renewed);
+    }
+
+    /// The inverted height makes the earliest receipt win.
+    pub(crate) fn add_first_receipt(&mut self, proofs: &ReceiptProofs) {
+        let DealEntry { file_id, height, .. } = proofs.deal.entry;
+        self.add_record(build_file_key(&file_id, RECEIPT_TAG, &[]), 0, 0, &((!height).to_be_bytes(), proofs));
+    }
+
+    pub(super) fn add_charge(&mut self, charge: &Charge) {
+        let name = [&charge.time_ms.to_be_bytes()[..], &charge.previous_id.unwrap_or_default().0].concat();
+        self.add_record(build_key(CHARGE_SECTION, &name), charge.time_ms, 0, &charge.price);
+    }
+}

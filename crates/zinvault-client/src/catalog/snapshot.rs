@@ -1,0 +1,129 @@
+//! Loads a published state of a catalog, with any manifests of release 0.1.0 that it has not absorbed yet.
+
+use std::sync::Arc;
+
+use zinvault_ledger::ids::FileId;
+
+use super::manifest::{ManifestEntry, ManifestReader};
+use super::tree::{Head, Table, UnreadFile};
+use super::{Attributes, Catalog, Change, Entry, Origin, build_read_error};
+use crate::{ClientError, run_blocking};
+
+/// Manifests have no times. The newest gets this one, in 1970, and each older one a millisecond less.
+const NEWEST_MANIFEST_TIME_MS: u64 = u32::MAX as u64;
+
+/// All that is reachable from one value of the account's pointer.
+#[derive(Default)]
+pub(super) struct Snapshot {
+    pub head_id: Option<FileId>,
+    /// The union of all heads that were read. `unread_files` has the files that were not.
+    pub head: Head,
+    /// The entries of manifests, which the next commit writes into a run.
+    pub migrated_records: Arc<Table>,
+    /// The heads and manifests that were read.
+    pub file_ids: Vec<FileId>,
+    /// Why an unread file that may still exist was not read.
+    pub error: Option<ClientError>,
+}
+
+/// Describes one state of a catalog, or one manifest.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Revision {
+    pub file_id: FileId,
+    pub previous_id: Option<FileId>,
+    /// Some first components of the changed paths.
+    pub root_names: Vec<Vec<u8>>,
+    pub changed_path_count: u64,
+}
+
+enum RevisionFile {
+    Head(Head),
+    Manifest(ManifestReader),
+}
+
+/// Returns `None` for the time that stands for the position of a manifest.
+pub fn get_real_time(modified_at_ms: u64) -> Option<u64> {
+    (modified_at_ms > NEWEST_MANIFEST_TIME_MS).then_some(modified_at_ms)
+}
+
+fn migrate_manifest(reader: ManifestReader, depth: u32, table: &Table) -> std::io::Result<()> {
+    let modified_at_ms = NEWEST_MANIFEST_TIME_MS - u64::from(depth);
+    for entry in reader {
+        let (ManifestEntry { path, digest }, mut change) = (entry?, Change::default());
+        let attributes = Attributes { origin: Origin::Manifest, ..Attributes::default() };
+        change.set_entry(&Entry { path: path.into_bytes(), digest, modified_at_ms, expires_at_ms: None, attributes });
+        table.insert_records(change.0);
+    }
+    Ok(())
+}
+
+impl Catalog {
+    /// Reads the description of the head or manifest `file_id`.
+    pub async fn read_revision(&self, file_id: FileId) -> Result<Revision, ClientError> {
+        Ok(match self.read_revision_file(file_id).await? {
+            RevisionFile::Head(Head { previous_id, root_names, changed_path_count, .. }) => {
+                Revision { file_id, previous_id, root_names, changed_path_count }
+            }
+            RevisionFile::Manifest(ManifestReader { header, .. }) => Revision {
+                file_id,
+                previous_id: header.previous_manifest_id,
+                root_names: header.root_names.into_iter().map(|name| name.into_bytes()).collect(),
+                changed_path_count: header.entry_count,
+            },
+        })
+    }
+
+    async fn read_revision_file(&self, file_id: FileId) -> Result<RevisionFile, ClientError> {
+        let bytes = self.reader.read_file(file_id).await?;
+        let result = if Head::has_magic(&bytes) {
+            Head::decode_file(file_id, &bytes, &self.secret).map(RevisionFile::Head)
+        } else {
+            ManifestReader::new(bytes).map(RevisionFile::Manifest)
+        };
+        result.map_err(|error| build_read_error(file_id, error))
+    }
+
+    pub(super) async fn load_snapshot(&self, head_id: Option<FileId>) -> Snapshot {
+        let mut snapshot = Snapshot { head_id, ..Snapshot::default() };
+        let mut queue = Vec::from_iter(head_id.map(|file_id| UnreadFile { file_id, depth: 0 }));
+        while let Some(file) = queue.pop() {
+            match self.absorb_file(&mut snapshot, file).await {
+                Ok(next_files) => queue.extend(next_files),
+                Err(error) => {
+                    snapshot.head.unread_files.push(file);
+                    match error {
+                        ClientError::NotFound { file_id } => tracing::debug!(%file_id, "a catalog file has expired"),
+                        // This never ends by itself, so it must not disable the part that the current key wrote.
+                        ClientError::Catalog(_) if !snapshot.file_ids.is_empty() => {
+                            tracing::warn!("the catalog lacks its older entries: {error}");
+                        }
+                        ClientError::Catalog(_) => snapshot.error = Some(error),
+                        _ => snapshot.error = Some(build_read_error(file.file_id, error)),
+                    }
+                }
+            }
+        }
+        snapshot
+    }
+
+    /// Adds the content of `file` to `snapshot`, and returns the files that it names but does not include.
+    async fn absorb_file(&self, snapshot: &mut Snapshot, file: UnreadFile) -> Result<Vec<UnreadFile>, ClientError> {
+        let content = self.read_revision_file(file.file_id).await?;
+        snapshot.file_ids.push(file.file_id);
+        match content {
+            RevisionFile::Head(head) => {
+                snapshot.head.idle_runs.extend(head.idle_runs);
+                snapshot.head.merges.extend(head.merges);
+                snapshot.head.charges.extend(head.charges);
+                snapshot.head.merge_allowance += head.merge_allowance;
+                Ok(head.unread_files)
+            }
+            RevisionFile::Manifest(reader) => {
+                let (previous_id, table) = (reader.header.previous_manifest_id, snapshot.migrated_records.clone());
+                let result = run_blocking(move || migrate_manifest(reader, file.depth, &table)).await;
+                result.map_err(|error| build_read_error(file.file_id, error))?;
+                Ok(Vec::from_iter(previous_id.map(|file_id| UnreadFile { file_id, depth: file.depth + 1 })))
+            }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Queries of a catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{Credits, FileId};
+
+use super::records::{
+    BUCKET_SECTION, CHARGE_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, build_deal_key, build_key,
+    decode_value,
+};
+use super::snapshot::Snapshot;
+use super::tree::{Cursor, Sources};
+use super::{Attributes, Change, Entry, ListedFile, Origin};
+use crate::ClientError;
+use crate::time::get_current_time_ms;
+
+/// The directory of the uploads that have no name. Each is named by its file id.
+const UNNAMED_DIRECTORY: &str = "unnamed";
+
+/// One published state of a catalog, with this process's unpublished changes.
+///
+/// A query leaves out the records of a catalog file that it cannot read. [`View::check_complete`] reports that.
+#[derive(Clone)]
+pub struct View {
+    pub(super) snapshot: Arc<Snapshot>,
+    pub(super) sources: Sources,
+}
+
+/// The name of an upload.
+#[derive(Debug, Clone, Default)]
+pub struct Naming {
+    /// `None` lists a new deal as `unnamed/FILE_ID`.
+    pub path: Option<Vec<u8>>,
+    pub attributes: Attributes,
+    /// The position among the path's versions. `None` is after all known ones.
+    pub time_ms: Option<u64>,
+    /// Adds a version even if the path has this content, because another version may still arrive before it.
+    pub is_contended: bool,
+}
+
+/// When a setting changed last, and its value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Setting {
+    pub time_ms: u64,
+    pub is_enabled: bool,
+}
+
+/// The paths and file ids whose renewal was stopped or resumed.
+pub struct RenewalRules(pub BTreeMap<Vec<u8>, Setting>);
+
+impl RenewalRules {
+    /// A file is renewed while any of its paths is. For a path, the newest rule at or above it, or for the id, decides.
+    pub fn is_renewed(&self, file: &ListedFile) -> bool {
+        let id_rule = self.0.get(file.file_id.to_string().as_bytes());
+        let is_path_renewed = |path: &[u8]| {
+            let ends = (0..=path.len()).filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'));
+            ends.filter_map(|end| self.0.get(&path[..end])).chain(id_rule).max().is_none_or(|rule| rule.is_enabled)
+        };
+        match &file.versions[..] {
+            [] => is_path_renewed(&[]),
+            versions => versions.iter().any(|version| is_path_renewed(&version.path)),
+        }
+    }
+}
+
+/// Returns the local time, or a later one if that is needed to replace a change at `previous_time_ms`.
+pub fn compute_next_time(previous_time_ms: Option<u64>) -> u64 {
+    get_current_time_ms().max(previous_time_ms.map_or(0, |time_ms| time_ms + 1))
+}
+
+/// Returns whether `path` equals `tree_path` or lies below it. Every path lies below the empty one.
+pub fn is_at_or_below(path: &[u8], tree_path: &[u8]) -> bool {
+    tree_path.is_empty() || matches!(path.strip_prefix(tree_path), Some([] | [b'/', ..]))
+}
+
+/// Current entries in the byte order of their paths.
+pub struct EntryCursor {
+    records: Cursor,
+    tree_path: Vec<u8>,
+}
+
+impl EntryCursor {
+    /// Returns the next entry.
+    pub async fn read_entry(&mut self) -> Option<Entry> {
+        loop {
+            let (key, value) = self.records.read_record().await?;
+            if is_at_or_below(&key[1..], &self.tree_path)
+                && let Some(entry) = Entry::decode(&key[1..], &value)
+            {
+                return Some(entry);
+            }
+        }
+    }
+
+    /// Skips the paths below `path` in byte order.
+    pub fn skip_to_path(&mut self, path: &[u8]) {
+        self.records.skip_to_key(build_key(NAME_SECTION, path));
+    }
+
+    /// Skips the paths up to and including `path`.
+    pub fn skip_past_path(&mut self, path: &[u8]) {
+        self.skip_to_path(&super::tree::get_next_key(path));
+    }
+
+    /// Skips the paths up to and including all that start with `prefix`.
+    pub fn skip_past_prefix(&mut self, prefix: &[u8]) {
+        let mut key = build_key(NAME_SECTION, prefix);
+        while key.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        key.last_mut().into_iter().for_each(|byte| *byte += 1);
+        self.records.skip_to_key(key);
+    }
+}
+
+/// Files in the order of their ids.
+pub struct FileCursor(Cursor);
+
+impl FileCursor {
+    /// Returns the next file.
+    pub async fn read_file(&mut self) -> Option<ListedFile> {
+        let (file_id, _) = ListedFile::split_key(&self.0.peek_record().await?.0)?;
+        let mut file = ListedFile::from(file_id);
+        while let Some((key, value)) = self.0.peek_record().await
+            && let Some((_, key_suffix)) = ListedFile::split_key(&key).filter(|(id, _)| *id == file_id)
+        {
+            file.add_record(key_suffix, &value);
+            self.0.skip_to_key(super::tree::get_next_key(&key));
+        }
+        Some(file)
+    }
+}
+
+impl View {
+    /// Returns the id of the published state.
+    pub fn revision_id(&self) -> Option<FileId> {
+        self.snapshot.head_id
+    }
+
+    /// Fails if any query of this view or its clones may have left out a record.
+    pub fn check_complete(&self) -> Result<(), ClientError> {
+        self.snapshot.error.clone().map_or_else(|| self.check_runs_readable(), Err)
+    }
+
+    /// Like [`View::check_complete`], but accepts a head or manifest that is unreadable, which may be permanent.
+    pub fn check_runs_readable(&self) -> Result<(), ClientError> {
+        self.sources.first_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Lists the current entries whose paths start with `prefix`.
+    pub fn list_entries(&self, prefix: &[u8]) -> EntryCursor {
+        EntryCursor { records: self.sources.open_cursor(build_key(NAME_SECTION, prefix)), tree_path: Vec::new() }
+    }
+
+    /// Lists the current entries at and below `path`.
+    pub fn list_tree(&self, path: &[u8]) -> EntryCursor {
+        EntryCursor { tree_path: path.to_vec(), ..self.list_entries(path) }
+    }
+
+    /// Finds the current entry at `path`.
+    pub async fn find_entry(&self, path: &[u8]) -> Option<Entry> {
+        self.find_entry_to_replace(path).await.0
+    }
+
+    /// Like [`View::find_entry`], and returns the time for a change that replaces the entry or its deletion.
+    pub async fn find_entry_to_replace(&self, path: &[u8]) -> (Option<Entry>, u64) {
+        let value = self.sources.get_value(build_key(NAME_SECTION, path)).await.unwrap_or_default();
+        (Entry::decode(path, &value), compute_next_time(Rank::split_value(&value).map(|(rank, _)| rank.time_ms)))
+    }
+
+    /// Lists every file with its deals and paths.
+    pub fn list_files(&self) -> FileCursor {
+        FileCursor(self.sources.open_cursor(vec![FILE_SECTION]))
+    }
+
+    /// Finds one file with its deals and paths.
+    pub async fn find_file(&self, file_id: &FileId) -> Option<ListedFile> {
+        FileCursor(self.sources.open_cursor(build_key(FILE_SECTION, &file_id.0))).read_file().await
+    }
+
+    /// Reads all rules of [`Change::set_renewal`].
+    pub async fn read_renewal_rules(&self) -> RenewalRules {
+        RenewalRules(self.read_settings(RENEWAL_SECTION, &[]).await)
+    }
+
+    /// Reads the results of [`Change::set_bucket`] for the names that start with `prefix`.
+    pub async fn read_buckets(&self, prefix: &[u8]) -> BTreeMap<Vec<u8>, Setting> {
+        self.read_settings(BUCKET_SECTION, prefix).await
+    }
+
+    async fn read_settings(&self, section: u8, prefix: &[u8]) -> BTreeMap<Vec<u8>, Setting> {
+        let (mut cursor, mut settings) = (self.sources.open_cursor(build_key(section, prefix)), BTreeMap::new());
+        while let Some((key, value)) = cursor.read_record().await {
+            if let Some((Rank { time_ms, .. }, is_enabled)) = decode_value(&value) {
+                settings.insert(key[1..].to_vec(), Setting { time_ms, is_enabled });
+            }
+        }
+        settings
+    }
+
+    /// Lists the time of each commit, and what it paid for the catalog's own files.
+    pub async fn list_charges(&self) -> Vec<(u64, Credits)> {
+        let mut charges: Vec<_> = self.snapshot.head.charges.iter().map(|it| (it.time_ms, it.price)).collect();
+        let mut cursor = self.sources.open_cursor(vec![CHARGE_SECTION]);
+        while let Some((_, value)) = cursor.read_record().await {
+            charges.extend(decode_value(&value).map(|(rank, price)| (rank.time_ms, price)));
+        }
+        charges
+    }
+
+    /// Builds the change that lists the saved `deal` under `naming`. It is empty if the catalog says so already.
+    pub async fn describe_upload(&self, deal: &DealEntry, naming: Naming) -> Change {
+        let Naming { path, attributes, time_ms, is_contended } = naming;
+        let mut change = Change::default();
+        let entry = match path {
+            None if self.has_deal(deal).await => return change,
+            None => {
+                let path = format!("{UNNAMED_DIRECTORY}/{}", deal.file_id);
+                Entry::new(path.into(), deal, attributes, deal.recorded_at_ms)
+            }
+            Some(path) => {
+                let (current_entry, next_time_ms) = self.find_entry_to_replace(&path).await;
+                if !is_contended && current_entry.is_some_and(|entry| is_unchanged(&entry, deal, &attributes)) {
+                    return change;
+                }
+                Entry::new(path, deal, attributes, time_ms.unwrap_or(next_time_ms))
+            }
+        };
+        change.add_deal(deal);
+        change.set_entry(&entry);
+        change
+    }
+
+    /// Returns whether `deal` is listed. For a new deal it reads no file, since older runs cannot contain it.
+    pub async fn has_deal(&self, deal: &DealEntry) -> bool {
+        let runs = self.sources.runs.iter().filter(|run| run.max_expiry_ms >= deal.expires_at_ms).copied().collect();
+        Sources { runs, ..self.sources.clone() }.get_value(build_deal_key(deal)).await.is_some()
+    }
+
+    /// Builds the change that repeats all buckets and renewal rules, so that they last as long as renewed files.
+    pub async fn copy_settings(&self) -> Change {
+        self.copy_records(&[vec![BUCKET_SECTION], vec![RENEWAL_SECTION]]).await
+    }
+
+    async fn copy_records(&self, prefixes: &[Vec<u8>]) -> Change {
+        let mut change = Change::default();
+        for prefix in prefixes {
+            let mut cursor = self.sources.open_cursor(prefix.clone());
+            while let Some(record) = cursor.read_record().await {
+                change.0.push(record);
+            }
+        }
+        change
+    }
+
+    /// Builds the change that lists the renewal `deal`.
+    ///
+    /// It repeats the file's records, since the catalog files that hold them expire soon after the old deal.
+    pub async fn describe_renewal(&self, deal: &DealEntry) -> Change {
+        let mut change = self.copy_records(&[build_key(FILE_SECTION, &deal.file_id.0)]).await;
+        change.add_deal(deal);
+        for version in self.find_file(&deal.file_id).await.unwrap_or_default().versions {
+            let key = build_key(NAME_SECTION, &version.path);
+            let Some(value) = self.sources.get_value(key.clone()).await else { continue };
+            match Entry::decode(&version.path, &value).filter(|entry| entry.digest.file_id == deal.file_id) {
+                Some(entry) => change.set_entry(&Entry { expires_at_ms: Some(deal.expires_at_ms), ..entry }),
+                None => change.0.push((key.into(), value)),
+            }
+        }
+        change
+    }
+}
+
+fn is_unchanged(entry: &Entry, deal: &DealEntry, attributes: &Attributes) -> bool {
+    let has_deal = entry.expires_at_ms.map_or(deal.sequence == 0, |expiry_ms| expiry_ms >= deal.expires_at_ms);
+    let has_attributes = match (entry.attributes.origin, attributes.origin) {
+        (Origin::Manifest, Origin::LocalPath(_)) => true,
+        _ => entry.attributes == *attributes,
+    };
+    entry.digest.file_id == deal.file_id && has_deal && has_attributes
+}

@@ -1,0 +1,144 @@
+//! Recognizes Zinvault's own secrets in content that is about to become public.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+
+use memchr::memmem;
+
+use crate::config::GatewayConfig;
+use crate::wire::{ErrorCode, WireError};
+use crate::{ClientError, Content, run_blocking};
+
+/// A key file's field name in UTF-8, and in UTF-16 of either byte order.
+const SEED_FIELD_NAMES: [&[u8]; 2] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0e\0e\0d"];
+const SEED_DIGIT_COUNT: usize = 64;
+/// The field name and its value lie within this many bytes.
+const WINDOW_LENGTH: usize = 512;
+const MAX_CONFIG_LENGTH: usize = 64 << 10;
+
+/// Receives content in pieces. It finds a key file at any offset, as in a tar archive, but not in compressed data.
+#[derive(Default)]
+pub struct SecretScanner {
+    /// All content while it could be a configuration file, and later its last [`WINDOW_LENGTH`] bytes.
+    kept_bytes: Vec<u8>,
+    length: usize,
+    has_key: bool,
+}
+
+fn contains_key(bytes: &[u8]) -> bool {
+    SEED_FIELD_NAMES.iter().any(|name| {
+        memmem::find_iter(bytes, name).any(|offset| {
+            let text = bytes[offset..].iter().take(WINDOW_LENGTH).skip(name.len()).filter(|&&byte| byte != 0);
+            let value = text.skip_while(|byte| !byte.is_ascii_alphanumeric());
+            value.take_while(|byte| byte.is_ascii_hexdigit()).count() >= SEED_DIGIT_COUNT
+        })
+    })
+}
+
+impl SecretScanner {
+    /// Appends `bytes` to the content.
+    pub fn scan_bytes(&mut self, bytes: &[u8]) {
+        let boundary_start = self.kept_bytes.len().saturating_sub(WINDOW_LENGTH);
+        let boundary = [&self.kept_bytes[boundary_start..], &bytes[..bytes.len().min(WINDOW_LENGTH)]].concat();
+        self.has_key |= contains_key(&boundary) || contains_key(bytes);
+        self.length = self.length.saturating_add(bytes.len());
+        if self.length <= MAX_CONFIG_LENGTH {
+            self.kept_bytes.extend_from_slice(bytes);
+        } else {
+            self.kept_bytes = bytes.last_chunk::<WINDOW_LENGTH>().map_or(boundary, Vec::from);
+        }
+    }
+
+    /// Refuses the content if it has a secret key, or if it is a gateway's configuration with tokens.
+    pub fn check_no_secret(&self) -> Result<(), WireError> {
+        let secret = match () {
+            () if self.has_key => "contains a Zinvault secret key",
+            () if self.is_gateway_config() => "is a gateway configuration with tokens",
+            () => return Ok(()),
+        };
+        let message = format!("the content {secret}, and stored files are public and cannot be deleted");
+        Err(WireError::new(ErrorCode::BadRequest, message))
+    }
+
+    fn is_gateway_config(&self) -> bool {
+        let has_tokens = |text: &str| {
+            text.contains("key_file") && toml::from_str(text).is_ok_and(|it: GatewayConfig| !it.accounts.is_empty())
+        };
+        self.length <= MAX_CONFIG_LENGTH && str::from_utf8(&self.kept_bytes).is_ok_and(has_tokens)
+    }
+}
+
+impl Write for SecretScanner {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.scan_bytes(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Applies [`SecretScanner::check_no_secret`] to the first `size` bytes of `content`.
+pub(crate) async fn check_content(content: &Content, size: u64) -> Result<(), ClientError> {
+    let content = content.clone();
+    let scan_content = move || {
+        let mut scanner = SecretScanner::default();
+        match content {
+            Content::Memory(bytes) => scanner.scan_bytes(&bytes),
+            Content::File { path, offset } => {
+                let mut file = File::open(path)?;
+                file.seek(SeekFrom::Start(offset))?;
+                io::copy(
+                    &mut BufReader::with_capacity(size.clamp(1, 128 << 10) as usize, file.take(size)),
+                    &mut scanner,
+                )?;
+            }
+        }
+        io::Result::Ok(scanner.check_no_secret())
+    };
+    let result = run_blocking(scan_content).await.map_err(|error| ClientError::Content(error.to_string()))?;
+    result.map_err(ClientError::Refused)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_refused(content: &[u8], piece_length: usize) -> bool {
+        let mut scanner = SecretScanner::default();
+        content.chunks(piece_length).for_each(|piece| scanner.scan_bytes(piece));
+        scanner.check_no_secret().is_err()
+    }
+
+    #[test]
+    fn key_is_found_in_every_encoding_at_every_offset() {
+        let directory = tempfile::tempdir().unwrap();
+        crate::key_file::generate_key_file(&directory.path().join("key")).unwrap();
+        let key = std::fs::read_to_string(directory.path().join("key")).unwrap();
+        let variants: [Vec<u8>; 5] = [
+            key.clone().into(),
+            key.replace(':', " :\r\n\t").into(),
+            serde_json::to_vec(&key).unwrap(),
+            key.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            key.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        ];
+        for (index, variant) in variants.iter().enumerate() {
+            for offset in [0, 950, MAX_CONFIG_LENGTH - 40, 70_950] {
+                let content = [&vec![b' '; offset], variant, &vec![0; 2000]].map(Vec::as_slice).concat();
+                for piece_length in [37, 1000, usize::MAX] {
+                    assert!(is_refused(&content, piece_length), "variant {index} at {offset} in {piece_length}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn configuration_is_refused_only_with_tokens_and_text_about_keys_is_accepted() {
+        let config = "listen = '127.0.0.1:1'\ngenesis = 'genesis.json'\ndata_dir = 'data'\n";
+        assert!(is_refused(format!("{config}[[accounts]]\ntoken = 't'\nkey_file = 'k'\n").as_bytes(), 5));
+        for text in [config, r#"{"version":1,"secret_seed":"64 hexadecimal digits"}"#, &"ab".repeat(32), ""] {
+            assert!(!is_refused(text.as_bytes(), 5), "{text}");
+        }
+    }
+}

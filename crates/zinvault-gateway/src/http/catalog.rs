@@ -1,0 +1,85 @@
+//! `GET /v1/account/files`: lists and searches the account's catalog.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, Uri, header};
+use axum::response::IntoResponse;
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use zinvault_client::catalog::{EntryDocument, View};
+use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_ledger::ids::FileId;
+
+use super::Services;
+use super::extract::{authenticate_account, parse_query};
+
+const MAX_PAGE_LENGTH: usize = 1000;
+/// Bounds the time of one search request.
+const MAX_SCANNED_ENTRIES: usize = 100_000;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Parameters {
+    prefix: String,
+    search: String,
+    cursor: Option<String>,
+    limit: Option<std::num::NonZeroUsize>,
+}
+
+#[derive(Default, Serialize)]
+struct Page {
+    files: Vec<EntryDocument>,
+    /// Absent on the last page only. Any page of a search may be short or empty.
+    next_cursor: Option<String>,
+}
+
+pub(super) async fn list_files(
+    State(services): State<Arc<Services>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, WireError> {
+    let account = authenticate_account(&services.accounts, &headers)?;
+    let parameters: Parameters = parse_query(&uri)?;
+    let view = services.client.open_catalog(&account.key)?.get_recent_view().await;
+    let page = match parameters.search.trim().parse() {
+        Ok(file_id) => find_paths(&view, file_id, &parameters.prefix).await,
+        Err(_) => scan_paths(&view, &parameters).await?,
+    };
+    view.check_complete()?;
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(page)))
+}
+
+async fn find_paths(view: &View, file_id: FileId, prefix: &str) -> Page {
+    let mut page = Page::default();
+    for version in view.find_file(&file_id).await.unwrap_or_default().versions {
+        if version.path.starts_with(prefix.as_bytes()) && page.files.len() < MAX_PAGE_LENGTH {
+            let entry = view.find_entry(&version.path).await.filter(|entry| entry.digest.file_id == file_id);
+            page.files.extend(entry.map(|entry| entry.to_document()));
+        }
+    }
+    page
+}
+
+async fn scan_paths(view: &View, parameters: &Parameters) -> Result<Page, WireError> {
+    let (mut entries, mut page) = (view.list_entries(parameters.prefix.as_bytes()), Page::default());
+    if let Some(cursor) = &parameters.cursor {
+        let to_error = |_| WireError::new(ErrorCode::BadRequest, "cursor is not the next_cursor of an earlier page");
+        entries.skip_past_path(&URL_SAFE_NO_PAD.decode(cursor).map_err(to_error)?);
+    }
+    let (limit, search) =
+        (parameters.limit.map_or(100, usize::from).min(MAX_PAGE_LENGTH), parameters.search.to_lowercase());
+    let (mut scanned_count, mut last_path) = (0, Vec::new());
+    while let Some(entry) = entries.read_entry().await {
+        if page.files.len() == limit || scanned_count == MAX_SCANNED_ENTRIES {
+            page.next_cursor = Some(URL_SAFE_NO_PAD.encode(last_path));
+            break;
+        }
+        let path = String::from_utf8_lossy(&entry.path).to_lowercase();
+        page.files.extend(search.split_whitespace().all(|word| path.contains(word)).then(|| entry.to_document()));
+        (scanned_count, last_path) = (scanned_count + 1, entry.path);
+    }
+    Ok(page)
+}
