@@ -21,6 +21,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 64;
 /// The number of holders that must agree that a volume has no live deal for a query. One alone could make an account
 /// pay twice, or hide a saved file.
 const ABSENCE_QUORUM: usize = 2;
+/// The operators that are asked if the holders do not answer.
+const MAX_OTHER_NODES: usize = 4;
 
 /// A query with the holders to send it to.
 pub(super) struct HolderQuery {
@@ -134,6 +136,22 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
                 let _ = query.sender.send(Ok(deals));
             } else {
                 *open_query = Some(OpenQuery { answer_count: query.answer_count + 1, deals, ..query });
+            }
+        }
+    }
+    // Any node can prove the deals that were saved just before their holders failed.
+    let is_unanswered = |query: &OpenQuery| query.answer_count < ABSENCE_QUORUM;
+    let others = open_queries.iter().flatten().any(is_unanswered).then(|| light_client.directory.list_operators());
+    let others = others.into_iter().flatten().take(MAX_OTHER_NODES).collect();
+    let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_node);
+    while open_queries.iter().flatten().any(is_unanswered)
+        && let Some((_, results)) = other_hedge.wait_for_response().await
+    {
+        for (open_query, result) in open_queries.iter_mut().zip(results) {
+            let deals =
+                Vec::from_iter(result.into_iter().flatten().filter(|it| matches!(it.state, DealState::Saved(_))));
+            if let Some(query) = open_query.take_if(|_| !deals.is_empty()) {
+                let _ = query.sender.send(Ok(deals));
             }
         }
     }

@@ -18,6 +18,8 @@ use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 
+use super::recent_saves::RecentSaves;
+
 /// A final state up to which the indexer has processed every block that the node has.
 #[derive(Debug)]
 pub(super) struct IndexedState {
@@ -33,6 +35,7 @@ pub struct Catalog {
     pub(super) index: FileIndex,
     pub(super) history: HistoryStore,
     pub(super) replicas: Arc<ReplicaStore>,
+    pub(super) recent_saves: RecentSaves,
     /// Every block up to this height was processed without an error. The index's cursor follows it after a sync.
     pub(super) processed_height: AtomicU64,
     indexed: watch::Sender<Option<Arc<IndexedState>>>,
@@ -53,6 +56,7 @@ impl Catalog {
             index,
             history,
             replicas,
+            recent_saves: RecentSaves::default(),
             indexed: watch::Sender::new(None),
         })
     }

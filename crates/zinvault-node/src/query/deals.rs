@@ -1,5 +1,6 @@
 //! A holder's answer to a batch of deal queries: the per-file and per-volume parts of receipts.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use zinvault_store::replica::{StoredVersion, StoredVolume};
 use zinvault_wire::{DealQuery, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
 
 use super::Catalog;
+use super::recent_saves::{BlockReader, VolumeProver};
 
 /// This node's copy of a volume, matched with the final state.
 struct FinalCopy<'a> {
@@ -40,26 +42,63 @@ impl SavedProofTable {
     }
 }
 
+fn is_match(query: &DealQuery, entry: &DealEntry) -> bool {
+    entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id)
+}
+
 impl Catalog {
     /// Answers `queries` as of `final_state`. It reports a deal absent only if it has seen all deals of the volume.
-    pub(super) fn find_deals(&self, final_state: &State, queries: &[DealQuery]) -> StoreResult<DealsResponse> {
+    pub(super) fn find_deals(
+        &self,
+        final_state: &State,
+        queries: &[DealQuery],
+        read_block: &mut BlockReader<'_>,
+    ) -> StoreResult<DealsResponse> {
         let reset_count = self.index.get_reset_count();
         let (mut table, mut results) = (SavedProofTable::default(), Vec::with_capacity(queries.len()));
         for queries in queries.chunk_by(|left, right| left.volume_id == right.volume_id) {
             let volume = final_state.get_volume(queries[0].volume_id);
             let is_removed = volume.is_none() && queries[0].volume_id < final_state.next_volume_id();
             let copy = volume.map(|volume| self.find_final_copy(volume)).transpose()?.flatten();
+            let mut prover = LazyCell::new(|| self.recent_saves.find_prover(queries[0].volume_id));
             for query in queries {
-                results.push(match &copy {
-                    Some(copy) => copy.describe_deals(&self.list_matches(copy, query)?, &mut table),
+                let mut result = match &copy {
+                    Some(copy) => copy.describe_deals(final_state, &self.list_matches(copy, query)?, &mut table),
                     None => is_removed.then(Vec::new),
-                });
+                };
+                if result.is_none()
+                    && let Some(prover) = &mut *prover
+                {
+                    result = self.prove_from_blocks(prover, query, read_block, &mut table)?;
+                }
+                results.push(result);
             }
         }
         if self.index.get_reset_count() != reset_count {
             results.fill(None);
         }
         Ok(DealsResponse { saved_proofs: table.proofs, results })
+    }
+
+    /// Finds recently saved deals without a copy. The blocks do not show that there is none.
+    fn prove_from_blocks(
+        &self,
+        prover: &mut VolumeProver,
+        query: &DealQuery,
+        read_block: &mut BlockReader<'_>,
+        table: &mut SavedProofTable,
+    ) -> StoreResult<Option<Vec<StoredDeal>>> {
+        let deals: Vec<_> = (self.index.look_up(&query.file_id)?.iter().rev())
+            .filter(|candidate| candidate.volume_id == query.volume_id)
+            .take(MAX_QUERY_DEALS)
+            .filter_map(|candidate| prover.prove_deal(candidate.deal_index, read_block))
+            .filter(|(proof, _)| is_match(query, &proof.entry))
+            .map(|(proof, saved_proof)| StoredDeal::Saved {
+                proof,
+                saved_proof_index: table.insert_proof(&saved_proof),
+            })
+            .collect();
+        Ok((!deals.is_empty()).then_some(deals))
     }
 
     fn find_final_copy<'a>(&self, volume: &'a Volume) -> StoreResult<Option<FinalCopy<'a>>> {
@@ -76,9 +115,7 @@ impl Catalog {
         candidates.extend(self.index.look_up(&query.file_id)?);
         let mut matches: Vec<_> = (candidates.iter().filter(|candidate| candidate.volume_id == query.volume_id))
             .filter_map(|candidate| Some((candidate.deal_index, *copy.version.deals().get(candidate.deal_index)?)))
-            .filter(|(_, entry)| {
-                entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id)
-            })
+            .filter(|(_, entry)| is_match(query, entry))
             .collect();
         matches.sort_by_key(|&(deal_index, _)| Reverse((deal_index < copy.volume.saved_prefix.deal_count, deal_index)));
         matches.dedup();
@@ -90,7 +127,14 @@ impl Catalog {
 }
 
 impl FinalCopy<'_> {
-    fn describe_deals(&self, matches: &[(u32, DealEntry)], table: &mut SavedProofTable) -> Option<Vec<StoredDeal>> {
+    fn describe_deals(
+        &self,
+        final_state: &State,
+        matches: &[(u32, DealEntry)],
+        table: &mut SavedProofTable,
+    ) -> Option<Vec<StoredDeal>> {
+        // A released deal is simply absent, so that the client sends it again under the same id.
+        let has_voided_deals = self.volume.is_truncated && final_state.protocol_version() == 1;
         let mut deals = Vec::new();
         for &(deal_index, entry) in matches {
             if deal_index < self.volume.saved_prefix.deal_count {
@@ -100,7 +144,7 @@ impl FinalCopy<'_> {
                 deals.push(StoredDeal::Saved { proof, saved_proof_index: table.insert_proof(saved_proof) });
             } else if deal_index < self.final_deal_count {
                 deals.push(StoredDeal::Pending(entry));
-            } else if self.volume.is_truncated && deal_index >= self.volume.prefix.deal_count {
+            } else if has_voided_deals && deal_index >= self.volume.prefix.deal_count {
                 deals.push(StoredDeal::Voided(entry));
             }
         }

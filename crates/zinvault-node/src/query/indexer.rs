@@ -70,6 +70,7 @@ fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> Sto
         appended.iter().try_for_each(insert_deals).and(stored)
     };
     if let Some(block) = view.find_recent_block(height) {
+        context.catalog.recent_saves.add_block(&block.applied);
         return process_results(&block.applied.appended, &block.applied.outcomes);
     }
     context.chain_store.read_block(height)?.map_or(Ok(()), |record| process_results(&record.appended, &record.outcomes))

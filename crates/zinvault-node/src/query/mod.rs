@@ -14,6 +14,7 @@ mod messages;
 mod peer_protocol;
 mod proof_recovery;
 mod proofs;
+mod recent_saves;
 mod routes;
 #[cfg(test)]
 mod tests;

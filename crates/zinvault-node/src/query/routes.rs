@@ -19,6 +19,9 @@ use crate::NodeContext;
 use crate::context::report_store_error;
 use crate::transfer::Refusal;
 
+/// The most blocks that one request for deals reads, for volumes that the node does not hold.
+const MAX_BLOCK_READS: usize = 32;
+
 type Service = Arc<QueryService>;
 
 pub(super) fn build_router() -> Router<Service> {
@@ -97,7 +100,16 @@ async fn handle_deals(service: Service, request: DealsRequest) -> Result<DealsRe
     check_batch_length("queries", &request.queries)?;
     let indexed = service.wait_for_index(request.min_height).await?;
     let find_deals = move |service: &QueryService| {
-        service.context.catalog.find_deals(&indexed.state, &request.queries).map_err(report_store_error)
+        let mut remaining_reads = 0..MAX_BLOCK_READS;
+        let mut read_block = |height| {
+            let record = remaining_reads.next().and_then(|_| service.context.chain_store.read_block(height).ok()?)?;
+            Some((record.appended, record.outcomes))
+        };
+        service
+            .context
+            .catalog
+            .find_deals(&indexed.state, &request.queries, &mut read_block)
+            .map_err(report_store_error)
     };
     service.run_query(find_deals).await
 }

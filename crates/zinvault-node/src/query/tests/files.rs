@@ -58,7 +58,9 @@ impl Holder {
 
     fn query_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealsResponse {
         self.catalog
-            .find_deals(&self.chain.state, &[DealQuery { volume_id: self.volume_id, file_id, account_id }])
+            .find_deals(&self.chain.state, &[DealQuery { volume_id: self.volume_id, file_id, account_id }], &mut |_| {
+                None
+            })
             .unwrap()
     }
 }
@@ -100,23 +102,22 @@ fn saved_deals_come_with_their_proofs_or_not_at_all() {
 }
 
 #[test]
-fn voided_deal_has_no_location() {
+fn released_deal_has_no_location() {
     let mut holder = Holder::new();
     let saved = holder.record_deal(0, b"saved");
     holder.settle_deals();
     holder.chain.offline_ids.extend(holder.chain.state.get_volume(holder.volume_id).unwrap().holder_ids());
-    let voided = holder.record_deal(0, b"voided");
-    // These blocks carry no repair, which would save the deal.
-    for _ in 0..120 {
+    let released = holder.record_deal(0, b"released");
+    for _ in 0..10 * holder.chain.state.parameters().release_blocks {
         holder.chain.produce_block(Vec::new());
     }
     assert!(holder.chain.state.get_volume(holder.volume_id).unwrap().is_truncated);
-    holder.store_entries(&[saved, voided]);
-    holder.catalog.insert_entries(holder.volume_id, 0, &[saved, voided]).unwrap();
+    holder.store_entries(&[saved, released]);
+    holder.catalog.insert_entries(holder.volume_id, 0, &[saved, released]).unwrap();
     let count_locations =
         |file_id| list_locations(&holder.catalog.index.look_up(file_id).unwrap(), &holder.chain.state).len();
-    assert_eq!((count_locations(&saved.file_id), count_locations(&voided.file_id)), (1, 0));
-    assert_eq!(holder.query_deals(voided.file_id, None).results, [Some(vec![StoredDeal::Voided(voided)])]);
+    assert_eq!((count_locations(&saved.file_id), count_locations(&released.file_id)), (1, 0));
+    assert_eq!(holder.query_deals(released.file_id, None).results, [Some(Vec::new())]);
 }
 
 #[test]
@@ -150,4 +151,32 @@ fn sealed_file_is_served_although_the_holder_never_saw_its_block() {
             .unwrap();
     }
     assert_eq!(holder.catalog.read_segment(&candidates, &Hash::ZERO, 0).unwrap(), None);
+}
+
+#[test]
+fn node_without_a_copy_proves_recently_saved_deals() {
+    let Holder { mut chain, volume_id, catalog, _directory } = Holder::new();
+    let mut blocks = Vec::new();
+    for index in 0..5 {
+        let uploads = [0, 1].map(|account| chain.build_upload(derive_account_id(account), volume_id, &[index]));
+        blocks.push(chain.run_block(uploads.into()).applied);
+    }
+    for block in &blocks {
+        catalog.recent_saves.add_block(block);
+        catalog.insert_entries(volume_id, block.appended[0].first_deal_index, &block.appended[0].entries).unwrap();
+    }
+    let mut read_block = |height| blocks.get(height as usize - 1).map(|it| (it.appended.clone(), it.outcomes.clone()));
+    for entry in blocks.iter().flat_map(|block| &block.appended[0].entries) {
+        let query = DealQuery { volume_id, file_id: entry.file_id, account_id: Some(entry.account_id) };
+        let DealsResponse { saved_proofs, results } =
+            catalog.find_deals(&chain.state, &[query], &mut read_block).unwrap();
+        match results[0].as_deref() {
+            Some([StoredDeal::Saved { proof, .. }]) => {
+                assert!(proof.entry == *entry && proof.verify(&saved_proofs[0].saved.prefix))
+            }
+            _ => {
+                assert!(entry.end_chunk() > chain.state.get_volume(volume_id).unwrap().saved_prefix.chunk_count.max(4))
+            }
+        }
+    }
 }
