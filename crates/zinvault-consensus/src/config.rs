@@ -32,6 +32,8 @@ pub struct EngineConfig {
     pub checkpoint: Option<TrustedVoters>,
     /// The restarts after a lost quorum that the operators have agreed on.
     pub restarts: Vec<Restart>,
+    /// Replaces the parameter `notice_ms` in this node's readiness for the next protocol version.
+    pub upgrade_notice_ms: Option<u64>,
 }
 
 impl EngineConfig {
@@ -45,6 +47,7 @@ impl EngineConfig {
             is_archive: false,
             checkpoint: None,
             restarts: Vec::new(),
+            upgrade_notice_ms: None,
         }
     }
 

@@ -17,7 +17,7 @@ pub use self::action::{Action, PeerId};
 pub use self::backend::{Backend, RealBackend};
 pub use self::chain_block::{ChainBlock, StoredBlock};
 pub use self::config::{EngineConfig, LocalTicket, Restart};
-pub use self::engine::{Engine, PoolUsage, RestoreError};
+pub use self::engine::{Engine, PoolUsage, RestoreError, UpgradeStatus};
 pub use self::finality::Delivery;
 pub use self::message::{
     LATEST_SET_ID, MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::activation::Readiness;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
@@ -11,6 +12,7 @@ use zinvault_ledger::error::{BatchError, BlockError};
 use zinvault_ledger::header::{SignedHeader, WitnessProof};
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProofError, FinalityProof};
+use zinvault_ledger::records::Signed;
 use zinvault_seal::Hash;
 
 use crate::finality::FinalityMessage;
@@ -28,6 +30,8 @@ pub enum Topic {
     Blocks,
     Votes,
     Batches,
+    /// Releases that predate [`Message::Readiness`] do not subscribe to it.
+    Readiness,
 }
 
 /// A message from one engine to another. Clones share the large parts.
@@ -53,6 +57,8 @@ pub enum Message {
     Request(Request),
     /// Answers [`Message::Request`].
     Response { request: Request, response: Arc<Response> },
+    /// A voter is ready for the next protocol version.
+    Readiness(Signed<Readiness>),
 }
 
 impl Message {
@@ -60,6 +66,7 @@ impl Message {
     pub fn get_topic(&self) -> Option<Topic> {
         match self {
             Self::Batch(_) => Some(Topic::Batches),
+            Self::Readiness(_) => Some(Topic::Readiness),
             // No signature covers the attachment, so any peer could make new gossip out of one valid candidate.
             Self::Candidate { batches, .. } if !batches.is_empty() => None,
             Self::Finality(message) if message.is_vote() => Some(Topic::Votes),
@@ -158,6 +165,8 @@ pub enum MessageError {
     Finality,
     #[error("the message may not be gossiped")]
     NotGossip,
+    #[error("the signature of a readiness statement is invalid")]
+    Readiness,
     #[error("the response does not answer {request:?}")]
     WrongResponse { request: Request },
     #[error("the snapshot at height {height} is invalid: {cause}")]

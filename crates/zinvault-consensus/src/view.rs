@@ -44,6 +44,8 @@ pub enum PauseReason {
     NoQuorum { finalized_height: Height },
     #[error("no witnessed block has followed height {tip_height} for two idle intervals")]
     NoBlocks { tip_height: Height },
+    #[error("cannot follow the blocks of peers: {0}")]
+    UnsupportedVersion(zinvault_ledger::version::UnsupportedVersion),
 }
 
 /// A consistent copy of the engine's chain.
@@ -53,6 +55,8 @@ pub struct ChainView {
     pub pause_reason: Option<PauseReason>,
     /// Whether the node neither votes nor witnesses, because its signing mark is missing or stale.
     pub is_abstaining: bool,
+    /// `None` while no voter is ready for the next protocol version.
+    pub upgrade: Option<crate::UpgradeStatus>,
     pub tip: ChainPoint,
     /// The salt under which the tickets for the tip's child are sealed.
     pub challenge: Hash,

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
+use crate::version::UnsupportedVersion;
+
 /// The first byte of every stored value and message.
 pub const FORMAT_VERSION: u8 = 1;
 
@@ -15,6 +17,9 @@ pub enum DecodeError {
     /// The input was written by another release.
     #[error("format version is {found}, expected {FORMAT_VERSION}")]
     UnsupportedVersion { found: u8 },
+    /// The input has a header or a proof of a later protocol version.
+    #[error(transparent)]
+    Protocol(UnsupportedVersion),
     /// The input is truncated, has trailing bytes or holds an invalid value.
     #[error("malformed encoding: {0}")]
     Malformed(String),
@@ -31,9 +36,9 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], max_length: usize) -> Result<T,
         return Err(DecodeError::TooLong { length: bytes.len(), max_length });
     }
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
-            borsh::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))
-        }
+        Some((&FORMAT_VERSION, body)) => borsh::from_slice(body).map_err(|error| {
+            error.downcast().map_or_else(|error| DecodeError::Malformed(error.to_string()), DecodeError::Protocol)
+        }),
         Some((&found, _)) => Err(DecodeError::UnsupportedVersion { found }),
         None => Err(DecodeError::Malformed("input is empty".to_owned())),
     }

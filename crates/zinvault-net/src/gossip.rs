@@ -17,17 +17,20 @@ pub enum Topic {
     Votes,
     /// Records that wait for a block.
     Batches,
+    /// Operators' readiness for the next protocol version.
+    Readiness,
 }
 
 impl Topic {
     /// All topics, in the order of their discriminants.
-    pub const ALL: [Self; 3] = [Self::Blocks, Self::Votes, Self::Batches];
+    pub const ALL: [Self; 4] = [Self::Blocks, Self::Votes, Self::Batches, Self::Readiness];
 
     fn name(self) -> &'static str {
         match self {
             Self::Blocks => "blocks/1",
             Self::Votes => "votes/1",
             Self::Batches => "batches/1",
+            Self::Readiness => "readiness/1",
         }
     }
 
@@ -141,7 +144,7 @@ pub(crate) fn build_gossip(topics: &[Topic], time_unit: Duration) -> gossipsub::
     let mut gossip = gossipsub::Behaviour::new(MessageAuthenticity::Anonymous, config)
         .expect("anonymous messages match the validation mode");
     for topic in topics {
-        gossip.subscribe(&topic.to_gossipsub()).expect("the subscription filter allows three topics");
+        gossip.subscribe(&topic.to_gossipsub()).expect("the subscription filter allows every topic");
     }
     gossip
 }

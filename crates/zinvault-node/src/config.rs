@@ -87,6 +87,8 @@ pub struct ChainConfig {
     /// The restarts after a lost quorum that the operators have agreed on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub restarts: Vec<Restart>,
+    /// The notice that this operator gives before the next protocol version. By default it is the parameter `notice_ms`.
+    pub upgrade_notice_ms: Option<u64>,
 }
 
 /// The `[storage]` section.
@@ -98,6 +100,7 @@ pub struct StorageConfig {
     /// Keeps every block's records.
     pub archive: bool,
     /// The final blocks whose records are kept without `archive`. Headers are always kept.
+    /// The blocks of as many time units are kept too.
     pub retained_block_count: NonZeroU64,
 }
 

@@ -16,6 +16,7 @@ mod restore;
 mod tests;
 mod timing;
 mod tree;
+mod upgrade;
 mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -35,6 +36,8 @@ use self::produce::Production;
 pub use self::restore::RestoreError;
 use self::timing::Timing;
 use self::tree::TreeNode;
+use self::upgrade::ReadinessTable;
+pub use self::upgrade::UpgradeStatus;
 use crate::action::{Action, PeerId};
 use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
@@ -54,6 +57,7 @@ struct ViewKey {
     unsynced_reason: Option<UnsyncedReason>,
     pause_reason: Option<PauseReason>,
     is_abstaining: bool,
+    readiness_revision: u64,
 }
 
 /// One node's lottery, witnessing, fork choice, finality and sync.
@@ -85,6 +89,7 @@ pub struct Engine<B: Backend = RealBackend> {
     /// The latest blocks that the finality component or a download asked for.
     requested_hashes: VecDeque<Hash>,
     pool: Pool,
+    readiness: ReadinessTable,
     production: Option<Production>,
     mark: SigningMark,
     stored_rounds: Option<Arc<RoundSnapshot>>,
@@ -165,6 +170,7 @@ impl<B: Backend> Engine<B> {
             unsynced_reason,
             pause_reason,
             is_abstaining,
+            upgrade: self.get_upgrade_status(),
             tip: tip.point.clone(),
             challenge: tip.compute_challenge(),
             witness_rank: tip.witness_rank(),
@@ -186,6 +192,7 @@ impl<B: Backend> Engine<B> {
         message: &Message,
     ) -> Result<Verdict, MessageError> {
         match message {
+            Message::Readiness(signed) => return self.receive_readiness(signed),
             Message::Batch(batch) => return self.receive_batch(delivery, batch),
             Message::Candidate { block, batches } => return self.receive_candidate(peer, block, batches),
             Message::Block { block, witness } => return self.receive_block(peer, block, witness),
@@ -222,6 +229,7 @@ impl<B: Backend> Engine<B> {
         }
         self.update_tip();
         self.advance_sync();
+        self.announce_readiness();
         self.produce_candidate();
         self.witness_candidate();
         self.pull_witnessed_blocks();
@@ -283,7 +291,8 @@ impl<B: Backend> Engine<B> {
             finalized: self.finalized.block,
             unsynced_reason: (self.is_halted.then_some(UnsyncedReason::Halted))
                 .or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
-            pause_reason,
+            pause_reason: pause_reason.map(|reason| self.explain_pause(reason)),
+            readiness_revision: self.readiness.revision,
             is_abstaining: !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining(),
         }
     }

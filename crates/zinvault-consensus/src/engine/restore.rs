@@ -123,6 +123,7 @@ impl<B: Backend> Engine<B> {
             replay_bytes,
             tip_since_ms: now_ms,
             best_branch: Vec::new(),
+            readiness: Default::default(),
             pending_blocks: BTreeMap::new(),
             invalid_hashes: VecDeque::new(),
             requested_hashes: VecDeque::new(),

@@ -113,8 +113,9 @@ impl<B: Backend> Engine<B> {
     pub(super) fn witness_candidate(&mut self) {
         let Some((rank, keyring, sign_ms)) = self.poll_own_rank() else { return };
         let max_age_ms = self.timing.clock_tolerance_ms + self.timing.reissue_interval_ms;
-        let clock = self.chain.clock;
+        let (clock, is_preferred) = (self.chain.clock, self.build_version_filter());
         let mut candidates: Vec<_> = (self.list_candidates(self.tip))
+            .filter(|(_, candidate)| is_preferred(candidate))
             .filter(|(_, candidate)| {
                 !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= clock.get_unix_ms()
             })

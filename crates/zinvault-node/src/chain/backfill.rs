@@ -101,7 +101,9 @@ async fn fill_gaps_below(context: &Arc<NodeContext>, final_height: Height) -> Re
         fill_headers(context, progress.header_height + 1, final_height).await?;
         update_progress(context, move |progress| progress.header_height = final_height).await?;
     }
-    let set_count = final_height / context.parameters().epoch_length;
+    let read_final = move |_: &NodeContext, store: &ChainStore| Ok(store.read_header(final_height)?);
+    let Some(SignedHeader { header, .. }) = use_store(context, read_final).await? else { return Ok(()) };
+    let set_count = header.get_set_id(context.parameters()) + u64::from(header.is_handover(context.parameters()));
     if set_count > progress.proven_set_count {
         fill_proofs(context, progress.proven_set_count, set_count).await?;
         update_progress(context, move |progress| progress.proven_set_count = set_count).await?;
@@ -244,8 +246,10 @@ async fn fill_proofs(context: &Arc<NodeContext>, first: u64, mut end: u64) -> Re
 }
 
 fn store_proof(context: &NodeContext, set_id: u64, proof: &FinalityProof) -> Result<()> {
-    let stored_header = context.chain_store.read_header((set_id + 1) * context.parameters().epoch_length)?;
-    if stored_header.is_none_or(|stored| stored.header != proof.header) {
+    let stored_header = context.chain_store.read_header(proof.header.height)?;
+    let is_handover =
+        proof.header.is_handover(context.parameters()) && proof.header.get_set_id(context.parameters()) == set_id;
+    if !is_handover || stored_header.is_none_or(|stored| stored.header != proof.header) {
         bail!("the proof for voter set {set_id} is not of that set's handover block");
     }
     // The header is final and commits to the set, so the proof's own voters can be trusted.

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use zinvault_consensus::{Delivery, Engine, Message, Verdict};
+use zinvault_ledger::codec::DecodeError;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 
@@ -90,6 +91,7 @@ impl Driver {
                 () = context.shutdown.cancelled() => return Ok(()),
                 message = network.next_direct_message() => Input::Message(None, message),
                 message = network.next_gossip(Topic::Blocks) => Input::Message(Some(Topic::Blocks), message),
+                message = network.next_gossip(Topic::Readiness) => Input::Message(Some(Topic::Readiness), message),
                 Some(messages) = vote_groups.next() => Input::Votes(messages),
                 Some(batches) = self.gossiped_batches.recv() => Input::Batches(batches),
                 Some(input) = self.local_inputs.recv() => Input::Local(input),
@@ -134,7 +136,11 @@ impl Driver {
 
     fn handle_message(&mut self, now_ms: u64, topic: Option<Topic>, inbound: InboundMessage) {
         let InboundMessage { peer, body, validation } = inbound;
-        let message = Message::decode(&body).ok().filter(|message| topic.is_none() || get_topic(message) == topic);
+        let message = Message::decode(&body);
+        if let Err(DecodeError::Protocol(error)) = message {
+            return self.engine.handle_unsupported_version(now_ms, error);
+        }
+        let message = message.ok().filter(|message| topic.is_none() || get_topic(message) == topic);
         let delivery = if topic.is_some() { Delivery::Gossip } else { Delivery::Direct };
         // A new peer's first message precedes the next poll.
         if !self.peers.contains(&peer) && self.context.network.is_connected(&peer) {

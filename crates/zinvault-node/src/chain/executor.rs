@@ -31,6 +31,7 @@ pub(super) fn get_topic(message: &Message) -> Option<Topic> {
         zinvault_consensus::Topic::Blocks => Topic::Blocks,
         zinvault_consensus::Topic::Votes => Topic::Votes,
         zinvault_consensus::Topic::Batches => Topic::Batches,
+        zinvault_consensus::Topic::Readiness => Topic::Readiness,
     })
 }
 

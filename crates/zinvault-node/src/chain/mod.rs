@@ -79,6 +79,7 @@ pub(crate) fn restore_chain(
         engine_config.checkpoint = Some(zinvault_config::read_checkpoint(path, network_id)?);
     }
     engine_config.restarts.clone_from(&config.chain.restarts);
+    engine_config.upgrade_notice_ms = config.chain.upgrade_notice_ms;
     engine_config.is_archive = config.storage.archive;
     let clock = EngineClock::start();
     let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prometheus_client::metrics::histogram::linear_buckets;
-use zinvault_consensus::ChainView;
+use zinvault_consensus::{ChainView, UpgradeStatus};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Replica;
 
@@ -24,6 +24,11 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     let block_interval = metrics.register_histogram("block_interval_seconds", "Time from a block to its child");
     let short_volumes = metrics.register_gauge("volumes_short_of_copies", "Volumes with a suspended copy");
     let receipt_wait = metrics.register_gauge("receipt_wait_seconds", "Ledger time since the oldest unsaved deal");
+    let protocol_version = metrics.register_gauge("protocol_version", "Protocol version of the last final block");
+    let release_outdated = metrics.register_gauge(
+        "release_outdated",
+        "1 if a third of the weight is ready for a version that this release lacks",
+    );
     let mut views = context.chain.subscribe();
     let mut previous = views.borrow_and_update().clone();
     loop {
@@ -45,7 +50,10 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
             let interval_ms = view.tip.state.timestamp_ms().saturating_sub(previous.tip.state.timestamp_ms());
             block_interval.observe(interval_ms as f64 / 1000.0);
         }
+        protocol_version.set(view.finalized.state.protocol_version().into());
+        release_outdated.set(view.upgrade.is_some_and(|upgrade| upgrade.is_release_outdated()).into());
         log_changes(&previous, &view);
+        log_upgrade(&previous, &view);
         previous = view;
         views.changed().await?;
     }
@@ -87,5 +95,25 @@ fn log_changes(previous: &ChainView, view: &ChainView) {
         let batch_count = view.recent_blocks.last().map(|block| block.batches.len());
         let (hash, witness_rank) = (view.tip.block.hash, view.witness_rank);
         tracing::info!(height, finalized_height, batch_count, witness_rank, %hash, "new tip");
+    }
+}
+
+fn log_upgrade(previous: &ChainView, view: &ChainView) {
+    let version = view.finalized.state.protocol_version();
+    if version != previous.finalized.state.protocol_version() {
+        tracing::info!(version, "the network has changed its protocol version");
+    }
+    let Some(upgrade) = view.upgrade.filter(|_| view.upgrade != previous.upgrade) else { return };
+    let UpgradeStatus { version, ready_weight, required_weight, not_before_ms, .. } = upgrade;
+    if upgrade.is_release_outdated() {
+        tracing::warn!(
+            version,
+            ready_weight,
+            required_weight,
+            not_before_ms,
+            "this release lacks the next protocol version: install a newer release"
+        );
+    } else {
+        tracing::info!(version, ready_weight, required_weight, not_before_ms, "voters are ready for an upgrade");
     }
 }

@@ -46,9 +46,7 @@ pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Re
 /// Advances the cursor as far as it can, then makes one attempt at each later block above `attempted_height`.
 fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height: Height) {
     let (cursor, final_height) = (&context.catalog.processed_height, view.finalized.block.height);
-    let storage = &context.config.storage;
-    let oldest_height =
-        if storage.archive { 0 } else { final_height.saturating_sub(storage.retained_block_count.get()) };
+    let oldest_height = context.chain_store.find_retention_start(cursor.load(Ordering::SeqCst), &view.finalized.state);
     let mut heights = cursor.load(Ordering::SeqCst).max(oldest_height) + 1..=final_height;
     let result = heights
         .try_for_each(|height| process_block(context, view, height).map(|()| cursor.store(height, Ordering::SeqCst)));

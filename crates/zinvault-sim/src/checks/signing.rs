@@ -8,7 +8,6 @@ use zinvault_consensus::{Action, ChainBlock, Message};
 use zinvault_ledger::certificate::{BlockRef, VoteKind};
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::lottery::list_witnesses;
-use zinvault_ledger::voters::get_set_id;
 use zinvault_seal::Hash;
 
 use crate::report::Property;
@@ -29,8 +28,9 @@ pub(super) struct SigningCheck {
 /// Returns whether the witness of `rank` at `height` is known to be honest.
 fn is_witness_honest(world: &World, height: Height, rank: u16) -> bool {
     let state = &world.final_state;
-    let mut sets = state.next_voters().into_iter().chain([state.voters()]);
-    match sets.find(|set| set.set_id == get_set_id(height, state.parameters().epoch_length)) {
+    let is_past_handover = state.handover_height().is_some_and(|handover_height| height > handover_height);
+    let set = state.next_voters().filter(|_| is_past_handover).unwrap_or(state.voters());
+    match (height >= state.height()).then_some(set) {
         Some(set) => list_witnesses(state.network_id(), set, height)
             .nth(rank.into())
             .is_some_and(|witness| world.nodes[world.get_operator_index(&witness.operator_id)].is_honest),

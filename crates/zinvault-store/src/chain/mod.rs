@@ -37,6 +37,8 @@ use zinvault_ledger::header::{SignedHeader, WitnessProof};
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
 pub use missing_keys::MissingKeys;
@@ -70,7 +72,7 @@ pub struct ChainStore {
     /// The ids of the voter sets for which a read found no proof.
     pub missing_proofs: MissingKeys,
     snapshot_path: PathBuf,
-    epoch_length: u64,
+    genesis_parameters: Parameters,
     retained_block_count: Option<u64>,
     reserve: Reserve,
     journal: Mutex<Journal>,
@@ -98,7 +100,7 @@ impl ChainStore {
             missing_headers: MissingKeys::default(),
             missing_proofs: MissingKeys::default(),
             snapshot_path: directory.join("snapshot"),
-            epoch_length: genesis.parameters.epoch_length,
+            genesis_parameters: genesis.parameters.clone(),
             retained_block_count,
             reserve: Reserve::open(directory)?,
             headers: HeaderFiles::open(directory, genesis.compute_network_id())?,
@@ -196,7 +198,7 @@ impl ChainStore {
     }
 
     fn write_handover_proof(&self, proof: &FinalityProof) -> StoreResult<()> {
-        if proof.header.height.is_multiple_of(self.epoch_length) {
+        if proof.header.is_handover(&self.genesis_parameters) {
             self.write_old_proof(proof)?;
             self.proofs.sync()?;
         }
@@ -227,10 +229,21 @@ impl ChainStore {
         snapshots.push_front(file);
         snapshots.truncate(SERVED_SNAPSHOT_COUNT);
         drop(snapshots);
-        if let Some(retained_block_count) = self.retained_block_count {
-            self.blocks.delete_below(height.saturating_sub(retained_block_count))?;
-        }
+        self.blocks.delete_below(self.find_retention_start(0, &snapshot.state))?;
         self.reserve.refill()
+    }
+
+    /// Finds the height, at least `min_height`, from which blocks are kept once `state` is final: the last
+    /// `retained_block_count` blocks, and those of as many ticks.
+    pub fn find_retention_start(&self, min_height: Height, state: &State) -> Height {
+        let Some(count) = self.retained_block_count else { return min_height };
+        let (mut low, mut high) = (min_height, state.height().saturating_sub(count));
+        while low < high {
+            let middle = low.midpoint(high) + 1;
+            let is_recent = matches!(self.headers.read_header(middle), Ok(Some(signed)) if signed.header.tick + count > state.tick());
+            if is_recent { high = middle - 1 } else { low = middle }
+        }
+        low
     }
 
     /// Makes every earlier [`Self::apply_write`] durable, with at most two syncs.

@@ -33,6 +33,7 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
         state: block.state().clone(),
     };
     ChainView {
+        upgrade: None,
         unsynced_reason: None,
         pause_reason: None,
         is_abstaining: false,

@@ -1,7 +1,7 @@
 //! Starts `zinvault devnet` and injects faults into it.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use zinvault::devnet::processes::{ProcessSet, signal_if_running};
 
 use super::{build_command, run_command, wait_until};
 
+const BUILT_BINARY: &str = env!("CARGO_BIN_EXE_zinvault");
 const PORTS_PER_SLOT: usize = 500;
 
 /// A running network. A failed test keeps its directory, which has the logs.
@@ -43,10 +44,15 @@ pub fn acquire_slot() -> (usize, File) {
 impl Devnet {
     /// Starts a network with the `zinvault devnet` options in `options`, and waits until it is ready.
     pub fn start(options: &str) -> Self {
+        Self::start_with_binary(BUILT_BINARY.as_ref(), options)
+    }
+
+    /// Does [`Devnet::start`] with another release.
+    pub fn start_with_binary(binary: &Path, options: &str) -> Self {
         let (base_port, slot_lock) = acquire_slot();
         let directory = tempfile::Builder::new().prefix("zinvault-test-").tempdir().unwrap();
         let mut processes = ProcessSet::default();
-        let cluster = start_network(&mut processes, &directory, &format!("--base-port {base_port} {options}"));
+        let cluster = run_devnet(binary, &mut processes, &directory, &format!("--base-port {base_port} {options}"));
         let http = reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(300)).build().unwrap();
         let unused_port = (base_port + PORTS_PER_SLOT - 100) as u16;
         Self { cluster, http, unused_port, processes, directory, _slot_lock: slot_lock }
@@ -85,10 +91,11 @@ impl Devnet {
         }
     }
 
-    /// Sends SIGKILL to the first gateway, runs its command again and waits until it answers.
+    /// Sends SIGKILL to the first gateway, runs it again with the built binary and waits until it answers.
     pub fn crash_and_restart_gateway(&mut self) {
         signal_if_running(&self.cluster.gateways[0], Signal::KILL).unwrap();
         self.wait_until_closed(&self.cluster.gateways[0]);
+        BUILT_BINARY.clone_into(&mut self.cluster.gateways[0].command[0]);
         self.processes.start_process(&mut self.cluster.gateways[0]).unwrap();
         wait_until("the gateway answers", Duration::from_secs(30), || self.build_get("/v1/status").send().is_ok());
     }
@@ -137,9 +144,13 @@ impl Devnet {
 
 /// Runs `zinvault devnet` on `directory` with `options`, and waits until it is ready.
 pub fn start_network(processes: &mut ProcessSet, directory: &TempDir, options: &str) -> Cluster {
+    run_devnet(BUILT_BINARY.as_ref(), processes, directory, options)
+}
+
+fn run_devnet(binary: &Path, processes: &mut ProcessSet, directory: &TempDir, options: &str) -> Cluster {
     let cluster_file = directory.path().join("cluster.json");
     zinvault_store::durable::remove_optional_file(&cluster_file).unwrap();
-    let command = [env!("CARGO_BIN_EXE_zinvault"), "devnet", "--data-dir", directory.path().to_str().unwrap()];
+    let command = [binary.to_str().unwrap(), "devnet", "--data-dir", directory.path().to_str().unwrap()];
     let command = command.into_iter().chain(options.split_whitespace()).map(str::to_owned).collect();
     let log = directory.path().join("devnet.log");
     processes.start_process(&mut ProcessInfo { pid: 0, url: "devnet".to_owned(), command, log }).unwrap();
