@@ -11,6 +11,7 @@ pub mod codec;
 pub mod crypto;
 pub mod deal;
 pub mod error;
+mod founding_ticket;
 pub mod genesis;
 pub mod header;
 pub mod history;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zinvault_seal::Hash;
 
-use crate::block::TicketKind;
+use crate::block::{TicketKind, TicketProof};
 use crate::deal::VolumePrefix;
 use crate::error::BlockError;
 use crate::header::WitnessProof;
@@ -36,7 +36,8 @@ impl TicketRange {
 }
 
 impl State {
-    /// Lists the operator's tickets for the tip's child: what the tip appended to its volumes, then its refresh window.
+    /// Lists the operator's tickets for the tip's child: what the tip appended to its volumes, then its refresh window or,
+    /// without one, a chunk of the founding file.
     pub fn list_ticket_ranges(&self, operator_id: &OperatorId) -> Vec<TicketRange> {
         let mut ranges = Vec::new();
         let mut remaining_count = self.parameters().upload_ticket_limit;
@@ -56,6 +57,8 @@ impl State {
         if let Some(job) = self.get_operator(operator_id).and_then(|operator| operator.refresh) {
             let (positions, prefix) = (job.get_window(self), job.prefix);
             ranges.push(TicketRange { kind: TicketKind::Refresh, volume_id: job.volume_id, prefix, positions });
+        } else {
+            ranges.extend(self.find_founding_range());
         }
         ranges
     }
@@ -63,16 +66,20 @@ impl State {
     /// Computes the earliest timestamp of a child that `ticket` wins, when the tip's witness has `witness_rank`.
     ///
     /// Returns `None` if the operator has no weight or no tickets.
-    pub fn compute_due_ms(&self, operator_id: &OperatorId, ticket: &Hash, witness_rank: u16) -> Option<u64> {
+    pub fn compute_due_ms(&self, operator_id: &OperatorId, ticket: &TicketProof, witness_rank: u16) -> Option<u64> {
         let (parameters, voters) = (self.parameters(), self.child_voters());
         let (_, voter) = voters.find_voter(operator_id)?;
-        let ticket_count: u64 = self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum();
+        let (ticket_count, fallback_delay_ms) = match self.is_fallback_ticket(operator_id, ticket) {
+            true => (1, parameters.idle_delay_ms),
+            false => (self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(), 0),
+        };
         let mean_delay_ms = u128::from(parameters.lottery_mean_ms * ticket_count)
             * u128::from(voters.compute_total_weight())
             / u128::from(voter.weight);
-        let delay_ms = compute_exponential_variate(ticket).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
+        let delay_ms =
+            compute_exponential_variate(&ticket.compute_ticket()).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
         let fixed_delay_ms = self.min_delay_ms() + u64::from(witness_rank) * parameters.witness_timeout_ms;
-        let due_ms = u128::from(self.timestamp_ms()) + u128::from(fixed_delay_ms) + delay_ms;
+        let due_ms = u128::from(self.timestamp_ms()) + u128::from(fixed_delay_ms + fallback_delay_ms) + delay_ms;
         (ticket_count > 0).then(|| due_ms.try_into().unwrap_or(u64::MAX))
     }
 

@@ -88,7 +88,7 @@ pub enum Membership {
     },
 }
 
-/// The fresh copy that an operator makes of one closed volume, one window per block.
+/// Seals the saved prefix of one volume again, one window per block. The windows are tickets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct RefreshJob {
     pub volume_id: VolumeId,
@@ -103,6 +103,11 @@ pub struct RefreshJob {
 }
 
 impl RefreshJob {
+    /// Returns whether the windows add up to a new copy that the holder records. A volume that can grow gets none.
+    pub fn renews_copy(&self, state: &State) -> bool {
+        state.get_volume(self.volume_id).is_some_and(|volume| !volume.is_open() && volume.prefix == self.prefix)
+    }
+
     /// Returns the positions that are sealed on top of the tip of `state`.
     pub fn get_window(&self, state: &State) -> Range<u64> {
         let chunk_count = self.prefix.chunk_count;

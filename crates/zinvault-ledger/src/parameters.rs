@@ -17,7 +17,6 @@ pub const PARTS_PER_MILLION: u64 = 1_000_000;
 pub(crate) const EARLY_REPAIR_UNITS: u64 = 3;
 pub(crate) const FOUNDER_RETENTION_UNITS: u64 = 8_640;
 pub(crate) const CATCH_UP_VOLUMES: u64 = 8;
-pub(crate) const DEMANDER_LIMIT: u64 = 16;
 
 /// Why parameters are not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -156,7 +155,7 @@ define_parameters! {
     release_blocks: 12, 12, [2, 1_000_000];
     /// Most that the block of a deal may precede the median of its holders' clocks
     clock_tolerance_ms: 15_000, 1_500, [1, MAX_DURATION_MS];
-    /// Repair backlog, at the declared rate, above which an operator is assigned repairs last
+    /// Most repair work that an operator is assigned at a time, at its declared rate
     repair_backlog_ms: 150_000, 15_000, [1, MAX_DURATION_MS];
     /// Time between an operator's scheduled audits
     audit_period_ms: 3_600_000, 360_000, [1, MAX_DURATION_MS];
@@ -164,15 +163,11 @@ define_parameters! {
     audits_per_scan: 24, 24, [1, 10_000];
     /// Randomly sampled chunks in an answer to a scheduled audit
     audit_sample_count: 8, 8, [1, 32];
-    /// Randomly sampled chunks in an answer to a demand
+    /// Chunks in an answer to a demand, unless the demand names more
     demand_sample_count: 24, 24, [1, 64];
-    /// Expected number of scanned chunks under an audit's threshold
-    audit_expected_hits: 64, 64, [1, 1_024];
-    /// Chunks under the threshold that an answer must contain
-    audit_required_hits: 24, 24, [1, 128];
     /// Open demands on one operator above which only its co-holders may add more
     max_open_demands: 32, 32, [1, 10_000];
-    /// Credits locked by a demand
+    /// Credits locked by a demand, which its sender loses if the holder answers
     demand_deposit: 100_000, 100_000, [0, 1 << 40];
     /// Time between the approval of new parameters or a new protocol version and its effect
     notice_ms: 7 * DAY_MS, 3_000, [1, MAX_DURATION_MS];
@@ -231,8 +226,7 @@ impl Parameters {
         check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, MAX_DURATION_MS)?;
         let unit_ms = self.time_unit_ms;
         check_range("challenge_lifetime_ms", self.challenge_lifetime_ms, 2 * unit_ms, 1_000 * unit_ms)?;
-        check_range("deal_lifetime_ms", self.deal_lifetime_ms, 2 * unit_ms, 10_000 * unit_ms)?;
-        check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits)
+        check_range("deal_lifetime_ms", self.deal_lifetime_ms, 2 * unit_ms, 10_000 * unit_ms)
     }
 
     /// Returns the mean time between blocks while there is work.
@@ -273,16 +267,6 @@ impl Parameters {
     /// Returns the most further open volumes of an operator that is behind in the queue.
     pub fn catch_up_volumes(&self) -> u64 {
         self.version1.as_ref().map_or(CATCH_UP_VOLUMES, |old| old.catch_up_volumes)
-    }
-
-    /// Returns whether leaving operators keep their refresh volumes until the others can produce blocks.
-    pub fn retains_last_tickets(&self) -> bool {
-        self.version1.as_ref().is_none_or(|old| old.retain_last_tickets > 0)
-    }
-
-    /// Returns the most open demands of one demander that protect no receipt, or 0 for no limit.
-    pub fn demander_limit(&self) -> u64 {
-        self.version1.as_ref().map_or(DEMANDER_LIMIT, |old| old.demander_limit)
     }
 
     /// Converts a number of time units to milliseconds.

@@ -190,6 +190,11 @@ impl Volume {
         self.closed_height == Some(0)
     }
 
+    /// Returns the block timestamp at which the volume is removed. A founding volume stays after its term.
+    pub(crate) fn find_removal_ms(&self, parameters: &Parameters) -> Option<u64> {
+        (!self.is_founding() || parameters.protocol_version() == 1).then_some(self.expires_at_ms)
+    }
+
     /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, then the rest.
     pub fn get_repair_priority(&self) -> u8 {
         let good_copies = self.list_good_copies(self.saved_prefix.chunk_count);

@@ -63,8 +63,7 @@ impl<B: Backend> Engine<B> {
         }
         let voters = &tip.state().child_voters().voters;
         let producer = *voters.iter().find(|voter| self.chain.find_keyring(&voter.signing_key).is_some())?;
-        let due_ms =
-            tip.state().compute_due_ms(&producer.operator_id, &ticket.proof.compute_ticket(), tip.witness_rank())?;
+        let due_ms = tip.state().compute_due_ms(&producer.operator_id, &ticket.proof, tip.witness_rank())?;
         Some(Production {
             ticket,
             parent: self.tip,

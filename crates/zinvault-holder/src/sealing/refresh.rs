@@ -36,6 +36,7 @@ impl Refresh {
             |state: &State, volume_id| Some(state.get_volume(volume_id)?.find_replica(&operator_id)?.version);
         if let Some(job) = previous_view.tip.state.get_operator(&operator_id).and_then(|operator| operator.refresh)
             && job.is_finished(tip)
+            && job.renews_copy(tip)
             && !self.versions.contains_key(&job.volume_id)
             && let Some(recorded) = find_recorded(tip, job.volume_id)
         {

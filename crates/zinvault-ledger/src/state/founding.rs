@@ -15,7 +15,12 @@ const FOUNDING_DEADLINE_FACTOR: u64 = 3;
 
 impl Constants {
     pub(super) fn from_genesis(genesis: &Genesis) -> Arc<Self> {
-        Arc::new(Self { network_id: genesis.compute_network_id(), treasury: genesis.treasury.clone() })
+        Arc::new(Self {
+            network_id: genesis.compute_network_id(),
+            treasury: genesis.treasury.clone(),
+            founding_deals: genesis.list_founding_deals().swap_remove(0),
+            founding_content: genesis.founding_file.content.clone(),
+        })
     }
 }
 

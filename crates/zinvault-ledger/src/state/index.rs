@@ -48,7 +48,7 @@ impl VolumeIndex {
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
         update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
-        update_set(&mut self.expiries, change, |volume| Some((volume.expires_at_ms, volume.id)));
+        update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
     }
 }
 

@@ -34,6 +34,7 @@ use crate::genesis::Treasury;
 use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, Tick, VolumeId};
 use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
+use crate::outcome::AppendedDeals;
 use crate::parameters::Parameters;
 use crate::proposal::Proposal;
 use crate::version::ProtocolVersion;
@@ -44,6 +45,9 @@ use crate::voters::VoterSet;
 pub(crate) struct Constants {
     pub(crate) network_id: NetworkId,
     pub(crate) treasury: Treasury,
+    /// The deal of volume 0.
+    pub(crate) founding_deals: AppendedDeals,
+    pub(crate) founding_content: String,
 }
 
 /// The part of the state that belongs to no account, operator or volume.

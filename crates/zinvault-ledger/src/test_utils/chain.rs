@@ -91,10 +91,10 @@ impl TestChain {
             })
             .min_by_key(|(.., chunk)| chunk.compute_leaf())?;
         let witness_rank = parent_witness.map_or(0, |witness| witness.rank);
-        let timestamp_ms = self.state.compute_due_ms(&producer_id, &chunk.compute_leaf(), witness_rank)?;
         let deal = self.holdings.prove_deal(range.volume_id, position, &range.prefix);
         let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
         let ticket = TicketProof { kind: range.kind, volume_id: range.volume_id, proof };
+        let timestamp_ms = self.state.compute_due_ms(&producer_id, &ticket, witness_rank)?;
         Some(BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket, activation: None })
     }
 

@@ -46,8 +46,13 @@ impl Holdings {
         appended.iter().for_each(|deals| self.entries.entry(deals.volume_id).or_default().extend(&deals.entries));
     }
 
+    /// The founding deal stands in for the content of a volume from [`super::build_state_with_full_volumes`].
+    fn get_entries(&self, volume_id: VolumeId) -> &[DealEntry] {
+        self.entries.get(&volume_id).unwrap_or(&self.entries[&0])
+    }
+
     fn find_entry(&self, volume_id: VolumeId, position: u64) -> (usize, DealEntry) {
-        let entries = &self.entries[&volume_id];
+        let entries = self.get_entries(volume_id);
         let index = entries.partition_point(|entry| entry.end_chunk() <= position);
         (index, entries[index])
     }
@@ -63,7 +68,7 @@ impl Holdings {
     /// Proves the deal that contains `position`.
     pub fn prove_deal(&self, volume_id: VolumeId, position: u64, prefix: &VolumePrefix) -> DealProof {
         let (index, entry) = self.find_entry(volume_id, position);
-        let entries = &self.entries[&volume_id][..prefix.deal_count as usize];
+        let entries = &self.get_entries(volume_id)[..prefix.deal_count as usize];
         let tree: MerkleTree = entries.iter().map(DealEntry::compute_leaf).collect();
         DealProof {
             entry,

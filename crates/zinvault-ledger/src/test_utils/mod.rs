@@ -14,7 +14,7 @@ use crate::codec::hash_value;
 use crate::crypto::Keyring;
 use crate::deal::VolumePrefix;
 use crate::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
-use crate::ids::{AccountId, CHUNK_BYTES, Credits, OperatorId};
+use crate::ids::{AccountId, CHUNK_BYTES, Credits, OperatorId, Tick};
 use crate::operator::OperatorProfile;
 use crate::parameters::Parameters;
 use crate::state::State;
@@ -94,7 +94,7 @@ pub fn build_genesis(parameters: Parameters, operator_count: usize, account_coun
 
 /// Builds a state at height 0 that also has `volume_count` full, sealed volumes, assigned by the real rules.
 ///
-/// Their roots are random, so chunk proofs, and thus refresh tickets and audit answers, need a stand-in.
+/// Their roots are random, so audit answers need a stand-in, and refresh jobs seal the founding deal in their place.
 pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> State {
     const MEAN_FILE_BYTES: u64 = 400_000;
 
@@ -121,6 +121,15 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
             state.put_volume(volume);
         }
         state = open_first_volumes(state);
+    }
+    let prefix = state.constants.founding_deals.prefix;
+    for founder in &genesis.founders {
+        if let Some(job) = state.operators.get_mut(founder.compute_id()).and_then(|it| it.refresh.as_mut()) {
+            job.end_tick = Tick::MAX;
+            if job.volume_id as usize >= genesis.founders.len() {
+                job.prefix = prefix;
+            }
+        }
     }
     state
 }

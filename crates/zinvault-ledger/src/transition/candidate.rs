@@ -36,7 +36,7 @@ pub fn verify_candidate(parent: &State, block: &Block) -> Result<(), BlockError>
         (Some(proof), _) => parent.verify_witness(proof).map(|()| proof.rank)?,
     };
     verify_ticket(parent, header, &block.ticket)?;
-    let due_ms = parent.compute_due_ms(&producer_id, &block.ticket.compute_ticket(), witness_rank).unwrap_or(u64::MAX);
+    let due_ms = parent.compute_due_ms(&producer_id, &block.ticket, witness_rank).unwrap_or(u64::MAX);
     ensure!(timestamp_ms >= due_ms, BlockError::Early { timestamp_ms, due_ms });
     Ok(block.activation.iter().try_for_each(|activation| activation.verify(parent))?)
 }
@@ -45,11 +45,10 @@ fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Resul
     let (volume_id, proof) = (ticket.volume_id, &ticket.proof);
     let (position, file_id) = (proof.position, proof.deal.entry.file_id);
     let unrecorded_error = BlockError::UnrecordedFile { file_id, volume_id };
-    let volume = parent.get_volume(volume_id).ok_or(unrecorded_error.clone())?;
-    let range = (parent.list_ticket_ranges(&header.producer_id).into_iter())
+    let range = (parent.list_ticket_ranges(&header.producer_id).into_iter().chain(parent.find_founding_range()))
         .find(|range| range.kind == ticket.kind && range.volume_id == volume_id && range.positions.contains(&position));
     let Some(range) = range else {
-        let is_recorded = position < volume.prefix.chunk_count;
+        let is_recorded = parent.get_volume(volume_id).is_some_and(|volume| position < volume.prefix.chunk_count);
         return Err(if is_recorded { BlockError::UnlistedChunk { volume_id, position } } else { unrecorded_error });
     };
     ensure!(proof.deal.verify(&range.prefix), unrecorded_error);
@@ -59,7 +58,8 @@ fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Resul
 
     let verify_sealing = |id| proof.verify_sealing(parent.network_id(), &id, parent.parameters().seal_rounds());
     verify_sealing(header.producer_id).map_err(|cause| {
-        let sealer_id = volume.holder_ids().into_iter().find(|&holder_id| verify_sealing(holder_id).is_ok());
+        let mut holder_ids = parent.get_volume(volume_id).into_iter().flat_map(|volume| volume.holder_ids());
+        let sealer_id = holder_ids.find(|&holder_id| verify_sealing(holder_id).is_ok());
         sealer_id.map_or(BlockError::NotSealed(cause), |operator_id| BlockError::ForeignCopy { operator_id })
     })
 }

@@ -57,7 +57,11 @@ impl Transition<'_> {
         let founder_weight = self.parameters.compute_founder_weight();
         let compute_start_and_target = |operator: &Operator| {
             let weight = weights.get(&operator.id).copied().unwrap_or(0);
-            let work = if self.is_drained(operator) { 0 } else { operator.count_work_bytes() / CHUNK_BYTES };
+            let work = if self.is_drained(operator) || self.is_presumed_dead(operator) {
+                0
+            } else {
+                operator.count_work_bytes() / CHUNK_BYTES
+            };
             if lapsing_ids.contains(&operator.id) {
                 (weight.saturating_sub(founder_weight), work)
             } else {

@@ -21,6 +21,7 @@ mod money;
 mod operators;
 mod proposals;
 mod reconcile;
+mod refresh;
 mod release;
 mod repair;
 mod saving;

@@ -1,14 +1,12 @@
-//! An operator's own records, its suspension and exit, and its audit and refresh schedules.
+//! An operator's own records, its suspension and exit, and its audit schedule.
 
 use super::Transition;
 use crate::error::{BatchError, ensure};
-use crate::ids::{Credits, Height, OperatorId};
+use crate::ids::{Credits, OperatorId};
 use crate::obligation::Demander;
-use crate::operator::{Membership, Operator, RefreshJob};
+use crate::operator::{Membership, Operator};
 use crate::outcome::Outcome;
-use crate::random::RandomStream;
 use crate::records::{OperatorAction, OperatorRecord, Signed};
-use crate::volume::Volume;
 
 /// The reporter of fraud gets this fraction of the bond, so that reporting oneself still loses most of it.
 const REPORTER_REWARD_DIVISOR: u64 = 10;
@@ -80,6 +78,13 @@ impl Transition<'_> {
         }
     }
 
+    /// Returns whether the operator has been suspended for so long that only unrepairable copies are left to it. They give
+    /// no weight, because it would come to exceed a third as the other volumes expire.
+    pub(crate) fn is_presumed_dead(&self, operator: &Operator) -> bool {
+        let end_tick = operator.status_tick + self.parameters.to_ticks(self.parameters.audit_period_ms);
+        operator.is_suspended && !self.is_version1() && self.state.tick() >= end_tick
+    }
+
     pub(crate) fn start_draining(&mut self, operator_id: &OperatorId) {
         self.change_status(operator_id).membership = Membership::Draining;
     }
@@ -98,18 +103,13 @@ impl Transition<'_> {
 
     /// Runs what is due for each operator. Most blocks read every operator and write few.
     pub(crate) fn advance_operators(&mut self) {
-        let (now_ms, height) = (self.now_ms(), self.height());
+        let now_ms = self.now_ms();
         for operator_id in self.select_operators(|operator| operator.next_audit_ms <= now_ms) {
             let period_ms = self.parameters.audit_period_ms;
             self.get_operator_mut(&operator_id).next_audit_ms += period_ms;
             self.open_scheduled_audit(&operator_id);
         }
-        for operator_id in self.select_operators(|operator| !self.has_running_refresh(operator)) {
-            let job = self.choose_refresh_job(self.get_operator(&operator_id), height);
-            if job != self.get_operator(&operator_id).refresh {
-                self.get_operator_mut(&operator_id).refresh = job;
-            }
-        }
+        self.update_refresh_jobs();
         for operator_id in self.select_operators(|operator| operator.membership != Membership::Active) {
             self.advance_exit(operator_id);
         }
@@ -121,45 +121,6 @@ impl Transition<'_> {
 
     pub(crate) fn select_operators(&self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
         self.state.list_operators().filter(|operator| predicate(operator)).map(|operator| operator.id).collect()
-    }
-
-    fn has_running_refresh(&self, operator: &Operator) -> bool {
-        let job = operator.refresh.filter(|job| !job.is_finished(&self.state));
-        let volume = job.and_then(|job| self.state.get_volume(job.volume_id));
-        volume.is_some_and(|volume| volume.holder_ids().contains(&operator.id))
-    }
-
-    fn choose_refresh_job(&self, operator: &Operator, start_height: Height) -> Option<RefreshJob> {
-        // Unsaved deals can be voided, so a job covers only saved ones. Founding deals are never voided.
-        let get_prefix = |volume: &Volume| if volume.is_founding() { volume.prefix } else { volume.saved_prefix };
-        let volumes: Vec<_> = (self.state.list_operator_volumes(&operator.id))
-            .filter(|volume| !volume.is_open() && volume.holder_ids().contains(&operator.id))
-            .filter(|volume| get_prefix(volume).chunk_count > 0)
-            .collect();
-        let seed = (self.state.network_id(), operator.registration_index, start_height);
-        let mut random = RandomStream::new("refresh", &seed);
-        let volume = random.draw_item(&volumes)?;
-        let prefix = get_prefix(volume);
-        let min_ticks = self.parameters.to_ticks(self.parameters.refresh_min_ms);
-        // The random part keeps jobs that start together from ending together.
-        let tick_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_ticks)
-            + random.draw_below(min_ticks / 4);
-        let start_offset = self.state.globals.clock.refresh_offsets.start;
-        Some(RefreshJob {
-            volume_id: volume.id,
-            prefix,
-            start_height,
-            end_tick: self.state.tick() + tick_count,
-            start_offset,
-        })
-    }
-
-    /// Returns whether the operator is leaving and has at most the copy that it keeps for its tickets, which gives no
-    /// weight.
-    pub(crate) fn is_drained(&self, operator: &Operator) -> bool {
-        self.parameters.retains_last_tickets()
-            && operator.membership == Membership::Draining
-            && self.state.list_operator_volumes(&operator.id).nth(1).is_none()
     }
 
     fn advance_exit(&mut self, operator_id: OperatorId) {

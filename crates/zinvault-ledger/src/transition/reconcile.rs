@@ -24,7 +24,7 @@ impl Transition<'_> {
         while let Some(volume_id) = self.dirty_volume_ids.pop_first() {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
-            let is_expired = volume.expires_at_ms <= self.state.timestamp_ms()
+            let is_expired = volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.timestamp_ms())
                 && volume.opened_ms + self.parameters.retention_ms / 2 <= self.now_ms();
             if !is_expired {
                 self.reconcile_volume(&mut volume);

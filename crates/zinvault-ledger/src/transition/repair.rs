@@ -6,7 +6,6 @@ use crate::operator::Membership;
 use crate::outcome::Outcome;
 use crate::state::compute_queue_distance;
 use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
-use crate::voters::{Voter, sum_weights};
 
 impl Transition<'_> {
     /// Adds `operator_id` as a replacement, instead of a stalled one if the volume has enough.
@@ -86,21 +85,6 @@ impl Transition<'_> {
             let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms);
             !(holder.is_in_good_standing() || has_grace && is_in_grace)
         })
-    }
-
-    /// Returns whether `holder` refreshes `volume` while the staying voters with tickets have under a third of the
-    /// weight. Without its tickets, the blocks that move the weight to them would take arbitrarily long.
-    fn yields_last_tickets(&self, volume: &Volume, holder: &Replica) -> bool {
-        let job = self.get_operator(&holder.operator_id).refresh;
-        if !self.parameters.retains_last_tickets() || job.is_none_or(|job| job.volume_id != volume.id) {
-            return false;
-        }
-        let is_staying = |voter: &&Voter| {
-            let operator = self.state.get_operator(&voter.operator_id);
-            operator.is_some_and(|operator| operator.membership == Membership::Active && operator.refresh.is_some())
-        };
-        let set = self.state.child_voters();
-        sum_weights(set.voters.iter().filter(is_staying)) < set.compute_total_weight().div_ceil(3)
     }
 
     fn promote_repairer(&mut self, volume: &mut Volume, repairer_index: usize, holder_index: usize) {

@@ -9,6 +9,7 @@ mod extensions;
 mod migration;
 mod parameters;
 mod records;
+mod refresh;
 pub(crate) mod saving;
 mod seals;
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::Height;
 use crate::parameters::{
-    CATCH_UP_VOLUMES, DEMANDER_LIMIT, EARLY_REPAIR_UNITS, FOUNDER_RETENTION_UNITS, ParameterError,
-    Parameters as CurrentParameters, check_range,
+    CATCH_UP_VOLUMES, EARLY_REPAIR_UNITS, FOUNDER_RETENTION_UNITS, ParameterError, Parameters as CurrentParameters,
+    check_range,
 };
 
 fn is_zero(value: &u64) -> bool {
@@ -112,7 +112,7 @@ define_conversions! {
         seal_rounds, volume_bytes, volume_deal_limit, max_open_volumes,
         assignment_band_volumes, max_file_bytes, max_block_deals,
         upload_ticket_limit, refresh_window_chunks, audits_per_scan, audit_sample_count,
-        demand_sample_count, audit_expected_hits, audit_required_hits, max_open_demands, demand_deposit, retention_ms,
+        demand_sample_count, max_open_demands, demand_deposit, retention_ms,
         price_per_file, price_per_byte, producer_cut_ppm, producer_payout_ppm, bond_per_gib, min_bond, min_sealing_rate,
         capacity_growth_ppm, weight_step_ppm;
     renamed:
@@ -189,6 +189,8 @@ impl Parameters {
 
     /// Bounds the parameters that the current version lacks.
     pub(crate) fn validate(&self) -> Result<(), ParameterError> {
+        check_range("audit_expected_hits", self.audit_expected_hits, 1, 1_024)?;
+        check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits.min(128))?;
         self.list_enabled_rules().into_iter().try_for_each(|(name, value)| check_range(name, value, 0, 1 << 28))
     }
 }
@@ -206,7 +208,9 @@ impl From<&CurrentParameters> for Parameters {
             founder_retention_blocks: FOUNDER_RETENTION_UNITS,
             catch_up_volumes: CATCH_UP_VOLUMES,
             retain_last_tickets: 1,
-            demander_limit: DEMANDER_LIMIT,
+            demander_limit: 16,
+            audit_expected_hits: 64,
+            audit_required_hits: 24,
             ..Self::read_shared(current)
         }
     }

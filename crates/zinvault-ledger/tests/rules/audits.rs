@@ -158,7 +158,9 @@ fn scheduled_audit_needs_its_samples_and_real_hits_and_pays() {
 fn holders_have_earned_all_but_the_producer_cut_at_expiry() {
     let mut chain =
         start_chain_with(Parameters { retention_ms: 60_000, audit_period_ms: 12_000, ..build_parameters() }, 3);
-    chain.run_until(|state| state.get_volume(0).is_none());
+    run_for_intervals(&mut chain, 60);
+    chain
+        .run_until(|state| state.list_volumes().flat_map(|volume| &volume.replicas).all(|replica| replica.escrow == 0));
     let price = chain.state.parameters().compute_price(3_100);
     assert!(chain.state.list_operators().all(|operator| operator.storage_earnings == price * 9 / 10));
     let block_earnings: u64 = chain.state.list_operators().map(|operator| operator.block_earnings).sum();

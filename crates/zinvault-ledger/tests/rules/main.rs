@@ -9,6 +9,7 @@ mod demands;
 mod formats;
 mod membership;
 mod optional_rules;
+mod refresh;
 mod repair;
 mod seals;
 mod storage_estimate;

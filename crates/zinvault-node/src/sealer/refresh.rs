@@ -1,4 +1,4 @@
-//! The refresh job: one window of a closed volume is sealed anew at each tip, and its chunks are tickets.
+//! The refresh job: one window of a volume is sealed anew at each tip, and its chunks are tickets.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use zinvault_holder::sealing::WorkClass;
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::VolumeId;
-use zinvault_ledger::lottery::TicketRange;
+use zinvault_ledger::operator::RefreshJob;
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
 use zinvault_seal::{ChunkRun, Hash, SealedChunk, seal_runs};
 use zinvault_store::replica::{SealedChunks, StoredVersion, split_positions};
@@ -17,16 +17,29 @@ use zinvault_store::replica::{SealedChunks, StoredVersion, split_positions};
 use super::Sealer;
 use crate::run_blocking;
 
-/// Seals the tip's refresh window, submits its best ticket and writes the window beside the old copy.
+/// Seals the tip's refresh window, submits its best ticket and writes the window beside the old copy. Without a
+/// readable window, the ticket comes from the founding file.
 ///
 /// It runs outside the pool, because the pace of blocks must not depend on the sealing backlog.
 pub(super) fn seal_window(sealer: &Sealer, view: &ChainView) -> anyhow::Result<()> {
-    let ranges = view.tip.state.list_ticket_ranges(&sealer.operator_id);
-    let Some(TicketRange { kind, volume_id, prefix, positions }) =
-        ranges.into_iter().find(|range| range.kind == TicketKind::Refresh)
-    else {
-        return Ok(());
-    };
+    let state = &view.tip.state;
+    let job = state.get_operator(&sealer.operator_id).and_then(|operator| operator.refresh);
+    let result = job.map(|job| seal_job_window(sealer, view, &job));
+    if result.as_ref().is_none_or(Result::is_err)
+        && let Some(proof) = state.seal_founding_ticket(&sealer.operator_id, view.challenge)
+    {
+        submit_ticket(sealer, view, proof);
+    }
+    result.unwrap_or(Ok(()))
+}
+
+fn submit_ticket(sealer: &Sealer, view: &ChainView, proof: TicketProof) {
+    let ticket = LocalTicket { parent_hash: view.tip.block.hash, challenge: view.challenge, proof, seal_batch: None };
+    sealer.context.chain.submit_ticket(ticket);
+}
+
+fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyhow::Result<()> {
+    let (volume_id, prefix, positions) = (job.volume_id, job.prefix, job.get_window(&view.tip.state));
     let stored = sealer.context.replicas.get_volume(volume_id)?;
     let version = stored.as_ref().and_then(|stored| stored.find_version_with(&prefix));
     let version = version.with_context(|| format!("volume {volume_id} is not stored"))?;
@@ -39,12 +52,12 @@ pub(super) fn seal_window(sealer: &Sealer, view: &ChainView) -> anyhow::Result<(
         .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
     let sealed = Box::new(chunks[(position - positions.start) as usize]);
     let chunk = SealedChunk { sealed, salt, content_path: version.build_content_path(position)? };
-    let proof = TicketProof { kind, volume_id, proof: ChunkProof { position, chunk, deal, replica_path: Vec::new() } };
-    let ticket = LocalTicket { parent_hash: view.tip.block.hash, challenge: salt, proof, seal_batch: None };
-    sealer.context.chain.submit_ticket(ticket);
+    let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
+    submit_ticket(sealer, view, TicketProof { kind: TicketKind::Refresh, volume_id, proof });
 
     // A window that is not written now counts as missed, and is sealed when the job ends.
     if sealer.holder.get_free_disk_bytes() > 0
+        && job.renews_copy(&view.tip.state)
         && let Err(error) = sealer.context.replicas.write_refresh_window(volume_id, positions.start, salt, &chunks)
     {
         tracing::warn!(%error, volume_id, "cannot write a refresh window");

@@ -81,7 +81,7 @@ impl Coalition {
         let member_ids = world.nodes[..self.member_count].iter().filter_map(|node| node.operator_id);
         let tickets = world.content.seal_tickets(state, witness.compute_challenge(), member_ids).into_iter();
         let templates = tickets.filter_map(|(producer_id, ticket)| {
-            let timestamp_ms = state.compute_due_ms(&producer_id, &ticket.compute_ticket(), witness.rank)?;
+            let timestamp_ms = state.compute_due_ms(&producer_id, &ticket, witness.rank)?;
             Some(BlockTemplate { parent_witness: Some(*witness), timestamp_ms, producer_id, ticket, activation: None })
         });
         templates.min_by_key(|template| template.timestamp_ms)

@@ -23,6 +23,7 @@ use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditAnswer, KeyedDeal, OperatorAction, SealRecord};
+use zinvault_ledger::storage_estimate::compute_required_hit_count;
 use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
 use zinvault_store::chain::ChainStore;
@@ -196,7 +197,7 @@ impl Generator {
                 volume_id,
                 obligation_id: u64::MAX,
                 samples: vec![proof.clone(); parameters.audit_sample_count as usize],
-                hits: vec![proof.clone(); parameters.audit_required_hits as usize],
+                hits: vec![proof.clone(); compute_required_hit_count(1, 9) as usize],
             };
             self.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(answer))
         };
