@@ -4,7 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::crypto::{Keyring, PublicKey};
+use zinvault_ledger::ids::{AccountId, OperatorId};
 
 use zinvault_fs::{OWNER_ONLY_MODE, create_new_file};
 
@@ -35,10 +36,18 @@ struct KeyFile {
 }
 
 /// Generates a seed and stores it at `path`, which must not exist.
+///
+/// Neither id of the key is itself a possible public key, so a command that expects the key always refuses them.
 pub fn generate_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
     let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(KeyFileError::Random)?;
-    create_key_file(path, &seed)
+    loop {
+        getrandom::fill(&mut seed).map_err(KeyFileError::Random)?;
+        let key = Keyring::from_seed(&seed).public_key();
+        let ids = [AccountId::from_first_key(&key).0, OperatorId::from_first_key(&key).0];
+        if !ids.map(PublicKey).iter().any(PublicKey::has_prime_order) {
+            return create_key_file(path, &seed);
+        }
+    }
 }
 
 /// Stores `seed` at `path`, which must not exist, durably and readable by its owner only.

@@ -38,6 +38,9 @@ impl Account {
             if balance >= price || client.quote_price(account_id, digest).await != Ok(price) {
                 return Ok(());
             }
+            if let Err(zinvault_client::ClientError::Refused(refusal)) = client.check_account_id(&self.key).await {
+                return Err(refusal);
+            }
             let message =
                 format!("account {account_id} has a balance of {balance} credits, below the price of {price}");
             Err(WireError::new(ErrorCode::InsufficientBalance, message))

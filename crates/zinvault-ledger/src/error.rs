@@ -112,6 +112,14 @@ pub enum BatchError {
     InsufficientCredits { available: Credits, required: Credits },
     #[error("a deposit of {amount} credits overflows the total supply")]
     SupplyOverflow { amount: Credits },
+    #[error(
+        "{key} is an id, a node key or a later key of account {account_id}; a deposit names the account's first key"
+    )]
+    NotFirstKey { key: PublicKey, account_id: AccountId },
+    #[error("the account withdrew under this reference in block {height}; a new withdrawal needs a new reference")]
+    ReferenceUsed { height: u64 },
+    #[error("the account has reached its limit on withdrawals; the next one is possible in {wait_s} s")]
+    TooManyWithdrawals { wait_s: u64 },
     #[error("operator {operator_id} holds no copy of volume {volume_id} that allows this record")]
     NotHolder { operator_id: OperatorId, volume_id: VolumeId },
     #[error("no deal of the batch applies: {0}")]
@@ -163,6 +171,9 @@ impl BatchError {
             | Self::TooManyDemands { .. }
             | Self::DemandBudgetExhausted
             | Self::KeyInUse { .. }
+            | Self::NotFirstKey { .. }
+            | Self::ReferenceUsed { .. }
+            | Self::TooManyWithdrawals { .. }
             | Self::NotOwner { .. }
             | Self::NotVoter { .. }
             | Self::NotApprover { .. }

@@ -3,11 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::Hash;
 use zinvault_ledger::account::Account;
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::operator::Operator;
-use zinvault_ledger::state::StateProof;
+use zinvault_ledger::state::{StateProof, TransferCursor, TransferProof};
 use zinvault_ledger::volume::Volume;
 
 /// Asks for entries of the state.
@@ -38,4 +39,25 @@ pub struct StateResponse {
     pub volumes: Vec<StateProof<VolumeId, Volume>>,
     /// In any order.
     pub operators: Vec<(OperatorId, StateProof<OperatorId, Operator>)>,
+}
+
+/// Asks for a page of deposits and withdrawals. Under protocol version 1 the answer is `NotFound`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransfersRequest {
+    /// See [`StateRequest::known_anchor_hash`].
+    pub known_anchor_hash: Hash,
+    pub cursor: TransferCursor,
+}
+
+/// The answer to a [`TransfersRequest`].
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct TransfersResponse {
+    pub anchor: StateAnchor,
+    pub proof: TransferProof,
+}
+
+/// Asks which account has, or recently had, `key`. The answer is a hint.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyOwnerRequest {
+    pub key: PublicKey,
 }

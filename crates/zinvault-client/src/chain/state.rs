@@ -7,15 +7,18 @@ use std::time::Duration;
 use tokio::time::Instant;
 use zinvault_ledger::Hash;
 use zinvault_ledger::account::Account;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
 use zinvault_ledger::operator::{Membership, Operator};
-use zinvault_ledger::state::{MapKey, MapValue, StateProof};
+use zinvault_ledger::state::{MapKey, MapValue, StateProof, Transfer, TransferCounters, TransferCursor};
+use zinvault_ledger::version::ProtocolVersion;
 use zinvault_ledger::volume::Volume;
 
 use super::LightClient;
 use crate::ClientError;
 use crate::transport::{Batch, Batcher, CallError, Node};
-use crate::wire::{MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse};
+use crate::wire::{MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse, TransfersRequest};
 
 /// How far the state may lag behind the checkpoint. A receipt's seal records lie at least two blocks below the final
 /// block that proves it, so state within this bound shows the charge and the copies of every receipt.
@@ -88,18 +91,60 @@ impl LightClient {
         let (request, verify_proofs) = (&request, &verify_proofs);
         let call_node = |node: Arc<Node>| async move {
             let response = node.send_request(request).await?;
-            let header = match &response.anchor {
-                StateAnchor::Known(header) if header.compute_hash() == known_block.hash => header,
-                StateAnchor::Known(_) => return Err(CallError::from_invalid("the anchor has no finality proof")),
-                StateAnchor::New(anchor) => self.verify_anchor(&node, anchor).await.map(|()| &anchor.header)?,
-            };
-            if header.height + MAX_STATE_LAG_BLOCKS < known_block.height {
-                let (found, expected) = (header.height, known_block.height);
-                return Err(CallError::Invalid(format!("the state is that of height {found}, expected {expected}")));
-            }
+            let header = self.verify_state_anchor(&node, &response.anchor, known_block).await?;
             verify_proofs(&header.state_root, &response)
         };
         self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
+    }
+
+    /// Returns the header of `anchor`, if it is final and not much older than `known_block`.
+    async fn verify_state_anchor<'a>(
+        &self,
+        node: &Node,
+        anchor: &'a StateAnchor,
+        known_block: BlockRef,
+    ) -> Result<&'a Header, CallError> {
+        let header = match anchor {
+            StateAnchor::Known(header) if header.compute_hash() == known_block.hash => header,
+            StateAnchor::Known(_) => return Err(CallError::from_invalid("the anchor has no finality proof")),
+            StateAnchor::New(anchor) => self.verify_anchor(node, anchor).await.map(|()| &anchor.header)?,
+        };
+        if header.height + MAX_STATE_LAG_BLOCKS < known_block.height {
+            let (found, expected) = (header.height, known_block.height);
+            return Err(CallError::Invalid(format!("the state is that of height {found}, expected {expected}")));
+        }
+        Ok(header)
+    }
+
+    /// Reads the protocol version of a recent final block.
+    pub async fn fetch_state_version(&self) -> Result<ProtocolVersion, ClientError> {
+        let known_block = self.get_recent_final_block().await;
+        let request = &StateRequest { known_anchor_hash: known_block.hash, ..StateRequest::default() };
+        let call_node = |node: Arc<Node>| async move {
+            let response = node.send_request(request).await?;
+            Ok(self.verify_state_anchor(&node, &response.anchor, known_block).await?.protocol_version)
+        };
+        self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
+    }
+
+    /// Reads one page of transfers. The page of an account is never empty.
+    pub async fn fetch_transfers(
+        &self,
+        cursor: TransferCursor,
+    ) -> Result<(TransferCounters, Vec<Transfer>), ClientError> {
+        let known_block = self.get_recent_final_block().await;
+        let call_node = |node: Arc<Node>| async move {
+            let response = node.send_request(&TransfersRequest { known_anchor_hash: known_block.hash, cursor }).await?;
+            let header = self.verify_state_anchor(&node, &response.anchor, known_block).await?;
+            let page = response.proof.verify(&header.state_root, cursor).map_err(CallError::from_invalid)?;
+            match cursor {
+                TransferCursor::Account(index) if page.1.is_empty() => {
+                    Err(CallError::Invalid(format!("the state lacks transfer {index}")))
+                }
+                _ => Ok(page),
+            }
+        };
+        self.hedge_across_nodes(call_node).get_first_response("the deposits and withdrawals").await
     }
 
     /// Reads one operator.

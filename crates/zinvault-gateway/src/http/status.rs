@@ -44,6 +44,7 @@ pub(super) async fn get_account(
     headers: HeaderMap,
 ) -> Result<Json<AccountStatus>, WireError> {
     let account = authenticate_account(&services.accounts, &headers)?;
+    services.client.check_account_id(&account.key).await?;
     Ok(Json(services.client.get_account(account.key.id).await?))
 }
 

@@ -86,7 +86,7 @@ pub struct ParametersProof {
     pub parameters: Parameters,
     pub proposals: Vec<Proposal>,
     /// The last part is the hash of the globals, without the fields above.
-    root_parts: RootParts,
+    pub(super) root_parts: RootParts,
 }
 
 impl ParametersProof {
@@ -100,11 +100,15 @@ impl ParametersProof {
 }
 
 impl State {
-    fn hash_globals(&self) -> Hash {
+    /// Hashes the globals without the transfers, which have a Merkle root of their own.
+    pub(super) fn hash_base_globals(&self) -> Hash {
         let version = self.protocol_version();
         match version {
             1 => hash_value("state-globals", &(AsVersion1(&self.globals), self.recent_ids.deals.compute_hash())),
-            _ => hash_value("state-globals", &(&self.globals, self.recent_ids.compute_hash())),
+            _ => hash_value(
+                "state-globals",
+                &(Globals { transfers: Default::default(), ..self.globals.clone() }, self.recent_ids.compute_hash()),
+            ),
         }
     }
 

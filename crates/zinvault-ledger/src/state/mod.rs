@@ -7,6 +7,7 @@ mod id_window;
 mod index;
 mod merkle_map;
 mod recent_ids;
+mod transfers;
 mod usage;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
 pub(crate) use self::recent_ids::NewIds;
 use self::recent_ids::RecentIds;
+pub use self::transfers::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind, TransferProof};
 pub(crate) use self::usage::compute_queue_distance;
 use crate::account::Account;
 use crate::deal::Deal;
@@ -76,6 +78,7 @@ pub(crate) struct Globals {
     pub(crate) shared_demand_refill_ms: u64,
     pub(crate) assignment_count: u64,
     pub(crate) deposit_count: u64,
+    pub(crate) transfers: transfers::TransferList,
     /// Deposits less withdrawals.
     pub(crate) supply: Credits,
     pub(crate) producer_pool: Credits,

@@ -1,39 +1,15 @@
 //! Deposits, and the records that an account signs for itself or as an operator's owner.
 
 use super::Transition;
-use crate::account::Account;
-use crate::error::{BatchError, FormatError, ensure};
+use crate::crypto::PublicKey;
+use crate::error::{BatchError, ensure};
 use crate::ids::{AccountId, OperatorId};
 use crate::obligation::Demander;
 use crate::operator::{Membership, Operator, OperatorKeys, OperatorProfile};
 use crate::outcome::Outcome;
-use crate::records::{AccountAction, AccountRecord, Deposit, Signed, SignedDeposit};
+use crate::records::{AccountAction, AccountRecord, Signed};
 
 impl Transition<'_> {
-    pub(crate) fn apply_deposit(&mut self, signed: &SignedDeposit) -> Result<(), BatchError> {
-        let Deposit { sequence, first_key, amount, .. } = signed.deposit;
-        let treasury = &self.state.constants.treasury;
-        let found = signed.signers.iter().filter(|signer| treasury.keys.contains(&signer.key)).count();
-        let threshold = treasury.threshold;
-        ensure!(found >= threshold as usize, FormatError::BelowTreasuryThreshold { found, threshold });
-        let globals = &mut self.state.globals;
-        let expected = globals.deposit_count;
-        ensure!(sequence == expected, BatchError::WrongNonce { found: sequence, expected });
-        globals.supply = globals.supply.checked_add(amount).ok_or(BatchError::SupplyOverflow { amount })?;
-        globals.deposit_count += 1;
-
-        let account_id = AccountId::from_first_key(&first_key);
-        if self.state.get_account(&account_id).is_none() {
-            self.state.accounts.insert(account_id, Account::new(first_key));
-        }
-        let account = self.get_account_mut(&account_id);
-        account.balance += amount;
-        account.last_deposit_sequence = Some(sequence);
-        self.outcomes.push(Outcome::Deposited { account_id, amount });
-        self.require_burial();
-        Ok(())
-    }
-
     pub(crate) fn apply_account_record(&mut self, signed: &Signed<AccountRecord>) -> Result<(), BatchError> {
         let AccountRecord { account_id, nonce, ref action } = signed.body;
         let account = self.state.get_account(&account_id).ok_or(BatchError::UnknownAccount { account_id })?;
@@ -48,11 +24,9 @@ impl Transition<'_> {
     fn apply_account_action(&mut self, account_id: AccountId, action: &AccountAction) -> Result<(), BatchError> {
         match *action {
             AccountAction::Withdraw { amount, ref reference } => {
-                self.debit_account(&account_id, amount)?;
-                self.state.globals.supply -= amount;
-                self.outcomes.push(Outcome::Withdrawn { account_id, amount, reference: reference.clone() });
+                self.apply_withdrawal(account_id, amount, reference)?
             }
-            AccountAction::RotateKey { new_key } => self.get_account_mut(&account_id).key = new_key,
+            AccountAction::RotateKey { new_key } => self.rotate_account_key(account_id, new_key),
             AccountAction::SetManifest { manifest } => self.get_account_mut(&account_id).manifest = Some(manifest),
             AccountAction::DemandAudit(ref demand) => {
                 self.apply_demand(Demander::Account(account_id), demand, self.height())?;
@@ -83,6 +57,16 @@ impl Transition<'_> {
             }
         }
         Ok(())
+    }
+
+    fn rotate_account_key(&mut self, account_id: AccountId, new_key: PublicKey) {
+        let keeps_former_keys = !self.is_version1();
+        let account = self.get_account_mut(&account_id);
+        let former_key = std::mem::replace(&mut account.key, new_key);
+        if keeps_former_keys {
+            account.former_keys.rotate_right(1);
+            account.former_keys[0] = Some(former_key);
+        }
     }
 
     fn authorize_owner(&self, account_id: AccountId, operator_id: OperatorId) -> Result<(), BatchError> {

@@ -28,6 +28,7 @@ mod saving;
 mod seal_records;
 pub(crate) mod seals;
 mod stalls;
+mod transfers;
 
 use zinvault_seal::merkle;
 

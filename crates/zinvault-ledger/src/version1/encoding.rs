@@ -80,11 +80,15 @@ define_layouts! {
         protocol_version: 1,
         shared_demand_refill_ms: 0,
         parameters: Arc::default(),
+        transfers: Default::default(),
     };
 
     Account {
         key, balance, nonce, manifest, last_deposit_sequence
     } added {
+        last_transfer_index: None,
+        withdrawal_refill_ms: 0,
+        former_keys: Default::default(),
     };
 
     Operator {
@@ -168,6 +172,9 @@ define_unchanged! {
     OperatorKeys, OperatorProfile, Membership, VolumePrefix, ReplicaVersion, ReplicaStatus, SuspensionReason, Demander,
     VecDeque<(Hash, Height)>, BTreeMap<AccountId, Credits>, [RecordedSeal; REPLICA_COUNT], [bool; REPLICA_COUNT],
 }
+
+// Version 1 has no transfers, but every value of a Merkle map needs this encoding.
+define_unchanged!(crate::state::Transfer);
 
 impl<T: Version1Encoding> Version1Encoding for Arc<T> {
     fn write_version1(&self, writer: &mut impl Write) -> Result<()> {

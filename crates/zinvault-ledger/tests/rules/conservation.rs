@@ -29,7 +29,9 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
         40..46 => {
             chain.sign_deposit(derive_account_keyring(account_index).public_key(), amount, random.random_range(1..4))
         }
-        46..54 => chain.sign_account_action(account_id, AccountAction::Withdraw { amount, reference: String::new() }),
+        46..54 => {
+            chain.sign_account_action(account_id, AccountAction::Withdraw { amount, reference: amount.to_string() })
+        }
         54..66 => sign_demand(chain, operator.id, volume_id, holder_id),
         66..72 => {
             let demand = AuditDemand { volume_id, holder_id, positions: Vec::new() };

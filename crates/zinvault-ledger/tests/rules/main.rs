@@ -14,3 +14,4 @@ mod repair;
 mod seals;
 mod storage_estimate;
 mod support;
+mod transfers;

@@ -10,7 +10,8 @@ use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVote
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
 use zinvault_wire::{
-    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, WireError,
+    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, TransfersRequest,
+    TransfersResponse, WireError,
 };
 
 use crate::context::report_store_error;
@@ -120,14 +121,25 @@ impl<'a> Prover<'a> {
             operator_ids.extend(state.list_operators().map(|operator| operator.id));
         }
         StateResponse {
-            anchor: if request.known_anchor_hash == self.view.finalized.block.hash {
-                StateAnchor::Known(Box::new(self.anchor.header.clone()))
-            } else {
-                StateAnchor::New(Box::new(self.clone_anchor()))
-            },
+            anchor: self.build_state_anchor(request.known_anchor_hash),
             accounts: request.account_ids.iter().map(|id| state.prove_account(id)).collect(),
             volumes: request.volume_ids.iter().map(|&id| state.prove_volume(id)).collect(),
             operators: operator_ids.into_iter().map(|id| (id, state.prove_operator(&id))).collect(),
+        }
+    }
+
+    pub(super) fn prove_transfers(&self, request: TransfersRequest) -> Result<TransfersResponse, WireError> {
+        let proof = self.view.finalized.state.prove_transfers(request.cursor);
+        let proof =
+            proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, "protocol version 1 lists no transfers"))?;
+        Ok(TransfersResponse { anchor: self.build_state_anchor(request.known_anchor_hash), proof })
+    }
+
+    fn build_state_anchor(&self, known_anchor_hash: Hash) -> StateAnchor {
+        if known_anchor_hash == self.view.finalized.block.hash {
+            StateAnchor::Known(Box::new(self.anchor.header.clone()))
+        } else {
+            StateAnchor::New(Box::new(self.clone_anchor()))
         }
     }
 

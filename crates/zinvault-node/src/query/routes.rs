@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_store::StoreResult;
 use zinvault_wire::server::RouterExt;
@@ -33,6 +34,8 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_header_proof)
         .route_request(handle_chain_proof)
         .route_request(handle_state)
+        .route_request(handle_transfers)
+        .route_request(handle_key_owner)
         .route_request(handle_lookup)
         .route_request(handle_deals)
         .route_request(handle_segment)
@@ -79,6 +82,15 @@ async fn handle_state(service: Service, request: StateRequest) -> Result<StateRe
     check_batch_length("volume_ids", &request.volume_ids)?;
     check_batch_length("operator_ids", &request.operator_ids)?;
     run_prover(&service, move |prover| Ok(prover.prove_state(request))).await
+}
+
+async fn handle_transfers(service: Service, request: TransfersRequest) -> Result<TransfersResponse, WireError> {
+    run_prover(&service, move |prover| prover.prove_transfers(request)).await
+}
+
+async fn handle_key_owner(service: Service, request: KeyOwnerRequest) -> Result<Option<AccountId>, WireError> {
+    let view = service.context.require_synced()?;
+    service.run_query(move |_| Ok(view.finalized.state.find_key_owner(&request.key))).await
 }
 
 async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {

@@ -14,6 +14,7 @@ mod hosts;
 mod integrator;
 mod load;
 mod lost_quorum;
+mod money;
 mod openapi;
 mod partition;
 mod pruning;

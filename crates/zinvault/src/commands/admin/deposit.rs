@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use zinvault_client::key_file::read_key_file;
-use zinvault_client::{Client, Network};
+use zinvault_client::{Client, read_genesis};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::{PublicKey, Signature};
 use zinvault_ledger::ids::{AccountId, Credits};
 use zinvault_ledger::records::{Deposit, KeyedSignature, Signable, SignedDeposit};
+use zinvault_ledger::state::TransferKind;
 
-use super::{ConfigArguments, read_json_file, write_json_file};
+use super::{ConfigArguments, parse_public_key, read_json_file, write_json_file};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -45,11 +46,11 @@ pub enum Command {
 #[derive(Clone, PartialEq, clap::Args, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
-    /// The number of earlier deposits on this network. Each number is credited once.
+    /// The number of earlier deposits on this network, as `zinvault treasury status` shows. Each number is credited once.
     #[arg(long)]
     sequence: u64,
     /// The first public key of the account to credit.
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     account_key: PublicKey,
     /// The number of credits.
     #[arg(long)]
@@ -76,8 +77,10 @@ struct SignatureFile {
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Sign { terms, treasury_key, genesis, output_path } => {
-            let network_id = Network::read_genesis_file(&genesis)?.id();
-            let signer = Deposit::from(terms.clone()).sign(&network_id, &read_key_file(&treasury_key)?).signer;
+            let (genesis, keyring) = (read_genesis(&genesis)?, read_key_file(&treasury_key)?);
+            let is_treasurer = genesis.treasury.keys.contains(&keyring.public_key());
+            ensure!(is_treasurer, "--treasury-key {} is not a treasury key of this network", treasury_key.display());
+            let signer = Deposit::from(terms.clone()).sign(&genesis.compute_network_id(), &keyring).signer;
             let file = SignatureFile { terms, treasury_key: signer.key, signature: signer.signature };
             write_json_file(&output_path, &file)?;
             output.print_result(&file, format_args!("Wrote {}.", output_path.display()))
@@ -106,13 +109,17 @@ fn combine_signatures(paths: &[PathBuf]) -> Result<SignedDeposit> {
 
 async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<AccountId> {
     let (account_id, sequence) = (AccountId::from_first_key(&signed.deposit.first_key), signed.deposit.sequence);
-    let batch = Batch::Deposit(signed);
-    client.submit_batch(batch.clone()).await.with_context(|| format!("cannot submit deposit {sequence}"))?;
+    let (deposit, batch) = (signed.deposit.clone(), Batch::Deposit(signed));
+    check_recipient(client, deposit.first_key).await?;
+    if let Err(error) = client.submit_batch(batch.clone()).await {
+        let has_transfers = !client.list_transfers(account_id).await?.is_empty();
+        let is_repeated = has_transfers && is_credited(client, &deposit).await?;
+        let context = if is_repeated { "is already credited, so do not sign it again" } else { "is refused" };
+        return Err(error).with_context(|| format!("deposit {sequence} {context}"));
+    }
     for _ in 0..TIMEOUT_INTERVALS {
         tokio::time::sleep(client.network().time_unit()).await;
-        if let Ok(Some(account)) = client.get_account_entry(account_id).await
-            && account.last_deposit_sequence >= Some(sequence)
-        {
+        if is_credited(client, &deposit).await.unwrap_or(false) {
             client.wait_until_state_is_visible().await;
             return Ok(account_id);
         }
@@ -120,4 +127,29 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
         let _ = client.submit_batch(batch.clone()).await;
     }
     bail!("deposit {sequence} is not final after {TIMEOUT_INTERVALS} time units; check that all earlier ones are")
+}
+
+/// Refuses an account's id or later key. The ledger does so too, but only from version 2 on.
+async fn check_recipient(client: &Client, key: PublicKey) -> Result<()> {
+    if client.get_account_entry(AccountId::from_first_key(&key)).await?.is_some() {
+        return Ok(());
+    }
+    let is_id = client.get_account_entry(AccountId(key.0)).await?.is_some();
+    ensure!(!is_id, "--account-key {key} is an account id; sign again with that account's first public key");
+    if let Some(account_id) = client.find_key_owner(key).await? {
+        bail!("--account-key {key} is a later key of account {account_id}; sign again with its first public key");
+    }
+    Ok(())
+}
+
+/// Returns whether a final block has credited `deposit` itself, and not another one under its sequence number.
+async fn is_credited(client: &Client, Deposit { sequence, first_key, amount, reference }: &Deposit) -> Result<bool> {
+    let (account_id, kind) = (AccountId::from_first_key(first_key), TransferKind::Deposit { sequence: *sequence });
+    let Some(account) = client.get_account_entry(account_id).await? else { return Ok(false) };
+    Ok(match client.list_transfers(account_id).await?.into_iter().find(|transfer| transfer.kind == kind) {
+        Some(transfer) => transfer.amount == *amount && transfer.reference == *reference,
+        // Version 1 lists no transfers.
+        None if account.last_transfer_index.is_none() => account.last_deposit_sequence >= Some(*sequence),
+        None => account.last_deposit_sequence == Some(*sequence),
+    })
 }

@@ -10,6 +10,7 @@ use zinvault_ledger::genesis::{FoundingFile, Genesis, GenesisAccount, Treasury};
 use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use super::operator::Description;
+use super::parse_public_key;
 use crate::output::Output;
 use crate::parameters::{build_parameters, format_parameter_help};
 
@@ -23,7 +24,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     founding_file: PathBuf,
     /// A public key that may sign deposits.
-    #[arg(long, required = true)]
+    #[arg(long, required = true, value_parser = parse_public_key)]
     treasury_key: Vec<PublicKey>,
     /// The number of treasury keys that must sign a deposit [default: a majority].
     #[arg(long)]
@@ -43,7 +44,7 @@ pub struct Arguments {
 
 fn parse_account(text: &str) -> Result<GenesisAccount> {
     let (key, balance) = text.split_once('=').context("expected PUBLIC_KEY=CREDITS")?;
-    Ok(GenesisAccount { key: key.parse()?, balance: balance.parse()? })
+    Ok(GenesisAccount { key: parse_public_key(key)?, balance: balance.parse()? })
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {

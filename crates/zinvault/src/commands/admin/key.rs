@@ -2,15 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::json;
+use zinvault_client::AccountKey;
 use zinvault_client::key_file::{generate_key_file, read_key_file};
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_ledger::records::AccountAction;
 use zinvault_node::keys::generate_node_key;
 
 use super::{ConfigArguments, submit_action};
 use crate::output::Output;
+use crate::process::run_async;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,8 +41,9 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Generate { path, node: false } => generate_key_file(&path)?,
         Command::Show { path } => read_key_file(&path)?,
         Command::Rotate { path, config } => {
-            let account =
-                submit_action(&config, AccountAction::RotateKey { new_key: read_key_file(&path)?.public_key() })?;
+            let new_key = read_key_file(&path)?.public_key();
+            check_key_unused(&config, new_key)?;
+            let account = submit_action(&config, AccountAction::RotateKey { new_key })?.account;
             let text = format!(
                 "Rotated. Set key_file = {path:?} and account_id = \"{}\" in the configuration.",
                 account.account_id
@@ -53,4 +57,15 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         &json!({ "public_key": public_key, "account_id": account_id, "operator_id": operator_id }),
         format_args!("public key   {public_key}\naccount id   {account_id}\noperator id  {operator_id}"),
     )
+}
+
+/// Refuses the first key of another account, which commands without `account_id` would then act on.
+fn check_key_unused(config: &ConfigArguments, key: PublicKey) -> Result<()> {
+    run_async(config.run_with_client(async |client, config| {
+        let account_id = AccountId::from_first_key(&key);
+        if account_id != AccountKey::from_config(config)?.id && client.get_account_entry(account_id).await?.is_some() {
+            bail!("the new key is the first key of account {account_id}; generate another");
+        }
+        Ok(())
+    }))
 }

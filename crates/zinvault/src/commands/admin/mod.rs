@@ -1,23 +1,24 @@
 //! The commands of founders, operators and the treasury. None needs another party's secret key.
 
+mod action;
 mod deposit;
 mod genesis;
 mod key;
 mod operator;
+mod treasury;
 mod withdraw;
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zinvault_client::{AccountKey, AccountStatus};
 use zinvault_fs::{DEFAULT_MODE, replace_file};
-use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::crypto::PublicKey;
 
+use self::action::submit_action;
 use super::client::session::ConfigArguments;
 use crate::output::Output;
-use crate::process::run_async;
 
 /// An administrative subcommand with its arguments.
 #[derive(clap::Subcommand)]
@@ -35,6 +36,9 @@ pub enum Command {
     Deposit(deposit::Command),
     /// Remove credits from the account, for the treasury to pay out.
     Withdraw(withdraw::Arguments),
+    /// List deposits and withdrawals, and show the next deposit's sequence number.
+    #[command(subcommand)]
+    Treasury(treasury::Command),
 }
 
 impl Command {
@@ -45,19 +49,19 @@ impl Command {
             Self::Genesis(arguments) => genesis::run(arguments, output),
             Self::Operator(command) => operator::run(command, output),
             Self::Deposit(command) => deposit::run(command, output),
+            Self::Treasury(command) => treasury::run(command, output),
             Self::Withdraw(arguments) => withdraw::run(arguments, output),
         }
     }
 }
 
-/// Signs `action` with the configured account's key, and waits until it is final.
-fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<AccountStatus> {
-    run_async(config.run_with_client(async |client, config| {
-        let account = AccountKey::from_config(config)?;
-        let nonce = client.get_account(account.id).await?.nonce;
-        tracing::info!("waiting until the record is final");
-        Ok(client.submit_account_action(&account, nonce, action).await?)
-    }))
+fn parse_public_key(text: &str) -> Result<PublicKey> {
+    check_public_key(text.parse()?)
+}
+
+fn check_public_key(key: PublicKey) -> Result<PublicKey> {
+    ensure!(key.has_prime_order(), "{key} is not a public key; it may be an id. `zinvault key show` prints both");
+    Ok(key)
 }
 
 fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -65,7 +69,14 @@ fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&json).with_context(|| format!("{} is not JSON of the expected form", path.display()))
 }
 
-fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+/// Replaces only a file of the same kind, so that a mistaken `--output` destroys no key.
+fn write_json_file<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    let has_content = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+    ensure!(
+        !has_content || read_json_file::<T>(path).is_ok(),
+        "--output {} exists and is a file of another kind",
+        path.display()
+    );
     replace_file(path, &serde_json::to_vec_pretty(value)?, DEFAULT_MODE)
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -14,7 +14,7 @@ use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_ledger::operator::{Membership, Operator, OperatorProfile};
 use zinvault_ledger::records::{AccountAction, ProvenKeys};
 
-use super::{ConfigArguments, read_json_file, submit_action, write_json_file};
+use super::{ConfigArguments, check_public_key, parse_public_key, read_json_file, submit_action, write_json_file};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -57,7 +57,7 @@ pub struct DescribeArguments {
     #[arg(long, value_name = "FILE")]
     node_key: PathBuf,
     /// The first public key of the account that owns the operator and receives its pay.
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     owner_key: PublicKey,
     /// Where peers connect.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
@@ -109,6 +109,8 @@ impl Description {
         let OperatorProfile { p2p_address, url, .. } = &description.operator.profile;
         parse_address(p2p_address).with_context(|| format!("{} has p2p_address {p2p_address:?}", path.display()))?;
         parse_url(url).with_context(|| format!("{} has url {url:?}", path.display()))?;
+        check_public_key(description.operator.owner_key)
+            .with_context(|| format!("{} has a wrong owner_key", path.display()))?;
         Ok(description)
     }
 }
@@ -160,6 +162,7 @@ fn write_description(arguments: DescribeArguments, output: Output) -> Result<()>
         arguments;
     let keyring = read_key_file(&node_key)?;
     let network = genesis.as_deref().map(Network::read_genesis_file).transpose()?;
+    ensure!(owner_key != keyring.public_key(), "--owner-key is the node's own key, expected the key of an account");
     let owner_id = AccountId::from_first_key(&owner_key);
     let profile = OperatorProfile { p2p_address, url, capacity_bytes: capacity.0, sealing_rate: sealing_rate.0 };
     let description = Description {

@@ -1,12 +1,14 @@
 //! Accounts: their keys, their proven state, and the records that they sign beside deals.
 
+mod transfers;
+
 use std::path::Path;
 use std::sync::Arc;
 
 use serde::Serialize;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
@@ -15,7 +17,7 @@ use crate::chain::MAX_STATE_LAG_BLOCKS;
 use crate::config::ClientConfig;
 use crate::key_file::read_key_file;
 use crate::transport::CallError;
-use crate::wire::{ErrorCode, SubmitRequest};
+use crate::wire::{ErrorCode, KeyOwnerRequest, SubmitRequest, WireError};
 use crate::{ChainPosition, Client, ClientError, SetupError};
 
 /// A record goes to this many operators, so that one cannot suppress it. As many must refuse it for it to fail.
@@ -65,6 +67,36 @@ impl Client {
     /// Reads an account's proven entry in the ledger state.
     pub async fn get_account_entry(&self, account_id: AccountId) -> Result<Option<Account>, ClientError> {
         self.state.accounts.run_query(account_id).await
+    }
+
+    /// Like [`Client::get_account_entry`], but fails if the id is not that of the key's account, as after a rotation.
+    ///
+    /// `None` is a new account that has had no deposit yet.
+    pub async fn check_account_id(&self, account: &AccountKey) -> Result<Option<Account>, ClientError> {
+        let (id, key) = (account.id, account.keyring.public_key());
+        if let Some(entry) = self.get_account_entry(id).await? {
+            return Ok(Some(entry));
+        }
+        let message = match self.find_key_owner(key).await?.filter(|&owner_id| owner_id != id) {
+            Some(owner_id) => format!("key_file is a key of account {owner_id}; set account_id = \"{owner_id}\""),
+            None if id != AccountId::from_first_key(&key) => format!("account_id {id} is not on the ledger"),
+            None => return Ok(None),
+        };
+        Err(ClientError::Refused(WireError::new(ErrorCode::BadSignature, message)))
+    }
+
+    /// Finds the account that has, or recently had, `key`. An account is proven, but `None` is only the word of nodes.
+    pub async fn find_key_owner(&self, key: PublicKey) -> Result<Option<AccountId>, ClientError> {
+        let request = &KeyOwnerRequest { key };
+        let mut hedge = self.light_client.hedge_across_nodes(|node| async move { node.send_request(request).await });
+        for _ in 0..SUBMISSION_COUNT {
+            if let Some((_, Some(owner_id))) = hedge.wait_for_response().await
+                && self.get_account_entry(owner_id).await?.is_some_and(|account| account.has_used_key(&key))
+            {
+                return Ok(Some(owner_id));
+            }
+        }
+        Ok(None)
     }
 
     /// Summarizes an account from proven ledger state.

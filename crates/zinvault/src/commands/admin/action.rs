@@ -1,0 +1,148 @@
+//! Submits an account's record so that it takes effect exactly once, however often its command is repeated.
+
+use anyhow::{Result, bail, ensure};
+use zinvault_client::{AccountKey, AccountStatus, Client};
+use zinvault_ledger::account::Account;
+use zinvault_ledger::crypto::verify_signatures;
+use zinvault_ledger::error::BatchError;
+use zinvault_ledger::ids::{AccountId, Credits, OperatorId};
+use zinvault_ledger::operator::{Membership, Operator};
+use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::state::{TransferCursor, TransferKind};
+
+use super::ConfigArguments;
+use crate::process::run_async;
+
+/// The account after an action.
+#[derive(serde::Serialize)]
+pub struct ActionResult {
+    #[serde(flatten)]
+    pub account: AccountStatus,
+    /// Whether the action had taken effect before the command began.
+    pub already_applied: bool,
+}
+
+/// Signs `action` with the configured account's key unless it is in effect already, and waits until it is final.
+pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<ActionResult> {
+    run_async(config.run_with_client(async |client, config| {
+        let key = AccountKey::from_config(config)?;
+        let (mut previous_entry, mut is_observable) = (None, true);
+        loop {
+            let entry =
+                client.check_account_id(&key).await?.ok_or(BatchError::UnknownAccount { account_id: key.id })?;
+            let effect = find_effect(client, key.id, &entry, &action).await?;
+            // Version 2 may begin meanwhile, and its state does not show a withdrawal of version 1.
+            is_observable &= effect.is_some();
+            let is_applied = match effect.filter(|_| is_observable) {
+                Some(is_applied) => is_applied,
+                None => previous_entry.map_or(Ok(false), |previous| has_used_nonce(&previous, &entry))?,
+            };
+            if is_applied {
+                return Ok(ActionResult {
+                    account: client.get_account(key.id).await?,
+                    already_applied: previous_entry.is_none(),
+                });
+            }
+            check_action(client, &key, &entry, &action).await?;
+            tracing::info!("waiting until the record is final");
+            client.submit_account_action(&key, entry.nonce, action.clone()).await?;
+            previous_entry = Some(entry);
+        }
+    }))
+}
+
+/// Returns whether the final state shows the effect of `action`, or `None` if it cannot show it.
+async fn find_effect(
+    client: &Client,
+    account_id: AccountId,
+    entry: &Account,
+    action: &AccountAction,
+) -> Result<Option<bool>> {
+    let operator = fetch_own_operator(client, account_id, action).await?;
+    Ok(Some(match action {
+        AccountAction::Withdraw { amount, reference } => {
+            let transfers = client.list_transfers(account_id).await?;
+            let Some(earlier) =
+                transfers.iter().find(|it| it.kind == TransferKind::Withdrawal && it.reference == *reference)
+            else {
+                return Ok(client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.map(|_| false));
+            };
+            ensure!(earlier.amount == *amount, BatchError::ReferenceUsed { height: earlier.height });
+            true
+        }
+        AccountAction::RotateKey { new_key } => entry.key == *new_key,
+        AccountAction::RegisterOperator { profile, .. } | AccountAction::UpdateOperator { profile, .. } => {
+            operator.is_some_and(|operator| operator.membership == Membership::Active && operator.profile == *profile)
+        }
+        AccountAction::RotateOperatorKeys { keys, .. } => operator.is_some_and(|operator| operator.keys == keys.keys),
+        AccountAction::ExitOperator { .. } => {
+            operator.is_some_and(|operator| operator.membership != Membership::Active)
+        }
+        _ => return Ok(None),
+    }))
+}
+
+/// Returns whether the command's own record used the nonce of `previous`, and not a gateway's update of the catalog.
+fn has_used_nonce(previous: &Account, current: &Account) -> Result<bool> {
+    ensure!(
+        current.manifest == previous.manifest || current.nonce == previous.nonce + 1,
+        "another process used the account at the same time; check whether the command took effect before repeating it"
+    );
+    Ok(current.manifest == previous.manifest)
+}
+
+/// Fails at once where the ledger would refuse `action`. A refusal by nodes counts only after many blocks.
+async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action: &AccountAction) -> Result<()> {
+    ensure!(
+        entry.key == key.keyring.public_key(),
+        "key_file is not the current key of account {}, which is {}",
+        key.id,
+        entry.key
+    );
+    if let AccountAction::RegisterOperator { keys, .. } | AccountAction::RotateOperatorKeys { keys, .. } = action {
+        ensure!(
+            verify_signatures(&[keys.to_check(&client.network().id(), &key.id)]),
+            "the description is not for account {} on this network; pass that account's first key as --owner-key",
+            key.id
+        );
+    }
+    let compute_bond = |capacity_bytes| client.network().parameters().compute_bond(capacity_bytes);
+    let required: Credits = match (action, fetch_own_operator(client, key.id, action).await?) {
+        (_, Some(operator)) if operator.membership != Membership::Active => {
+            bail!(BatchError::OperatorLeaving { operator_id: operator.id })
+        }
+        (AccountAction::RegisterOperator { .. }, Some(operator)) => {
+            bail!(BatchError::KeyInUse { operator_id: operator.id })
+        }
+        (AccountAction::RegisterOperator { profile, .. }, None) => compute_bond(profile.capacity_bytes),
+        (AccountAction::UpdateOperator { profile, .. }, Some(operator))
+            if profile.capacity_bytes > operator.profile.capacity_bytes =>
+        {
+            compute_bond(profile.capacity_bytes).saturating_sub(operator.bond)
+        }
+        (AccountAction::Withdraw { amount, .. }, _) => *amount,
+        _ => 0,
+    };
+    ensure!(required <= entry.balance, BatchError::InsufficientCredits { available: entry.balance, required });
+    Ok(())
+}
+
+/// Reads the operator that `action` names. It fails if another account owns it, or if it must exist and does not.
+async fn fetch_own_operator(
+    client: &Client,
+    account_id: AccountId,
+    action: &AccountAction,
+) -> Result<Option<Operator>> {
+    let (operator_id, must_exist) = match *action {
+        AccountAction::RegisterOperator { keys, .. } => (OperatorId::from_first_key(&keys.keys.signing_key), false),
+        AccountAction::UpdateOperator { operator_id, .. }
+        | AccountAction::RotateOperatorKeys { operator_id, .. }
+        | AccountAction::ExitOperator { operator_id } => (operator_id, true),
+        _ => return Ok(None),
+    };
+    match client.get_operator(operator_id).await? {
+        None if must_exist => bail!(BatchError::UnknownOperator { operator_id }),
+        Some(operator) if operator.owner_id != account_id => bail!(BatchError::NotOwner { account_id, operator_id }),
+        operator => Ok(operator),
+    }
+}

@@ -1,0 +1,67 @@
+//! `zinvault treasury`. It needs no key, and every line is proven against a final block.
+
+use anyhow::{Context, Result};
+use zinvault_client::Client;
+use zinvault_client::time::format_timestamp;
+use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind};
+
+use super::ConfigArguments;
+use crate::output::Output;
+use crate::process::run_async;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the sequence number of the next deposit.
+    Status(ConfigArguments),
+    /// List the withdrawals that the treasury is to pay out, oldest first.
+    Withdrawals(ListArguments),
+    /// List the credited deposits, oldest first.
+    Deposits(ListArguments),
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// Skip the entries with a lower index, such as those that are already paid.
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    from_index: TransferIndex,
+    #[command(flatten)]
+    config: ConfigArguments,
+}
+
+pub fn run(command: Command, output: Output) -> Result<()> {
+    let lists_withdrawals = matches!(command, Command::Withdrawals(_));
+    match command {
+        Command::Status(config) => run_async(config.run_with_client(async |client, _| {
+            let (counters, _) = fetch_page(client, TransferIndex::MAX).await?;
+            output.print_result(
+                &counters,
+                format_args!("The next deposit has --sequence {}.", counters.next_deposit_sequence),
+            )
+        })),
+        Command::Withdrawals(arguments) | Command::Deposits(arguments) => {
+            run_async(arguments.config.run_with_client(async |client, _| {
+                let mut next_index = Some(arguments.from_index);
+                while let Some(index) = next_index {
+                    let (_, page) = fetch_page(client, index).await?;
+                    let mut selected =
+                        page.iter().filter(|it| (it.kind == TransferKind::Withdrawal) == lists_withdrawals);
+                    selected.try_for_each(|transfer| print_transfer(transfer, output))?;
+                    next_index = page.last().map(|transfer| transfer.index + 1);
+                }
+                Ok(())
+            }))
+        }
+    }
+}
+
+async fn fetch_page(client: &Client, index: TransferIndex) -> Result<(TransferCounters, Vec<Transfer>)> {
+    let page = client.fetch_transfer_page(TransferCursor::Network(index)).await?;
+    page.context("the network still runs protocol version 1, which keeps no list of deposits and withdrawals")
+}
+
+fn print_transfer(transfer: &Transfer, output: Output) -> Result<()> {
+    let (Transfer { index, account_id, amount, reference, .. }, time) =
+        (transfer, format_timestamp(transfer.timestamp_ms));
+    // The debug format escapes control characters in a reference.
+    output.print_result(transfer, format_args!("{index:>6}  {time}  {account_id}  {amount:>16}  {reference:?}"))
+}
