@@ -76,7 +76,7 @@ impl Baseline<'_> {
         if random.random::<f64>() * difficulty >= (rate * STEP_MS / 1_000) as f64 {
             return;
         }
-        for (index, delay_ms) in self.network.compute_gossip_delays_ms(producer).into_iter().enumerate() {
+        for (index, delay_ms) in self.network.compute_gossip_delays_ms(producer, 0).into_iter().enumerate() {
             let is_cut_off = self.conditions.partition_ms.contains(&now_ms) && index % 2 != producer % 2;
             let sent_ms = if is_cut_off { self.conditions.partition_ms.end } else { now_ms };
             self.deliveries.push(Reverse((sent_ms + u64::from(delay_ms), index, self.blocks.len())));

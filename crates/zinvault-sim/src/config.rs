@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use zinvault_ledger::parameters::{PARTS_PER_MILLION, Parameters};
+use zinvault_ledger::version1;
 
 /// Networks with more nodes than this use [`Detail::Bulk`].
 const MAX_EXACT_NODE_COUNT: usize = 100;
@@ -12,7 +13,7 @@ const MAX_EXACT_NODE_COUNT: usize = 100;
 pub enum Detail {
     /// Every message travels hop by hop, and each node has its own chain store.
     Exact,
-    /// Votes and batches arrive in periodic groups, and all nodes share one chain store.
+    /// Gossiped votes and batches take precomputed paths, nodes run in parallel, and all share one chain store.
     Bulk,
 }
 
@@ -28,14 +29,24 @@ pub struct WorldConfig {
     pub account_count: usize,
     /// Sealed volumes that exist before the first block.
     pub full_volume_count: usize,
+    /// Overrides the rate of the scenarios that run at peak load.
+    pub peak_uploads_per_minute: Option<u64>,
+    /// The mean size of their files.
+    pub mean_file_bytes: u64,
     /// Each pair of nodes gets a fixed one-way delay from this range.
     pub link_delay_ms: RangeInclusive<u64>,
+    /// The bandwidth of each node, in each direction.
+    pub link_mbit_s: u64,
+    /// The CPU with which each node follows the ledger, in thousandths of a core. Sealing has its own.
+    pub millicores: u64,
     /// Final blocks between state snapshots.
     pub snapshot_interval: u64,
     /// Final blocks that a chain store keeps. A node that is further behind needs a snapshot.
     pub retained_block_count: u64,
     pub detail: Detail,
     pub parameters: Parameters,
+    /// If set, the network starts at version 1, with the nearest equivalent of `parameters` and these changes to it.
+    pub version1_overrides: Option<Vec<(String, String)>>,
 }
 
 impl WorldConfig {
@@ -50,11 +61,16 @@ impl WorldConfig {
             node_count,
             account_count: 9 * node_count,
             full_volume_count: 0,
+            peak_uploads_per_minute: None,
+            mean_file_bytes: 280_000,
             link_delay_ms: 0..=2_000,
+            link_mbit_s: 1_000,
+            millicores: 1_000,
             snapshot_interval: 16,
             retained_block_count: 32,
             detail: if node_count > MAX_EXACT_NODE_COUNT { Detail::Bulk } else { Detail::Exact },
             parameters,
+            version1_overrides: None,
         }
     }
 
@@ -70,4 +86,17 @@ impl WorldConfig {
     pub fn list_joiners(&self) -> Range<usize> {
         self.operator_count..self.operator_count + self.joiner_count
     }
+}
+
+/// Converts `parameters` to version 1, and applies `overrides`, which use the names of that version.
+pub(crate) fn convert_to_version1(
+    parameters: &Parameters,
+    overrides: &[(String, String)],
+) -> Result<Parameters, String> {
+    let mut fields = serde_json::to_value(version1::Parameters::from(parameters)).map_err(|error| error.to_string())?;
+    for (name, value) in overrides {
+        let number = value.parse::<u64>().map_err(|_| format!("{name} is `{value}`, expected an unsigned integer"))?;
+        fields[name] = number.into();
+    }
+    serde_json::from_value(fields).map(version1::Parameters::to_current).map_err(|error| error.to_string())
 }

@@ -38,6 +38,10 @@ fn main() -> ExitCode {
         eprintln!("error: --baseline is not available for the scenario {scenario:?}");
         return ExitCode::FAILURE;
     }
+    if let Err(error) = options.validate() {
+        eprintln!("error: invalid value for --set: {error}");
+        return ExitCode::FAILURE;
+    }
     let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("off"));
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     subscriber.without_time().with_target(false).with_ansi(false).init();

@@ -15,7 +15,7 @@ const MAX_DESCRIPTION_COUNT: usize = 8;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Property {
-    /// A receipt means three sealed copies by distinct operators, recorded in a buried block.
+    /// A receipt means three sealed copies by distinct operators, recorded in a confirmed block.
     Receipt,
     /// A saved file's deal, against which reads are verified, never leaves its volume.
     SavedContent,
@@ -54,6 +54,7 @@ pub struct Metrics {
     pub last_filer_latencies_ms: Vec<u64>,
     /// The times from a block's timestamp until it is final, on each node.
     pub finality_lags_ms: Vec<u64>,
+    pub started_upload_count: usize,
     pub pending_upload_count: usize,
     /// The seeds and heights at which some node replaced a block.
     pub reorged_heights: BTreeSet<(u64, Height)>,
@@ -97,6 +98,11 @@ impl Metrics {
             *known = if name.starts_with("mean_") { *known + (value - *known) * other_share } else { known.max(value) };
         }
         self
+    }
+
+    /// Sets one of `extra_figures`, rounded to three decimals.
+    pub fn set_figure(&mut self, name: &'static str, value: f64) {
+        self.extra_figures.insert(name, (value * 1e3).round() / 1e3);
     }
 
     /// Counts a violation.

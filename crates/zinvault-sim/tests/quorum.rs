@@ -66,5 +66,6 @@ fn loss_of_every_copy_is_reported_as_a_violation() {
         simulation.world.start_node(index);
     }
     check_recovery(&mut simulation);
-    assert!(Report::from(simulation.into_metrics()).violated_properties.contains(&Property::Durability));
+    let report = Report::from(simulation.into_metrics());
+    assert!(report.violated_properties.contains(&Property::Durability), "{report:#?}");
 }

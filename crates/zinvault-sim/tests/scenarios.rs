@@ -17,12 +17,12 @@ fn assert_seeds_pass(scenario: Scenario, seeds: Range<u64>) {
 
 #[test]
 fn partitions_violate_no_promise() {
-    assert_seeds_pass(Scenario::Partition, 0..6);
+    assert_seeds_pass(Scenario::Partition, 0..12);
 }
 
 #[test]
 fn random_faults_violate_no_promise() {
-    assert_seeds_pass(Scenario::RandomFaults, 0..16);
+    assert_seeds_pass(Scenario::RandomFaults, 0..24);
 }
 
 #[test]

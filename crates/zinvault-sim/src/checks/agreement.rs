@@ -14,7 +14,7 @@ use crate::world::{NodeIndex, World};
 /// Also measures reorgs and the finality lag.
 #[derive(Default)]
 pub(super) struct AgreementCheck {
-    /// Each block that has been buried or final on some honest node, with the first such node.
+    /// Each block that has been confirmed or final on some honest node, with the first such node.
     settled_blocks: BTreeMap<Height, (Hash, NodeIndex)>,
 }
 
@@ -58,8 +58,8 @@ impl Actor for AgreementCheck {
         if let Some(previous) = previous {
             measure_reorg(world, previous, view);
         }
-        let buried_height = tip.height.saturating_sub(world.config.parameters.confirmation_depth);
-        for block in (final_height + 1..=buried_height).filter_map(|height| view.find_recent_block(height)) {
+        let confirmed_height = tip.height.saturating_sub(world.config.parameters.confirmation_depth);
+        for block in (final_height + 1..=confirmed_height).filter_map(|height| view.find_recent_block(height)) {
             self.settle_block(world, index, block);
         }
     }

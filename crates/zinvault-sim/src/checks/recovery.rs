@@ -49,13 +49,14 @@ pub fn check_recovery(simulation: &mut Simulation) {
     let start_ms = simulation.world.now_ms();
     let target_height =
         simulation.world.final_state.height() + simulation.world.config.parameters.confirmation_depth + 2;
-    let find_violation = |world: &World| {
+    let list_violations = |world: &World| {
         let stall = find_lagging_node(world, target_height).or_else(|| find_pending_uploads(world));
-        stall.map(|text| (Property::Progress, text)).or_else(|| Some((Property::Durability, find_short_volume(world)?)))
+        let findings = [(Property::Progress, stall), (Property::Durability, find_short_volume(world))];
+        findings.into_iter().filter_map(|(property, description)| Some((property, description?)))
     };
-    simulation.run_until(REPAIR_DEADLINE_MS, |world| find_violation(world).is_none());
+    simulation.run_until(REPAIR_DEADLINE_MS, |world| list_violations(world).next().is_none());
     let world = &mut simulation.world;
-    if let Some((property, description)) = find_violation(world) {
+    for (property, description) in list_violations(world) {
         world.report_violation(property, description);
     }
     world.metrics.extra_figures.insert("recovery_s", to_seconds(world.now_ms() - start_ms));

@@ -11,7 +11,7 @@ use clap::{Args, ValueEnum};
 use zinvault_ledger::parameters::Parameters;
 
 use crate::actors::{Clients, ForcedReorgs, Load};
-use crate::config::WorldConfig;
+use crate::config::{WorldConfig, convert_to_version1};
 use crate::report::Metrics;
 use crate::simulation::Simulation;
 
@@ -60,7 +60,7 @@ pub struct ScenarioOptions {
     /// Number of operators
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=4_096))]
     pub operators: Option<u16>,
-    /// Length of the load or of the faults, in block intervals
+    /// Length of the load or of the faults, in time units of 10 s
     #[arg(long)]
     pub blocks: Option<u32>,
     /// Greatest one-way link delay
@@ -69,10 +69,25 @@ pub struct ScenarioOptions {
     /// Least one-way link delay
     #[arg(long, default_value_t = 0)]
     pub min_delay_ms: u16,
+    /// Bandwidth of each node in each direction [default: 1000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub link_mbit_s: Option<u32>,
+    /// CPU with which each node follows the ledger, in thousandths of a core [default: 1000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub millicores: Option<u32>,
+    /// Peak load [default: 20000, and less with under 60 operators]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub uploads_per_minute: Option<u32>,
+    /// Mean file size of the peak load [default: 280000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    pub file_bytes: Option<u32>,
+    /// Rules with which the network starts [default: the latest]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub protocol_version: Option<u8>,
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
     pub attacker_weight: Option<f64>,
-    /// Set a ledger parameter, unless the scenario sets it itself
+    /// Set a ledger parameter of that version, unless the scenario sets it itself
     #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
     pub overrides: Vec<(String, String)>,
     /// Simulate plain EPoW instead of Zinvault
@@ -87,27 +102,45 @@ fn parse_share(text: &str) -> Result<f64, String> {
 
 fn parse_override(text: &str) -> Result<(String, String), String> {
     let (name, value) = text.split_once('=').ok_or("expected PARAMETER=VALUE")?;
-    let mut parameters = Parameters::production();
-    parameters.set_by_name(name, value).and_then(|()| parameters.validate()).map_err(|error| error.to_string())?;
     Ok((name.to_owned(), value.to_owned()))
 }
 
 impl ScenarioOptions {
+    /// Checks the names and values of `overrides`.
+    pub fn validate(&self) -> Result<(), String> {
+        let parameters = match self.protocol_version {
+            Some(1) => convert_to_version1(&Parameters::production(), &self.overrides)?,
+            _ => self.override_parameters(Parameters::production())?,
+        };
+        parameters.validate().map_err(|error| error.to_string())
+    }
+
+    fn override_parameters(&self, mut parameters: Parameters) -> Result<Parameters, String> {
+        let result = self.overrides.iter().try_for_each(|(name, value)| parameters.set_by_name(name, value));
+        result.map(|()| parameters).map_err(|error| error.to_string())
+    }
+
     /// Builds the settings of a network whose default size is `node_count` nodes with `operator_count` operators.
     fn build_config(&self, seed: u64, node_count: usize, operator_count: usize) -> WorldConfig {
         let scale_operators = |nodes: u16| (usize::from(nodes) * operator_count / node_count).max(4);
         let operators = self.operators.map(usize::from).or(self.nodes.map(scale_operators)).unwrap_or(operator_count);
         let nodes = self.nodes.map_or(operators * node_count / operator_count, usize::from).max(operators);
         let mut config = WorldConfig::new(seed, nodes, operators);
-        for (name, value) in &self.overrides {
-            config.parameters.set_by_name(name, value).expect("`parse_override` has checked the name and the value");
+        config.link_mbit_s = self.link_mbit_s.map_or(config.link_mbit_s, u64::from);
+        config.millicores = self.millicores.map_or(config.millicores, u64::from);
+        config.peak_uploads_per_minute = self.uploads_per_minute.map(u64::from);
+        config.mean_file_bytes = self.file_bytes.map_or(config.mean_file_bytes, u64::from);
+        if self.protocol_version == Some(1) {
+            config.version1_overrides = Some(self.overrides.clone());
+        } else {
+            config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");
         }
         let (min_ms, max_ms) =
             (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));
         WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), ..config }
     }
 
-    /// Returns the duration of `--blocks`, or else of `default_block_count` block intervals.
+    /// Returns the duration of `--blocks`, or else of `default_block_count` time units.
     fn compute_duration_ms(&self, config: &WorldConfig, default_block_count: u32) -> u64 {
         config.parameters.intervals_to_ms(self.blocks.unwrap_or(default_block_count).into())
     }
@@ -117,10 +150,11 @@ impl ScenarioOptions {
 ///
 /// The rate is scaled down in a network of under 60 operators, which could not seal the full rate.
 fn build_filing_load(config: &WorldConfig, phases: impl IntoIterator<Item = (u64, bool)>) -> Load {
-    let peak_rate = PEAK_UPLOADS_PER_MINUTE * config.operator_count.min(60) as u64 / 60;
+    let peak_rate =
+        config.peak_uploads_per_minute.unwrap_or(PEAK_UPLOADS_PER_MINUTE * config.operator_count.min(60) as u64 / 60);
     let phases =
         phases.into_iter().map(|(duration_ms, is_peak)| (duration_ms, peak_rate * u64::from(is_peak))).collect();
-    Load { phases, mean_file_bytes: 280_000 }
+    Load { phases, mean_file_bytes: config.mean_file_bytes }
 }
 
 /// Builds a load that keeps the chain from idling for `duration_ms`.

@@ -1,106 +1,100 @@
-//! The delivery of votes and batches in a large network.
+//! The delivery of gossiped batches and votes in a large network.
 //!
-//! Each message reaches each node at the first tick after its shortest gossip path, without an event per hop. The
-//! votes for one target that arrive in one tick are merged into one message, and nodes take their deliveries in
-//! parallel.
+//! Each message reaches each node at the first tick after its shortest gossip path, without an event per hop. A tick
+//! is as long as a real node waits to form a group of such messages, and each earlier hop adds half of that.
+
+use std::sync::Arc;
 
 use rayon::prelude::*;
+use zinvault_consensus::Message;
 use zinvault_consensus::finality::{FinalityMessage, VoteBatch};
-use zinvault_consensus::{Delivery, Message, PeerId};
-use zinvault_ledger::batch::VerifiedBatch;
 
+use super::NodeIndex;
+use super::inbox::{GROUP_INTERVAL_MS, Packet, Route};
 use super::network::Network;
 use super::node::Node;
-use super::{NodeIndex, trust_batch};
 
-/// The interval between deliveries, which is the most that this stand-in adds to a delay.
-pub(super) const TICK_MS: u64 = 250;
-
-enum Payload {
-    Votes(VoteBatch),
-    Batch(VerifiedBatch),
-}
+/// The nodes that gossip from one origin reaches, each after its delay, nearest first.
+type Receivers = Arc<[(u16, u16)]>;
 
 struct Transmission {
-    origin: NodeIndex,
-    origin_id: PeerId,
+    packet: Arc<Packet>,
     sent_ms: u64,
-    /// The delay up to which it has been delivered, exclusive.
-    delivered_ms: u16,
-    payload: Payload,
-}
-
-/// The gossip delays from one origin to every node, and the largest finite one.
-struct Delays {
-    by_node: Vec<u16>,
-    max_ms: u16,
+    receivers: Receivers,
+    delivered_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct BulkGossip {
-    delays: Vec<Delays>,
+    /// By origin.
+    receivers: Vec<Receivers>,
     in_flight: Vec<Transmission>,
 }
 
 impl BulkGossip {
     pub fn update_delays(&mut self, network: &Network) {
-        let compute_delays = |origin| {
-            let by_node = network.compute_gossip_delays_ms(origin);
-            let max_ms = by_node.iter().copied().filter(|&delay_ms| delay_ms < u16::MAX).max().unwrap_or(0);
-            Delays { by_node, max_ms }
+        let list_receivers = |origin| {
+            let delays_ms = network.compute_gossip_delays_ms(origin, GROUP_INTERVAL_MS as u16 / 2).into_iter().zip(0..);
+            let is_receiver = |&(delay_ms, index): &(u16, u16)| delay_ms < u16::MAX && usize::from(index) != origin;
+            let mut receivers: Vec<_> = delays_ms.filter(is_receiver).collect();
+            receivers.sort_unstable();
+            receivers.into()
         };
-        self.delays = (0..network.connections.len()).into_par_iter().map(compute_delays).collect();
+        self.receivers = (0..network.connections.len()).into_par_iter().map(list_receivers).collect();
     }
 
-    /// Takes over the gossip of `message` if it is a vote or a batch, and otherwise returns it.
-    pub fn publish(&mut self, now_ms: u64, origin: NodeIndex, origin_id: PeerId, message: Message) -> Option<Message> {
-        let payload = match message {
-            Message::Finality(FinalityMessage::Votes(votes)) => Payload::Votes(votes),
-            Message::Batch(batch) => Payload::Batch(trust_batch(batch)),
-            other => return Some(other),
-        };
-        self.in_flight.push(Transmission { origin, origin_id, sent_ms: now_ms, delivered_ms: 0, payload });
-        None
+    pub fn can_carry(message: &Message) -> bool {
+        matches!(message, Message::Batch(_) | Message::Finality(FinalityMessage::Votes(_)))
     }
 
-    /// Delivers all that has arrived since the last call.
-    pub fn deliver_arrivals(&mut self, now_ms: u64, nodes: &mut [Node]) {
-        let get_age_ms = |item: &Transmission| (now_ms - item.sent_ms + 1).min(u16::MAX.into()) as u16;
+    /// Takes over the gossip of `packet`, which leaves its origin at `sent_ms`.
+    pub fn publish_packet(&mut self, sent_ms: u64, packet: Arc<Packet>) {
+        let receivers = self.receivers[packet.origin].clone();
+        self.in_flight.push(Transmission { packet, sent_ms, receivers, delivered_count: 0 });
+    }
+
+    /// Puts all that has arrived since the last call into the inboxes, and returns the nodes that got something.
+    pub fn deliver_arrivals(&mut self, now_ms: u64, nodes: &mut [Node], network: &Network) -> Vec<NodeIndex> {
         let mut arrivals = vec![Vec::new(); nodes.len()];
-        for item in &self.in_flight {
-            let window_ms = item.delivered_ms..get_age_ms(item);
-            for (index, delay_ms) in self.delays[item.origin].by_node.iter().enumerate() {
-                if window_ms.contains(delay_ms) && index != item.origin {
-                    arrivals[index].push(item);
+        for Transmission { packet, sent_ms, receivers, delivered_count } in &mut self.in_flight {
+            let has_arrived = |(delay_ms, _): &&(u16, u16)| *sent_ms + u64::from(*delay_ms) <= now_ms;
+            for &(_, index) in receivers[*delivered_count..].iter().take_while(has_arrived) {
+                *delivered_count += 1;
+                if network.is_open(packet.origin, index.into()) {
+                    arrivals[usize::from(index)].push(&*packet);
                 }
             }
         }
-        nodes.par_iter_mut().zip(arrivals).with_min_len(16).for_each(|(node, items)| deliver_to(now_ms, node, &items));
-        self.in_flight.retain_mut(|item| {
-            item.delivered_ms = get_age_ms(item);
-            item.delivered_ms <= self.delays[item.origin].max_ms
-        });
+        let receivers = (0..nodes.len()).filter(|&index| !arrivals[index].is_empty()).collect();
+        (nodes.par_iter_mut().zip(arrivals).zip(&network.mesh).with_min_len(64))
+            .for_each(|((node, packets), mesh)| fill_inbox(now_ms, node, &packets, mesh.len()));
+        self.in_flight.retain(|item| item.delivered_count < item.receivers.len());
+        receivers
     }
 }
 
-fn deliver_to(now_ms: u64, node: &mut Node, items: &[&Transmission]) {
-    let (clock_ms, is_operator) = (node.read_clock_ms(now_ms), node.operator_id.is_some());
-    let Some(engine) = node.get_running_engine() else { return };
-    let mut merged_votes: Vec<(PeerId, VoteBatch)> = Vec::new();
-    for item in items {
-        match &item.payload {
-            Payload::Batch(batch) => drop(engine.handle_gossiped_batch(clock_ms, batch.clone())),
-            Payload::Votes(_) if !is_operator => {}
-            Payload::Votes(votes) => {
-                let get_key = |batch: &VoteBatch| (batch.kind, batch.round, batch.set_id, batch.target);
-                match merged_votes.iter_mut().find(|(_, merged)| get_key(merged) == get_key(votes)) {
-                    Some((_, merged)) => merged.signatures.extend_from_slice(&votes.signatures),
-                    None => merged_votes.push((item.origin_id, votes.clone())),
-                }
-            }
+/// The votes for one target are charged singly, and merged into one message for speed.
+fn fill_inbox(now_ms: u64, node: &mut Node, packets: &[&Arc<Packet>], mesh_size: usize) {
+    let mut merged_votes: Vec<(NodeIndex, VoteBatch)> = Vec::new();
+    for &packet in packets {
+        let Some(process) = node.process.as_mut().filter(|it| it.deferred_events.is_none()) else { return };
+        let Message::Finality(FinalityMessage::Votes(votes)) = &packet.message else {
+            process.inbox.push_message(packet.origin, packet.clone());
+            continue;
+        };
+        if node.operator_id.is_none() {
+            continue;
+        }
+        node.charge_relay(now_ms, packet.byte_count, mesh_size);
+        let get_key = |batch: &VoteBatch| (batch.kind, batch.round, batch.set_id, batch.target);
+        match merged_votes.iter_mut().find(|(_, merged)| get_key(merged) == get_key(votes)) {
+            Some((_, merged)) => merged.signatures.extend_from_slice(&votes.signatures),
+            None => merged_votes.push((packet.origin, votes.clone())),
         }
     }
-    for (peer, votes) in merged_votes {
-        engine.handle_message(clock_ms, peer, Delivery::Gossip, &Message::Finality(FinalityMessage::Votes(votes)));
+    let Some(process) = &mut node.process else { return };
+    for (origin, votes) in merged_votes {
+        let message = Message::Finality(FinalityMessage::Votes(votes));
+        process.inbox.push_message(origin, Packet::new(origin, Route::Bulk, message));
     }
 }

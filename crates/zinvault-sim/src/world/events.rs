@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use zinvault_consensus::Message;
-
 use super::NodeIndex;
 use super::holder::HolderInput;
+use super::inbox::Packet;
 
 /// The events that may share one millisecond. More mean that some timer fires without end.
 const MAX_SIMULTANEOUS_EVENT_COUNT: u64 = 1_000_000;
@@ -19,17 +17,10 @@ pub(crate) struct ActorTimer {
     pub token: u64,
 }
 
-/// One published message on its way through the overlay.
-pub(super) struct Gossip {
-    pub origin: NodeIndex,
-    pub message: Message,
-    /// For each node, when the first copy arrives, or 0 once it has. Later copies are duplicates.
-    pub arrival_times_ms: Mutex<Vec<u64>>,
-}
-
 pub(super) enum Event {
-    Direct { sender: NodeIndex, receiver: NodeIndex, message: Box<Message> },
-    Gossip { sender: NodeIndex, receiver: NodeIndex, gossip: Arc<Gossip> },
+    Packet { sender: NodeIndex, receiver: NodeIndex, packet: Arc<Packet> },
+    Inbox { index: NodeIndex },
+    ParallelStep,
     EngineTimeout { index: NodeIndex },
     Holder { index: NodeIndex, process_id: u64, input: HolderInput },
     OverlayUpdate,

@@ -6,6 +6,8 @@ mod content;
 mod disk;
 mod events;
 mod holder;
+mod inbox;
+mod machine;
 mod network;
 mod node;
 mod transport;
@@ -29,9 +31,10 @@ pub(crate) use self::events::ActorTimer;
 use self::events::{Event, EventQueue};
 use self::holder::TicketCache;
 pub(crate) use self::holder::commit_to_ticket;
+pub use self::machine::{Machine, Usage};
 pub use self::network::Network;
 pub use self::node::Node;
-use crate::config::{Detail, WorldConfig};
+use crate::config::{Detail, WorldConfig, convert_to_version1};
 use crate::report::{Metrics, Property, to_seconds};
 
 /// An index into [`World::nodes`].
@@ -60,10 +63,13 @@ pub struct World {
     genesis_state: State,
     events: EventQueue,
     tickets: TicketCache,
+    peer_ids: Vec<PeerId>,
     peer_indices: BTreeMap<PeerId, NodeIndex>,
     operator_indices: BTreeMap<OperatorId, NodeIndex>,
     /// The nodes whose engines have had an input since they were last polled.
     active_nodes: BTreeSet<NodeIndex>,
+    /// The nodes that handle their inboxes in the next parallel step, which is scheduled unless this is empty.
+    ready_nodes: Vec<NodeIndex>,
     is_overlay_update_scheduled: bool,
     bulk_gossip: Option<BulkGossip>,
     /// With [`Detail::Bulk`], the one chain store, which takes each final block from the first node to write it.
@@ -73,14 +79,16 @@ pub struct World {
 
 impl World {
     /// Builds the genesis document and starts every node.
-    pub fn new(config: WorldConfig) -> Self {
+    pub fn new(mut config: WorldConfig) -> Self {
+        if let Some(overrides) = &config.version1_overrides {
+            config.parameters = convert_to_version1(&config.parameters, overrides).expect("the overrides are valid");
+        }
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
         // The network id seeds the witness schedule and the assignment of holders.
         genesis.founders[0].profile.url = format!("http://seed-{}.invalid", config.seed);
         let genesis_state = build_state_with_full_volumes(&genesis, config.full_volume_count);
-        let nodes: Vec<_> =
-            (0..config.node_count).map(|index| Node::new(index, index < config.list_joiners().end)).collect();
+        let nodes: Vec<_> = (0..config.node_count).map(|index| Node::new(index, &config)).collect();
         let is_bulk = config.detail == Detail::Bulk;
         let mut world = Self {
             network: Network::new(&config, &mut random),
@@ -95,9 +103,11 @@ impl World {
             genesis_state,
             events: EventQueue::default(),
             tickets: TicketCache::default(),
+            peer_ids: nodes.iter().map(|node| node.peer_id).collect(),
             peer_indices: nodes.iter().map(|node| node.peer_id).zip(0..).collect(),
             operator_indices: nodes.iter().map_while(|node| node.operator_id).zip(0..).collect(),
             active_nodes: BTreeSet::new(),
+            ready_nodes: Vec::new(),
             is_overlay_update_scheduled: true,
             bulk_gossip: is_bulk.then(BulkGossip::default),
             shared_disk: is_bulk.then(Disk::default),
@@ -155,10 +165,8 @@ impl World {
         index: NodeIndex,
         give_input: impl FnOnce(&mut Engine<SimBackend>, u64) -> T,
     ) -> Option<T> {
-        let _span = tracing::debug_span!("node", index, time_ms = self.now_ms()).entered();
-        let clock_ms = self.nodes[index].read_clock_ms(self.now_ms());
         self.mark_active(index);
-        Some(give_input(self.nodes[index].get_running_engine()?, clock_ms))
+        self.nodes[index].call_engine(self.events.now_ms(), give_input)
     }
 
     fn mark_active(&mut self, index: NodeIndex) {
@@ -178,8 +186,8 @@ impl World {
     /// Handles the next event, or returns it if it is an actor's. Returns `None` once the clock is at `end_ms`.
     pub(crate) fn process_next_event(&mut self, end_ms: u64) -> Option<Option<ActorTimer>> {
         let event = self.events.pop_until(end_ms)?;
-        if let Event::Direct { receiver: index, .. }
-        | Event::Gossip { receiver: index, .. }
+        if let Event::Packet { receiver: index, .. }
+        | Event::Inbox { index }
         | Event::Holder { index, .. }
         | Event::EngineTimeout { index } = event
             && let Some(deferred_events) = self.nodes[index].process.as_mut().and_then(|it| it.deferred_events.as_mut())
@@ -189,18 +197,17 @@ impl World {
         }
         match event {
             Event::Actor(timer) => return Some(Some(timer)),
-            Event::Direct { sender, receiver, message } => {
-                self.receive_message(sender, receiver, zinvault_consensus::Delivery::Direct, &message);
-            }
-            Event::Gossip { sender, receiver, gossip } => self.receive_gossip(sender, receiver, &gossip),
+            Event::Packet { sender, receiver, packet } => self.receive_packet(receiver, sender, packet),
+            Event::Inbox { index } => self.fire_inbox_event(index),
+            Event::ParallelStep => self.run_parallel_step(),
             Event::EngineTimeout { index } => self.fire_timeout(index),
             Event::Holder { index, process_id, input } => self.handle_holder_input(index, process_id, input),
             Event::OverlayUpdate => self.update_overlay(),
             Event::BulkTick => {
                 if let Some(bulk_gossip) = &mut self.bulk_gossip {
-                    bulk_gossip.deliver_arrivals(self.events.now_ms(), &mut self.nodes);
-                    self.active_nodes = (0..self.nodes.len()).collect();
-                    self.events.schedule(bulk::TICK_MS, Event::BulkTick);
+                    let receivers = bulk_gossip.deliver_arrivals(self.events.now_ms(), &mut self.nodes, &self.network);
+                    receivers.into_iter().for_each(|index| self.poll_inbox(index));
+                    self.events.schedule(inbox::GROUP_INTERVAL_MS, Event::BulkTick);
                 }
             }
         }

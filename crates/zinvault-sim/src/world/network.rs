@@ -117,13 +117,14 @@ impl Network {
     }
 
     /// Computes when gossip from `origin` reaches each node if every node forwards it: to all of the origin's peers
-    /// first, and then along the mesh. `u16::MAX` means never.
-    pub(crate) fn compute_gossip_delays_ms(&self, origin: NodeIndex) -> Vec<u16> {
+    /// first, and then along the mesh after `hop_delay_ms`. `u16::MAX` means never.
+    pub(crate) fn compute_gossip_delays_ms(&self, origin: NodeIndex, hop_delay_ms: u16) -> Vec<u16> {
         let mut delays_ms = vec![u16::MAX; self.peers.len()];
         let mut queue = BinaryHeap::from([Reverse((0u16, origin))]);
         while let Some(Reverse((delay_ms, index))) = queue.pop() {
             if delay_ms < delays_ms[index] {
                 delays_ms[index] = delay_ms;
+                let delay_ms = if index == origin { delay_ms } else { delay_ms.saturating_add(hop_delay_ms) };
                 let neighbors = if index == origin { &self.connections[index] } else { &self.mesh[index] };
                 for &peer in neighbors.iter().filter(|&&peer| delays_ms[peer] == u16::MAX && self.is_open(index, peer))
                 {

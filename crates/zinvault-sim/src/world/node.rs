@@ -12,12 +12,18 @@ use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, build_profile, derive_op
 use super::disk::Disk;
 use super::events::Event;
 use super::holder::HolderProcess;
+use super::inbox::Inbox;
+use super::machine::Machine;
 use super::{NodeIndex, SimBackend, World};
+use crate::config::WorldConfig;
 use crate::report::Property;
 
 /// What a node has in memory.
 pub(super) struct Process {
     pub engine: Engine<SimBackend>,
+    /// A clone of the engine's backend.
+    backend: SimBackend,
+    pub inbox: Inbox,
     pub view: Option<Arc<ChainView>>,
     /// `None` on an observer, and before the first view.
     pub holder: Option<HolderProcess>,
@@ -33,6 +39,8 @@ pub(super) struct Process {
 
 /// A machine, with its keys, its disk and perhaps a running engine.
 pub struct Node {
+    pub index: NodeIndex,
+    pub machine: Machine,
     pub keyring: Keyring,
     pub peer_id: PeerId,
     /// `None` on an observer.
@@ -57,9 +65,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub(super) fn new(index: NodeIndex, is_operator: bool) -> Self {
+    pub(super) fn new(index: NodeIndex, config: &WorldConfig) -> Self {
+        let is_operator = index < config.list_joiners().end;
         let keyring = derive_operator_keyring(index);
         Self {
+            index,
+            machine: Machine::new(config),
             peer_id: keyring.transport_public_key(),
             operator_id: is_operator.then(|| OperatorId::from_first_key(&keyring.public_key())),
             keyring,
@@ -106,8 +117,18 @@ impl Node {
         self.get_view().filter(|view| view.is_synced())
     }
 
-    pub(super) fn get_running_engine(&mut self) -> Option<&mut Engine<SimBackend>> {
-        self.process.as_mut().filter(|process| process.deferred_events.is_none()).map(|process| &mut process.engine)
+    /// Gives an input to the engine, with the node's clock, and charges for its work. `None` if it is not running.
+    pub(super) fn call_engine<T>(
+        &mut self,
+        now_ms: u64,
+        give_input: impl FnOnce(&mut Engine<SimBackend>, u64) -> T,
+    ) -> Option<T> {
+        let _span = tracing::debug_span!("node", index = self.index, time_ms = now_ms).entered();
+        let clock_ms = self.read_clock_ms(now_ms);
+        let process = self.process.as_mut().filter(|process| process.deferred_events.is_none())?;
+        let result = give_input(&mut process.engine, clock_ms);
+        self.machine.charge_cpu(now_ms, process.backend.take_cpu_ns());
+        Some(result)
     }
 }
 
@@ -120,6 +141,7 @@ impl World {
         tracing::info!("{} node {index} starts", self.format_time());
         if let Some(process) = &mut self.nodes[index].process {
             process.deferred_events.take().into_iter().flatten().for_each(|event| self.events.schedule(0, event));
+            self.poll_inbox(index);
         } else {
             self.nodes[index].process = self.restore_process(index);
         }
@@ -136,8 +158,8 @@ impl World {
             ..EngineConfig::new(self.genesis.clone(), self.genesis_state.clone(), keyrings)
         };
         let stored_chain = self.shared_disk.as_ref().unwrap_or(&node.disk).chain_store().load_chain();
-        let clock_ms = node.read_clock_ms(self.now_ms());
-        let mut engine = Engine::new(clock_ms, config, self.backend.clone(), stored_chain, node.mark.clone())
+        let (clock_ms, backend) = (node.read_clock_ms(self.now_ms()), self.backend.clone_for_node());
+        let mut engine = Engine::new(clock_ms, config, backend.clone(), stored_chain, node.mark.clone())
             .inspect_err(|error| {
                 self.report_violation(Property::Validity, format!("node {index} cannot start: {error}"))
             })
@@ -145,6 +167,8 @@ impl World {
         engine.set_unix_offset(self.nodes[index].clock_offset_ms);
         Some(Process {
             engine,
+            backend,
+            inbox: Inbox::default(),
             view: None,
             holder: None,
             connected_peers: Vec::new(),

@@ -4,92 +4,103 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use zinvault_consensus::{Delivery, Message, Verdict};
-
+use zinvault_consensus::{Message, Verdict};
 use zinvault_ledger::block::Block;
 
-use super::events::{Event, Gossip};
+use super::bulk::BulkGossip;
+use super::events::Event;
+use super::inbox::{PARALLEL_STEP_MS, Packet, Route};
+use super::machine::Direction;
 use super::{Node, NodeIndex, World};
 use crate::report::Property;
 
 /// The longest time in which nodes notice that a peer has appeared or disappeared.
 const MAX_DETECTION_DELAY_MS: u64 = 6_000;
+/// Gossip drops a message that would wait this long for its sender's link.
+const MAX_GOSSIP_QUEUE_MS: u64 = 10_000;
 
 impl World {
     /// Sends `message` over the link from `sender` to `receiver`.
     pub fn send_message(&mut self, sender: NodeIndex, receiver: NodeIndex, message: Message) {
-        if let Some(delay_ms) = self.network.draw_transit_ms(sender, receiver, &mut self.random) {
-            self.events.schedule(delay_ms.max(1), Event::Direct { sender, receiver, message: Box::new(message) });
+        let packet = Packet::new(sender, Route::Direct, message);
+        if let Some(delay_ms) = self.transmit_packet(sender, receiver, &packet) {
+            self.events.schedule(delay_ms, Event::Packet { sender, receiver, packet });
         }
     }
 
-    /// Sends bytes of a request or a response between two nodes. Returns their delay, or `None` if they never arrive.
+    /// Sends bytes of a request or a response between two holders. Returns their delay, or `None` if they never arrive.
     pub fn send_bytes(&mut self, sender: NodeIndex, receiver: NodeIndex, byte_count: u64) -> Option<u64> {
-        self.can_exchange(sender, receiver).then(|| self.network.get_delay_ms(sender, receiver) + byte_count / 125_000)
+        let now_ms = self.now_ms();
+        self.can_exchange(sender, receiver).then(|| {
+            let sent_ms = self.nodes[sender].machine.charge_file_bytes(now_ms, Direction::Send, byte_count);
+            (sent_ms - now_ms).max(self.receive_client_bytes(receiver, byte_count))
+                + self.network.get_delay_ms(sender, receiver)
+        })
     }
 
     /// Returns the time that the bytes of a client's request take on the downlink of `receiver`.
-    pub fn receive_client_bytes(&mut self, _receiver: NodeIndex, byte_count: u64) -> u64 {
-        byte_count / 125_000
+    pub fn receive_client_bytes(&mut self, receiver: NodeIndex, byte_count: u64) -> u64 {
+        let now_ms = self.now_ms();
+        self.nodes[receiver].machine.charge_file_bytes(now_ms, Direction::Receive, byte_count) - now_ms
     }
 
     /// Gossips `message` from `origin`. Each node that accepts it forwards it to its mesh.
     pub fn publish_message(&mut self, origin: NodeIndex, message: Message) {
-        let message = match &mut self.bulk_gossip {
-            Some(bulk_gossip) => bulk_gossip.publish(self.events.now_ms(), origin, self.nodes[origin].peer_id, message),
-            None => Some(message),
-        };
-        if let Some(message) = message {
-            let mut arrival_times_ms = vec![u64::MAX; self.nodes.len()];
-            arrival_times_ms[origin] = 0;
-            let gossip = Gossip { origin, message, arrival_times_ms: Mutex::new(arrival_times_ms) };
-            self.forward_gossip(origin, &Arc::new(gossip));
+        let (now_ms, peer_count) = (self.now_ms(), self.network.connections[origin].len() as u64);
+        if let Some(bulk_gossip) = self.bulk_gossip.as_mut().filter(|_| BulkGossip::can_carry(&message)) {
+            let packet = Packet::new(origin, Route::Bulk, message);
+            let sent_ms =
+                self.nodes[origin].machine.charge_message(now_ms, Direction::Send, packet.byte_count, peer_count);
+            return bulk_gossip.publish_packet(sent_ms, packet);
         }
+        let mut arrival_times_ms = vec![u64::MAX; self.nodes.len()];
+        arrival_times_ms[origin] = 0;
+        self.forward_gossip(origin, origin, &Packet::new(origin, Route::Gossip(Mutex::new(arrival_times_ms)), message));
     }
 
-    fn forward_gossip(&mut self, sender: NodeIndex, gossip: &Arc<Gossip>) {
-        let network = &self.network;
-        let mut arrival_times_ms = gossip.arrival_times_ms.lock();
-        for &receiver in if sender == gossip.origin { &network.connections[sender] } else { &network.mesh[sender] } {
-            if let Some(delay_ms) = network.draw_transit_ms(sender, receiver, &mut self.random)
-                && self.events.now_ms() + delay_ms.max(1) < arrival_times_ms[receiver]
+    /// Charges both ends for one copy of `packet`. Returns its delay, or `None` if it is lost.
+    fn transmit_packet(&mut self, sender: NodeIndex, receiver: NodeIndex, packet: &Packet) -> Option<u64> {
+        let (now_ms, transit_ms) = (self.now_ms(), self.network.draw_transit_ms(sender, receiver, &mut self.random)?);
+        let sent_ms = self.nodes[sender].machine.charge_message(now_ms, Direction::Send, packet.byte_count, 1);
+        let received_ms = self.nodes[receiver].machine.charge_message(now_ms, Direction::Receive, packet.byte_count, 1);
+        // Waiting for the next parallel step then rounds the delay to the nearest step.
+        let rounding_ms = if self.bulk_gossip.is_some() { PARALLEL_STEP_MS / 2 } else { 0 };
+        Some((sent_ms.max(received_ms) - now_ms + transit_ms).saturating_sub(rounding_ms).max(1))
+    }
+
+    /// Has `sender` relay `packet`, which it got from `source`.
+    fn forward_gossip(&mut self, source: NodeIndex, sender: NodeIndex, packet: &Arc<Packet>) {
+        let Route::Gossip(arrival_times_ms) = &packet.route else { return };
+        let (mut arrival_times_ms, now_ms) = (arrival_times_ms.lock(), self.now_ms());
+        let neighbors = if sender == packet.origin { &self.network.connections } else { &self.network.mesh };
+        for receiver in neighbors[sender].clone().into_iter().filter(|&receiver| receiver != source) {
+            if self.nodes[sender].machine.get_link_free_ms(Direction::Send) < now_ms + MAX_GOSSIP_QUEUE_MS
+                && let Some(delay_ms) = self.transmit_packet(sender, receiver, packet)
+                && now_ms + delay_ms < arrival_times_ms[receiver]
             {
-                arrival_times_ms[receiver] = self.events.now_ms() + delay_ms.max(1);
-                self.events.schedule(delay_ms.max(1), Event::Gossip { sender, receiver, gossip: gossip.clone() });
+                arrival_times_ms[receiver] = now_ms + delay_ms;
+                self.events.schedule(delay_ms, Event::Packet { sender, receiver, packet: packet.clone() });
             }
         }
     }
 
-    pub(super) fn receive_gossip(&mut self, sender: NodeIndex, receiver: NodeIndex, gossip: &Arc<Gossip>) {
-        let is_first_copy = std::mem::take(&mut gossip.arrival_times_ms.lock()[receiver]) != 0;
-        if is_first_copy && self.receive_message(sender, receiver, Delivery::Gossip, &gossip.message) {
-            self.forward_gossip(receiver, gossip);
-        }
-    }
-
-    /// Returns whether the receiver accepted the message.
-    pub(super) fn receive_message(
+    /// Relays an accepted message, or reports the rejection of an honest one.
+    pub(super) fn handle_verdict(
         &mut self,
         sender: NodeIndex,
         receiver: NodeIndex,
-        delivery: Delivery,
-        message: &Message,
-    ) -> bool {
-        if !(self.nodes[receiver].inbound_filter)(message) {
-            return false;
+        packet: &Arc<Packet>,
+        verdict: Verdict,
+    ) {
+        match verdict {
+            Verdict::Accept => self.forward_gossip(sender, receiver, packet),
+            Verdict::Reject(error) if self.nodes[sender].is_honest => {
+                let message = describe_message(&packet.message);
+                let description = format!("node {receiver} rejected {message} from node {sender}: {error}");
+                self.report_violation(Property::Validity, description);
+            }
+            Verdict::Reject(_) | Verdict::Ignore => {}
         }
-        let peer = self.nodes[sender].peer_id;
-        let verdict =
-            self.call_engine(receiver, |engine, now_ms| engine.handle_message(now_ms, peer, delivery, message));
-        tracing::trace!("{} {sender} to {receiver}: {verdict:?} for {}", self.format_time(), describe_message(message));
-        if let Some(Verdict::Reject(error)) = &verdict
-            && self.nodes[sender].is_honest
-        {
-            let description =
-                format!("node {receiver} rejected {} from node {sender}: {error}", describe_message(message));
-            self.report_violation(Property::Validity, description);
-        }
-        verdict == Some(Verdict::Accept)
     }
 
     /// Assigns each node to a side. Nodes on different sides do not hear each other, except that with `is_one_way` a
@@ -142,7 +153,7 @@ impl World {
 }
 
 /// Summarizes `message` in one line.
-fn describe_message(message: &Message) -> String {
+pub(super) fn describe_message(message: &Message) -> String {
     let describe_block = |block: &Block| format!("{} {:.8}", block.header().height, block.compute_hash().to_string());
     match message {
         Message::Candidate { block, .. } => format!("candidate {}", describe_block(block)),

@@ -133,6 +133,7 @@ impl Clients {
             }
             let index = self.arrived_count as UploadIndex;
             self.arrived_count += 1;
+            world.metrics.started_upload_count += 1;
             let deal = build_deal(world, &account_key, size, index * SEQUENCES_PER_UPLOAD);
             let (machine, deal_id) = (Upload::new(deal, false), deal.compute_id());
             self.uploads.insert(index, ActiveUpload { machine, deal_id, phase: Phase::Querying, first_token: 0 });
