@@ -1,9 +1,14 @@
 #!/usr/bin/env bash
 # Usage: scripts/demo.sh [FILE [DEVNET_OPTION...]]
-# Starts a local network, stores FILE, verifies its receipt, reads it back and stops the network.
+# Starts a local network, stores FILE (by default README.md), verifies its receipt, reads it back and stops the network.
 set -euo pipefail
 
-file=$(realpath "${1:-$(dirname "$0")/../README.md}")
+file=${1:-$(dirname "$0")/../README.md}
+if [[ ! -f $file || ! -r $file ]]; then
+    echo "error: $file is not a readable file" >&2
+    exit 1
+fi
+file=$(realpath -- "$file")
 # shellcheck source=scripts/devnet.sh
 source "$(dirname "$0")/devnet.sh"
 start_devnet "${@:2}"

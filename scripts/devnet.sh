@@ -7,6 +7,10 @@ if [[ -z ${ZINVAULT:-} ]]; then
     ZINVAULT=${CARGO_TARGET_DIR:-$repository/target}/release/zinvault
 fi
 
+# The local network is reached directly, whatever proxy the environment names.
+export no_proxy=127.0.0.1,${no_proxy:-${NO_PROXY:-}}
+export NO_PROXY=$no_proxy
+
 # Runs `zinvault devnet` until exit on the $directory in the first argument, with the options that follow.
 resume_devnet() {
     directory=$1

@@ -13,8 +13,8 @@ pub use zinvault_config::{ConfigError, read_toml_file, resolve_paths, write_toml
 /// Reports the entries of `nodes` that can never answer. They are no error, because the other nodes may suffice.
 fn warn_about_node_urls(urls: &[String]) {
     let is_usable = |url: &str| url.trim() == url && reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
-    for url in urls.iter().filter(|url| !is_usable(url)) {
-        tracing::warn!(?url, "an entry of `nodes` is unusable; expected http://HOST:PORT");
+    for index in (0..urls.len()).filter(|&index| !is_usable(&urls[index])) {
+        tracing::warn!("nodes[{index}] is unusable; expected http://HOST:PORT");
     }
 }
 
@@ -72,7 +72,12 @@ impl GatewayConfig {
         let key_files = config.accounts.iter_mut().map(|account| &mut account.key_file);
         resolve_paths(path, key_files.chain([&mut config.genesis, &mut config.data_dir]));
         warn_about_node_urls(&config.nodes);
-        for (index, GatewayAccount { token, .. }) in config.accounts.iter().enumerate() {
+        for (index, GatewayAccount { token, key_file, .. }) in config.accounts.iter().enumerate() {
+            // The error about the missing key file would print the token.
+            if !key_file.exists() && zinvault_fs::get_parent_directory(path).join(token).is_file() {
+                let (key, problem) = (format!("accounts[{index}]"), "has the values of token and key_file swapped");
+                return Err(ConfigError::InvalidValue { path: path.to_owned(), key, problem });
+            }
             if token.trim() != token || !token.bytes().all(|byte| byte.is_ascii_graphic() || byte == b' ') {
                 tracing::warn!(
                     "accounts[{index}].token must be printable ASCII without outer spaces to match a request"
@@ -138,6 +143,38 @@ mod tests {
         assert_eq!(loaded.genesis, config.genesis);
         assert_eq!(loaded.accounts[0].key_file, directory.path().join("a.key"));
         assert!(!format!("{loaded:?}").contains("secret"));
+    }
+
+    fn read_gateway_error(text: &str) -> String {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = text.replace("EXISTING_PATH", file.path().to_str().unwrap());
+        std::fs::write(file.path(), format!("listen = '127.0.0.1:0'\ngenesis = 'g'\ndata_dir = 'd'\n{text}")).unwrap();
+        GatewayConfig::read_file(file.path()).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn misplaced_token_is_not_printed() {
+        for text in [
+            "accounts = '7654321'",
+            "accounts = ['x, expected 7654321']",
+            "[[accounts]]\ntoken = 7654321",
+            "[[accounts]]\ntoken = 765432176543217654321",
+            "[[accounts]]\ntoken = x7654321",
+            "[[accounts]]\ntoken = '7654321",
+            "[[accounts]]\nx7654321 = 'a.key'",
+            "[[accounts]]\naccount_id = '7654321'",
+            "[[accounts]]\ntoken = 'EXISTING_PATH'\nkey_file = '7654321'",
+            "[limits]\nmax_spool_bytes = '7654321'",
+        ] {
+            let message = read_gateway_error(text);
+            assert!(!message.contains("7654321"), "{message}");
+        }
+    }
+
+    #[test]
+    fn empty_path_is_named() {
+        let message = read_gateway_error("[[accounts]]\ntoken = 't'\nkey_file = ''");
+        assert!(message.ends_with(": accounts[0].key_file is empty, expected a path"), "{message}");
     }
 
     #[test]

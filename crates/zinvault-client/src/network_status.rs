@@ -1,5 +1,6 @@
 //! The state of the network as a whole.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use zinvault_ledger::signers::{Signer, SignerSet};
 
 use crate::chain::ChainStatus;
 use crate::transport::Node;
-use crate::wire::{ActivityRequest, BlockActivity, TipRequest};
+use crate::wire::{ActivityRequest, BlockActivity};
 use crate::{Client, ClientError};
 
 /// An operator that takes longer to report its tip counts as unreachable.
@@ -58,9 +59,9 @@ impl Client {
         self.light_client.wait_for_status(|status| ChainPosition::from(status) != position).await;
     }
 
-    /// Fails if no node answers at all.
+    /// Fails if no node of this network answers at all.
     pub async fn check_reachable(&self) -> Result<(), ClientError> {
-        let call_node = |node: Arc<Node>| async move { node.send_request(&TipRequest::default()).await.map(drop) };
+        let call_node = |node: Arc<Node>| async move { node.fetch_report().await.map(drop) };
         self.light_client.hedge_across_nodes(call_node).get_first_response("the network's status").await
     }
 
@@ -94,33 +95,24 @@ impl Client {
         // Both fail while no block is final or no node is synced, which the survey then reports.
         let _ = tokio::join!(self.fetch_checkpoint(), self.light_client.refresh_directory_briefly());
         let ask_operator = async |node: Arc<Node>| {
-            let tip =
-                tokio::time::timeout(SURVEY_TIMEOUT, node.send_request(&TipRequest::default())).await.ok()?.ok()?;
-            Some((node.operator_id?, tip))
+            let report = tokio::time::timeout(SURVEY_TIMEOUT, node.fetch_report()).await.ok()?.ok()?;
+            Some((node.operator_id?, report))
         };
         let calls: FuturesUnordered<_> =
             self.light_client.directory.list_operators().into_iter().map(ask_operator).collect();
-        let tips: Vec<_> = calls.filter_map(std::future::ready).collect().await;
+        let reports: Vec<_> = calls.filter_map(std::future::ready).collect().await;
 
         let (checkpoint, confirmation_depth) =
             (self.light_client.get_checkpoint(), self.network().confirmation_depth());
         let (voters, finalized_height) = (&checkpoint.voters, checkpoint.block.height);
         let max_height = finalized_height + confirmation_depth;
         let tip_height =
-            tips.iter().fold(finalized_height, |height, (_, tip)| height.max(tip.tip.height)).min(max_height);
-        let lookups = tips.iter().filter(|(_, tip)| tip.is_synced).map(|(id, _)| self.find_signer(voters, *id));
+            reports.iter().fold(finalized_height, |height, (_, report)| height.max(report.tip_height)).min(max_height);
+        let lookups = reports.iter().filter(|(_, report)| report.synced).map(async |(id, report)| {
+            Some((self.find_signer(voters, *id).await?.weight, report.pause_reason.as_deref()))
+        });
         let synced_voters: Vec<_> = futures::future::join_all(lookups).await.into_iter().flatten().collect();
-        let synced_weight: u64 = synced_voters.iter().map(|voter| voter.weight).sum();
-        let pause_reason = if synced_weight < voters.compute_quorum_weight() {
-            let percent = 100.0 * synced_weight as f64 / voters.compute_total_weight() as f64;
-            Some(format!(
-                "only {percent:.0}% of the voting weight is reachable and up to date, and finality needs over two thirds"
-            ))
-        } else {
-            (tip_height == max_height).then(|| {
-                format!("finality has stalled {confirmation_depth} blocks below the tip; the operators may be partitioned from each other")
-            })
-        };
+        let pause_reason = explain_pause(voters, &synced_voters);
         Ok(NetworkStatus {
             network_id: self.network().id(),
             tip_height,
@@ -131,4 +123,24 @@ impl Client {
             pause_reason,
         })
     }
+}
+
+/// Explains why no receipts are issued, from the weight and the own pause reason of each synced voter.
+///
+/// Receipts need a quorum that makes progress, so no minority can cause a report of a pause or hide one.
+fn explain_pause(voters: &SignerSet, synced_voters: &[(u64, Option<&str>)]) -> Option<String> {
+    let mut weights_by_reason = BTreeMap::<_, u64>::new();
+    synced_voters.iter().for_each(|(weight, reason)| *weights_by_reason.entry(*reason).or_default() += weight);
+    let synced_weight: u64 = weights_by_reason.values().sum();
+    if synced_weight < voters.compute_quorum_weight() {
+        let percent = 100.0 * synced_weight as f64 / voters.compute_total_weight() as f64;
+        return Some(format!(
+            "only {percent:.0}% of the voting weight is reachable and up to date, and finality needs over two thirds"
+        ));
+    }
+    if weights_by_reason.remove(&None) >= Some(voters.compute_quorum_weight()) {
+        return None;
+    }
+    let reason = weights_by_reason.into_iter().max_by_key(|(_, weight)| *weight)?.0?;
+    Some(format!("operators report that {}", reason.replace(char::is_control, "")))
 }

@@ -74,7 +74,7 @@ pub fn to_host_and_port(url: &str) -> Option<String> {
 }
 
 /// Allows public addresses, the subnets of the configured nodes, and all private ranges if the founders are private.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct AddressPolicy {
     founder_addresses: Vec<String>,
     configured_addresses: Vec<String>,

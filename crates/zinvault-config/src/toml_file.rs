@@ -15,16 +15,50 @@ pub enum ConfigError {
     Write { path: PathBuf, cause: std::io::Error },
     #[error("invalid configuration file {path}, line {line_number}: {message}")]
     Invalid { path: PathBuf, line_number: usize, message: String },
+    #[error("invalid configuration file {path}: {key} {problem}")]
+    InvalidValue { path: PathBuf, key: String, problem: &'static str },
 }
 
-/// Parses the TOML file at `path`. An error does not quote the offending line, which may hold a token.
+/// Parses the TOML file at `path`. An error quotes no value, because any of them may be a misplaced token.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = zinvault_fs::read_text_file(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
-    toml::from_str(&text).map_err(|error| {
+    let convert_error = |error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        ConfigError::Invalid { path: path.to_owned(), line_number, message: error.message().to_owned() }
-    })
+        ConfigError::Invalid { path: path.to_owned(), line_number, message: remove_quoted_input(error.message()) }
+    };
+    if let Some(key) = find_empty_path("", &toml::Value::Table(text.parse().map_err(convert_error)?)) {
+        return Err(ConfigError::InvalidValue { path: path.to_owned(), key, problem: "is empty, expected a path" });
+    }
+    toml::from_str(&text).map_err(convert_error)
+}
+
+/// Removes the input from a message of the form `PROBLEM "INPUT", expected ...`, unless it is a plausible key.
+fn remove_quoted_input(message: &str) -> String {
+    let expectation_index = message.rfind(", expected ").unwrap_or(message.len());
+    let Some((problem, input)) = message[..expectation_index].split_once(['`', '"']) else { return message.into() };
+    let is_word = |word: &str| word == "p2p" || word.len() <= 12 && word.bytes().all(|byte| byte.is_ascii_lowercase());
+    let is_key = problem.ends_with("field ") && input.trim_end_matches('`').split('_').all(is_word);
+    if is_key || problem == "missing field " {
+        message.into()
+    } else {
+        format!("{}{}", problem.trim_end(), &message[expectation_index..])
+    }
+}
+
+/// Finds a key below `key` that names a path and has an empty value, which would resolve to the file's directory.
+fn find_empty_path(key: &str, value: &toml::Value) -> Option<String> {
+    let is_path = ["genesis", "checkpoint", "_file", "_dir"].iter().any(|suffix| key.ends_with(suffix));
+    match value {
+        toml::Value::String(text) if is_path && text.trim().is_empty() => Some(key.trim_start_matches('.').into()),
+        toml::Value::Table(table) => {
+            table.iter().find_map(|(name, value)| find_empty_path(&format!("{key}.{name}"), value))
+        }
+        toml::Value::Array(items) => {
+            items.iter().enumerate().find_map(|(index, value)| find_empty_path(&format!("{key}[{index}]"), value))
+        }
+        _ => None,
+    }
 }
 
 /// Writes `value` to `path` as TOML, atomically and readable by its owner only.

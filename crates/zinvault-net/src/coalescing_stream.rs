@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use futures::{AsyncRead, AsyncWrite};
-use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 
 /// Yamux flushes after every frame, but keeps writing while a flush is pending. So the first flush after a write
 /// yields, and only one with no write since then reaches `inner`. No timer is involved.
@@ -15,7 +14,7 @@ pub(crate) struct CoalescingStream<S> {
 }
 
 impl<S> CoalescingStream<S> {
-    fn new(inner: S) -> Self {
+    pub fn new(inner: S) -> Self {
         Self { inner, has_recent_write: false }
     }
 }
@@ -43,39 +42,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for CoalescingStream<S> {
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.inner).poll_close(context)
-    }
-}
-
-/// A multiplexer that runs on a [`CoalescingStream`].
-#[derive(Clone)]
-pub(crate) struct CoalescingUpgrade<U>(pub U);
-
-impl<U: UpgradeInfo> UpgradeInfo for CoalescingUpgrade<U> {
-    type Info = U::Info;
-    type InfoIter = U::InfoIter;
-
-    fn protocol_info(&self) -> Self::InfoIter {
-        self.0.protocol_info()
-    }
-}
-
-impl<S, U: InboundConnectionUpgrade<CoalescingStream<S>>> InboundConnectionUpgrade<S> for CoalescingUpgrade<U> {
-    type Output = U::Output;
-    type Error = U::Error;
-    type Future = U::Future;
-
-    fn upgrade_inbound(self, stream: S, info: Self::Info) -> Self::Future {
-        self.0.upgrade_inbound(CoalescingStream::new(stream), info)
-    }
-}
-
-impl<S, U: OutboundConnectionUpgrade<CoalescingStream<S>>> OutboundConnectionUpgrade<S> for CoalescingUpgrade<U> {
-    type Output = U::Output;
-    type Error = U::Error;
-    type Future = U::Future;
-
-    fn upgrade_outbound(self, stream: S, info: Self::Info) -> Self::Future {
-        self.0.upgrade_outbound(CoalescingStream::new(stream), info)
     }
 }
 

@@ -21,6 +21,8 @@ pub struct NetworkConfig {
     pub advertise_address: Option<String>,
     /// `host:port` of nodes to ask for further peers.
     pub bootstrap_addresses: Vec<String>,
+    /// `host:port` of the founders. These and `bootstrap_addresses` decide which private addresses are dialed.
+    pub founder_addresses: Vec<String>,
     /// Above this count, the least recently used connections that this node does not need are closed.
     pub max_connection_count: usize,
     /// The gossip that this node receives and relays.

@@ -1,6 +1,7 @@
 //! A socket that adds its traffic to the network's statistics.
 
-use std::io;
+use std::collections::VecDeque;
+use std::io::{self, Read};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +13,8 @@ use crate::network::Shared;
 
 pub(crate) struct CountedStream<S> {
     pub inner: S,
+    /// Bytes that were read and put back.
+    pub unread_bytes: VecDeque<u8>,
     pub shared: Arc<Shared>,
 }
 
@@ -24,6 +27,9 @@ fn count_bytes(result: Poll<io::Result<usize>>, counter: &AtomicU64) -> Poll<io:
 
 impl<S: AsyncRead + Unpin> AsyncRead for CountedStream<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        if !self.unread_bytes.is_empty() {
+            return Poll::Ready(self.unread_bytes.read(buffer));
+        }
         count_bytes(Pin::new(&mut self.inner).poll_read(context, buffer), &self.shared.statistics.received_bytes)
     }
 }

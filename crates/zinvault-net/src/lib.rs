@@ -17,10 +17,13 @@ mod gossip;
 mod inbox;
 mod link;
 mod message;
+mod muxer;
 mod network;
 mod rate_limit;
 mod runtime;
 mod service;
+mod source_limits;
+mod topic_filter;
 mod transport;
 
 pub use config::NetworkConfig;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,6 +52,10 @@ pub(crate) struct Shared {
     pub links: RwLock<HashMap<PublicKey, Vec<Arc<Link>>>>,
     pub address_book: Mutex<AddressBook>,
     pub statistics: NetworkStatistics,
+    /// The bytes of all gossip that this node has published or accepted for relaying.
+    pub offered_gossip_bytes: Arc<AtomicU64>,
+    /// A dial has failed the handshake of this network, and no connection has been made since.
+    pub has_foreign_peers: AtomicBool,
     direct_inbox: Inbox<InboundMessage>,
     gossip_inboxes: [Inbox<InboundMessage>; Topic::ALL.len()],
     request_inboxes: [Inbox<InboundRequest>; Protocol::ALL.len()],
@@ -129,6 +133,8 @@ impl Network {
             links: RwLock::default(),
             address_book: Mutex::new(AddressBook::new(local_key, timing)),
             statistics: NetworkStatistics::default(),
+            offered_gossip_bytes: Arc::default(),
+            has_foreign_peers: AtomicBool::new(false),
             direct_inbox: Inbox::default(),
             gossip_inboxes: Default::default(),
             request_inboxes: Default::default(),
@@ -229,6 +235,11 @@ impl Network {
     /// Lists the peers for which [`Self::is_connected`] holds, in no particular order.
     pub fn list_peers(&self) -> Vec<PublicKey> {
         self.shared.list_responsive_peers()
+    }
+
+    /// Returns whether this node has no peer, and has reached nodes with a different network id.
+    pub fn has_only_foreign_peers(&self) -> bool {
+        self.shared.has_foreign_peers.load(Ordering::Relaxed) && self.shared.links.read().is_empty()
     }
 
     /// Replaces the operators' addresses (`host:port`).

@@ -8,18 +8,15 @@ use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
 use libp2p::identity::{self, Keypair};
-use libp2p::{Multiaddr, PeerId, Transport, multiaddr, noise, tcp, yamux};
+use libp2p::{Multiaddr, PeerId, Transport, multiaddr, noise, tcp};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::NetworkId;
 
-use crate::coalescing_stream::CoalescingUpgrade;
 use crate::config::HANDSHAKE_TIMEOUT;
 use crate::counted_stream::CountedStream;
-use crate::faults::FaultInjector;
+use crate::faults::{FaultInjector, exchange_node_indices};
+use crate::muxer::MuxerUpgrade;
 use crate::network::Shared;
-
-/// Each side opens one stream for gossip, one for direct messages and one for each protocol.
-const MAX_STREAM_COUNT: usize = 32;
 
 /// Builds TCP, Noise and Yamux, with the devnet's link faults below Noise if `faults` is given.
 pub(crate) fn build_transport(
@@ -29,20 +26,20 @@ pub(crate) fn build_transport(
     faults: Option<Arc<FaultInjector>>,
 ) -> Boxed<(PeerId, StreamMuxerBox)> {
     let noise = noise::Config::new(keypair).expect("an Ed25519 key can sign").with_prologue(network_id.0.to_vec());
-    let mut yamux = yamux::Config::default();
-    yamux.set_max_num_streams(MAX_STREAM_COUNT);
+    let muxer = MuxerUpgrade { offered_gossip_bytes: shared.offered_gossip_bytes.clone() };
     tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
-        .and_then(move |socket, _| async move {
+        .and_then(move |socket, endpoint| async move {
             limit_unsent_bytes(&socket.0);
-            let socket = CountedStream { inner: socket, shared };
-            match faults {
-                Some(faults) => faults.wrap_stream(socket).await.map(Either::Left),
-                None => Ok(Either::Right(socket)),
-            }
+            let mut socket = CountedStream { inner: socket, unread_bytes: Default::default(), shared };
+            let peer_index = exchange_node_indices(&mut socket, faults.as_deref(), endpoint.is_dialer()).await?;
+            std::io::Result::Ok(match faults.zip(peer_index) {
+                Some((faults, peer_index)) => Either::Left(faults.wrap_stream(socket, peer_index)),
+                None => Either::Right(socket),
+            })
         })
         .upgrade(Version::V1Lazy)
         .authenticate(noise)
-        .multiplex(CoalescingUpgrade(yamux))
+        .multiplex(muxer)
         .timeout(HANDSHAKE_TIMEOUT)
         .boxed()
 }

@@ -26,6 +26,7 @@ fn make_config() -> NetworkConfig {
         network_id: Hash::ZERO,
         listen_address: ([127, 0, 0, 1], 0).into(),
         advertise_address: None,
+        founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: Vec::new(),
         max_connection_count: 64,
         topics: Topic::ALL.into(),
@@ -313,4 +314,75 @@ async fn first_messages_of_a_connection_can_be_sent_from_outside_the_runtime() {
         std::thread::spawn(move || network.send(server.key, vec![0; length])).join().unwrap();
         assert_eq!(timeout(TIMEOUT, server.network.next_direct_message()).await.unwrap().body.len(), length);
     }
+}
+
+#[tokio::test]
+async fn public_network_does_not_dial_a_loopback_address() {
+    let client = start_node(0, NetworkConfig { founder_addresses: Vec::new(), ..make_config() });
+    let server = start_node(1, make_config());
+    for host in ["127.0.0.1", "localhost", "[::ffff:127.0.0.1]"] {
+        client.network.set_addresses([(server.key, format!("{host}:{}", server.network.listen_address().port()))]);
+        sleep(Duration::from_millis(600)).await;
+        assert_eq!(client.request_echo(server.key, 1).await, Err(RequestError::Unreachable));
+    }
+    assert_eq!(server.network.statistics().received_bytes.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test]
+async fn nodes_with_and_without_faults_connect_over_ipv4_to_an_ipv6_wildcard() {
+    for faults in [[Some(FaultConfig::default()), None], [None, Some(FaultConfig::default())]] {
+        let [client, server] = [0, 1].map(|index| {
+            let (listen_address, faults) = ("[::]:0".parse().unwrap(), faults[usize::from(index)].clone());
+            start_node(index, NetworkConfig { listen_address, faults, ..make_config() })
+        });
+        client.network.set_addresses([(server.key, format!("127.0.0.1:{}", server.network.listen_address().port()))]);
+        assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn node_of_another_network_knows_why_it_has_no_peer() {
+    let (node, foreign_node) =
+        (start_node(0, make_config()), start_node(1, NetworkConfig { network_id: Hash([1; 32]), ..make_config() }));
+    assert!(!foreign_node.network.has_only_foreign_peers());
+    foreign_node.set_addresses(&[&node]);
+    wait_until(|| foreign_node.network.has_only_foreign_peers()).await;
+}
+
+#[tokio::test]
+async fn silent_connections_of_one_address_leave_handshakes_for_others() {
+    let (client, server) = (start_node(0, make_config()), start_node(1, make_config()));
+    let mut connections = Vec::new();
+    for _ in 0..600 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        connections.push(socket.connect(server.network.listen_address()).await.unwrap());
+    }
+    client.set_addresses(&[&server]);
+    assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
+}
+
+/// The peer uses libp2p's own Yamux adapter, and writes gossipsub's frames itself.
+#[tokio::test]
+async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
+    use futures::{AsyncWriteExt, future::poll_fn};
+    use libp2p::core::muxing::StreamMuxerExt;
+    use libp2p::core::transport::{DialOpts, PortUse, Transport};
+    use libp2p::core::{Endpoint, upgrade::Version};
+
+    let server = start_node(0, make_config());
+    let noise = libp2p::noise::Config::new(&libp2p::identity::Keypair::generate_ed25519()).unwrap();
+    let mut transport = (libp2p::tcp::tokio::Transport::default().upgrade(Version::V1))
+        .authenticate(noise.with_prologue(Hash::ZERO.0.to_vec()))
+        .multiplex(libp2p::yamux::Config::default());
+    let address = format!("/ip4/127.0.0.1/tcp/{}", server.network.listen_address().port()).parse().unwrap();
+    let options = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
+    let (_, mut muxer) = transport.dial(address, options).unwrap().await.unwrap();
+    let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
+    tokio::spawn(poll_fn(move |context| muxer.poll_unpin(context)));
+    stream.write_all(b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n").await.unwrap();
+    // Each RPC publishes one byte on the topic `x`.
+    let frames: Vec<u8> = (0..40).flat_map(|byte| [8, 0x12, 6, 0x12, 1, byte, 0x22, 1, b'x']).collect();
+    stream.write_all(&frames).await.unwrap();
+    wait_until(|| server.get_ban_count() > 0).await;
 }

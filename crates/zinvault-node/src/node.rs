@@ -87,7 +87,7 @@ impl Node {
         });
         restored_chain.start(context)?;
         let router = services::start_services(context)?;
-        context.spawn_service("http", serve_http(listener, router));
+        context.spawn_service("http", serve_http(listener, router, network_id));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
         Ok(node)
@@ -118,7 +118,9 @@ pub(crate) fn build_network_config(config: &NodeConfig, genesis: &Genesis, netwo
         listen_address: config.p2p.listen,
         advertise_address: config.p2p.advertise.clone(),
         bootstrap_addresses: config.p2p.bootstrap.clone(),
-        max_connection_count: config.p2p.max_connections.get(),
+        founder_addresses: genesis.founders.iter().map(|founder| founder.profile.p2p_address.clone()).collect(),
+        // Handshakes and the connections that await eviction can triple this count.
+        max_connection_count: zinvault_config::fit_to_file_limit(config.p2p.max_connections.get(), 8),
         topics: Topic::ALL
             .into_iter()
             .filter(|&topic| topic != Topic::Votes || config.role == Role::Operator)

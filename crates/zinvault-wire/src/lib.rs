@@ -16,6 +16,7 @@ mod files;
 mod history;
 pub mod server;
 mod state;
+mod status;
 mod submit;
 pub mod time;
 mod upload;
@@ -28,6 +29,7 @@ pub use error::*;
 pub use files::*;
 pub use history::*;
 pub use state::*;
+pub use status::*;
 pub use submit::*;
 pub use upload::*;
 

@@ -1,5 +1,6 @@
 //! The `zinvault` program.
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -26,7 +27,7 @@ fn main() -> ExitCode {
     match arguments.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {}", format_error(&error));
+            let _ = writeln!(std::io::stderr(), "error: {}", format_error(&error));
             ExitCode::FAILURE
         }
     }

@@ -10,7 +10,9 @@ use tracing_subscriber::EnvFilter;
 pub fn initialize_logging(is_json: bool) {
     // Gossipsub warns about each repeated publication, which is routine.
     let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("info,libp2p=error"));
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // The report of a failed write would go to stderr too, and panic.
+    let subscriber =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
     if is_json {
         subscriber.json().init();
     } else {

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
+use zinvault_config::address::{AddressPolicy, to_host_and_port};
 use zinvault_ledger::ids::OperatorId;
 
 use super::{ConnectionPools, Node};
+use crate::Network;
 
 const MAX_QUORUM: usize = 5;
 
@@ -18,15 +20,19 @@ pub(crate) type OperatorUrls = BTreeMap<OperatorId, String>;
 /// The operators on the ledger, and the nodes from the configuration.
 #[derive(Debug)]
 pub(crate) struct Directory {
-    pools: ConnectionPools,
+    pools: Arc<ConnectionPools>,
     configured_nodes: Vec<Arc<Node>>,
     operators: RwLock<BTreeMap<OperatorId, Arc<Node>>>,
 }
 
 impl Directory {
     /// Creates a directory that has no operators yet.
-    pub fn new(configured_urls: &[String]) -> Result<Self, reqwest::Error> {
-        let pools = ConnectionPools::new()?;
+    pub fn new(network: &Network, configured_urls: &[String]) -> Result<Self, reqwest::Error> {
+        let policy = AddressPolicy::new(
+            network.list_founder_urls().values().map(|url| to_host_and_port(url).unwrap_or_default()).collect(),
+            configured_urls.iter().filter_map(|url| to_host_and_port(url)).collect(),
+        );
+        let pools = ConnectionPools::new(network.id(), policy)?;
         let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &pools)).collect();
         Ok(Self { pools, configured_nodes, operators: RwLock::default() })
     }
@@ -38,6 +44,7 @@ impl Directory {
 
     /// Replaces the operators. One whose URL is unchanged keeps its failure record.
     pub fn set_operator_urls(&self, urls: &OperatorUrls) {
+        self.pools.set_node_count(urls.len() + self.configured_nodes.len());
         let mut operators = self.operators.write();
         let get_node = |id: &OperatorId, url: &String| match operators.get(id) {
             Some(node) if node.url == *url => node.clone(),

@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, timeout};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{NetworkId, OperatorId};
 
-use super::ConnectionPools;
-use crate::wire::{self, ErrorBody, ErrorCode, Request, UploadResponse, WireError};
+use super::pools::{ConnectionPools, Pool};
+use crate::wire::{self, ErrorBody, ErrorCode, NodeReport, Request, UploadResponse, WireError};
 
 /// The longest wait for a response's headers, and for each further part of its body.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// The longest time for a whole response body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
+const URL_CHECK_LIFETIME: Duration = Duration::from_secs(300);
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(15);
 const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
@@ -86,14 +88,22 @@ pub(crate) struct Node {
     /// `None` for a node from the configuration, which never counts toward a quorum.
     pub operator_id: Option<OperatorId>,
     pub url: String,
-    pools: ConnectionPools,
+    pools: Arc<ConnectionPools>,
+    /// Until then the URL counts as checked.
+    url_check_expiry: Mutex<Option<Instant>>,
     backoff: Mutex<Option<Backoff>>,
 }
 
 impl Node {
     /// Creates the endpoint at the base URL `url`.
-    pub fn new(operator_id: Option<OperatorId>, url: &str, pools: &ConnectionPools) -> Arc<Self> {
-        Arc::new(Self { operator_id, url: url.to_owned(), pools: pools.clone(), backoff: Mutex::new(None) })
+    pub fn new(operator_id: Option<OperatorId>, url: &str, pools: &Arc<ConnectionPools>) -> Arc<Self> {
+        Arc::new(Self {
+            operator_id,
+            url: url.to_owned(),
+            pools: pools.clone(),
+            url_check_expiry: Mutex::new(None),
+            backoff: Mutex::new(None),
+        })
     }
 
     /// Sends `request` and decodes the response, without verifying it.
@@ -103,24 +113,60 @@ impl Node {
 
     /// Like [`Node::send_request`], for a request that the node may hold for `wait`.
     pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
-        let response = timeout(
-            wait + READ_TIMEOUT,
-            self.build_post(&self.pools.queries, R::PATH).body(codec::encode(request)).send(),
-        );
-        decode_response(response.await??, R::MAX_RESPONSE_LENGTH).await
+        let _permit = self.pools.queries.permits.acquire().await;
+        let request = self.build_request(&self.pools.queries, Method::POST, R::PATH).body(codec::encode(request));
+        decode_response(timeout(wait + READ_TIMEOUT, self.send_http_request(request)).await??, R::MAX_RESPONSE_LENGTH)
+            .await
+    }
+
+    /// Fetches what the node says about itself.
+    pub async fn fetch_report(&self) -> Result<NodeReport, CallError> {
+        let _permit = self.pools.queries.permits.acquire().await;
+        let request = self.build_request(&self.pools.queries, Method::GET, wire::STATUS_PATH);
+        let body =
+            read_response(timeout(READ_TIMEOUT, self.send_http_request(request)).await??, MAX_SHORT_RESPONSE_LENGTH)
+                .await?;
+        let report: NodeReport = serde_json::from_slice(&body).map_err(CallError::from_invalid)?;
+        self.check_network_id(report.network_id).map(|()| report)
     }
 
     /// Uploads `body` under `deal`. The caller applies the timeout, which depends on the file's size.
     pub async fn send_upload(&self, deal: &SignedDeal, body: reqwest::Body) -> Result<UploadResponse, CallError> {
+        let _permit = self.pools.uploads.permits.acquire().await;
         let request = self
-            .build_post(&self.pools.uploads, wire::UPLOAD_PATH)
+            .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
             .header(reqwest::header::CONTENT_LENGTH, deal.deal.size);
-        decode_response(request.body(body).send().await?, MAX_SHORT_RESPONSE_LENGTH).await
+        decode_response(self.send_http_request(request.body(body)).await?, MAX_SHORT_RESPONSE_LENGTH).await
     }
 
-    fn build_post(&self, pool: &reqwest::Client, path: &str) -> reqwest::RequestBuilder {
-        pool.post(format!("{}{path}", self.url.trim_end_matches('/')))
+    fn build_request(&self, pool: &Pool, method: Method, path: &str) -> RequestBuilder {
+        pool.get_client().request(method, format!("{}{path}", self.url.trim_end_matches('/')))
+    }
+
+    async fn send_http_request(&self, request: RequestBuilder) -> Result<reqwest::Response, CallError> {
+        if self.operator_id.is_some() && self.url_check_expiry.lock().is_none_or(|expiry| expiry < Instant::now()) {
+            Box::pin(self.pools.check_operator_url(&self.url)).await.map_err(CallError::Connect)?;
+            *self.url_check_expiry.lock() = Some(Instant::now() + URL_CHECK_LIFETIME);
+        }
+        let response =
+            request.send().await.map_err(|error| match (error.into(), self.pools.find_proxy_host(&self.url)) {
+                (CallError::Connect(cause), Some(host)) => CallError::Connect(format!("http_proxy {host}: {cause}")),
+                (error, _) => error,
+            })?;
+        let header = response.headers().get(wire::NETWORK_HEADER);
+        header.and_then(|value| value.to_str().ok()?.parse().ok()).map_or(Ok(()), |id| self.check_network_id(id))?;
+        Ok(response)
+    }
+
+    fn check_network_id(&self, network_id: NetworkId) -> Result<(), CallError> {
+        let expected_id = self.pools.network_id;
+        if network_id == expected_id {
+            return Ok(());
+        }
+        Err(CallError::Invalid(format!(
+            "the node is in network {network_id}, but the genesis file is that of network {expected_id}"
+        )))
     }
 
     /// Returns whether the node failed recently.
@@ -152,11 +198,15 @@ impl Node {
 }
 
 async fn decode_response<T: BorshDeserialize>(response: reqwest::Response, max_length: usize) -> Result<T, CallError> {
+    codec::decode(&read_response(response, max_length).await?, max_length).map_err(CallError::from_invalid)
+}
+
+async fn read_response(response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {
     let status = response.status();
     let max_length = if status.is_success() { max_length } else { MAX_SHORT_RESPONSE_LENGTH };
     let body = timeout(BODY_TIMEOUT, read_body(response, max_length)).await??;
     if status.is_success() {
-        return codec::decode(&body, max_length).map_err(CallError::from_invalid);
+        return Ok(body);
     }
     Err(match serde_json::from_slice::<ErrorBody>(&body) {
         Ok(ErrorBody { mut error }) => {

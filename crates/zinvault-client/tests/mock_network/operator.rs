@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use axum::routing::post;
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use bytes::Bytes;
 use zinvault_client::FileDigest;
 use zinvault_client::wire::server::{Encoded, RouterExt};
@@ -40,6 +40,8 @@ pub enum Behavior {
     WrongChainProofs,
     /// Reports a tip far above the real one.
     WrongTip,
+    /// Reports that the chain has halted.
+    ReportsPause,
     /// Claims to know no file.
     DeniesFiles,
     /// Acknowledges uploads and never submits them.
@@ -71,6 +73,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
     let operator = Operator { network, index };
     Router::new()
         .route(UPLOAD_PATH, post(accept_upload).layer(DefaultBodyLimit::disable()))
+        .route(STATUS_PATH, get(get_report))
         .route_request(get_tip)
         .route_request(get_events)
         .route_request(get_finality)
@@ -118,6 +121,15 @@ async fn accept_upload(
         }
     }
     Ok(Encoded(UploadResponse { volume_id: 0 }))
+}
+
+async fn get_report(State(operator): State<Operator>) -> Json<NodeReport> {
+    Json(NodeReport {
+        network_id: operator.network.genesis.compute_network_id(),
+        synced: true,
+        tip_height: operator.network.chain.lock().get_tip().height,
+        pause_reason: (operator.get_behavior() == Behavior::ReportsPause).then(|| "the mock has halted".into()),
+    })
 }
 
 async fn get_tip(operator: Operator, request: TipRequest) -> Result<TipResponse, WireError> {

@@ -1,4 +1,4 @@
-//! Link delays and partitions for a local test network. Nothing here runs without a [`FaultConfig`].
+//! Link delays and partitions for a local test network.
 //!
 //! Faults act on the byte stream below Noise, at the receiver. A cut link holds its bytes back, as TCP does while it
 //! retransmits, so the peers notice only silence.
@@ -16,12 +16,13 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use zinvault_ledger::codec::hash_value;
 
+use crate::counted_stream::CountedStream;
 use delayed_stream::DelayedStream;
 
 /// How often the partition file is read. A change takes effect within twice this time.
 pub const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The `[devnet]` section of a node's configuration. Either all nodes of a network have one, or none.
+/// The `[devnet]` section of a node's configuration. Links to nodes without one have no faults.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FaultConfig {
@@ -100,16 +101,40 @@ impl FaultInjector {
         self.partition.read().is_cut(peer_index, self.config.node_index)
     }
 
-    /// Exchanges node indices over a new connection, and applies that link's faults to everything after them.
-    pub async fn wrap_stream<S>(self: Arc<Self>, mut stream: S) -> io::Result<DelayedStream<S>>
-    where
-        S: AsyncRead + AsyncWrite + Unpin,
-    {
-        stream.write_all(&self.config.node_index.to_le_bytes()).await?;
-        let mut peer_index = [0; 4];
-        stream.read_exact(&mut peer_index).await?;
-        Ok(DelayedStream::new(stream, self, u32::from_le_bytes(peer_index)))
+    /// Applies the faults of the link to node `peer_index` to `stream`.
+    pub fn wrap_stream<S: AsyncRead + AsyncWrite + Unpin>(
+        self: Arc<Self>,
+        stream: S,
+        peer_index: u32,
+    ) -> DelayedStream<S> {
+        DelayedStream::new(stream, self, peer_index)
     }
+}
+
+/// Returns the peer's node index if both ends of a new connection have one.
+///
+/// A dialer with `faults` sends its index before the handshake, and every listener answers that. Any other dialer
+/// starts the handshake at once.
+pub(crate) async fn exchange_node_indices<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: &mut CountedStream<S>,
+    faults: Option<&FaultInjector>,
+    is_dialer: bool,
+) -> io::Result<Option<u32>> {
+    const HANDSHAKE_PREFIX: [u8; 4] = *b"\x13/mu";
+    const NO_INDEX: [u8; 4] = [u8::MAX; 4];
+    let (own_index, mut peer_index) = (faults.map_or(NO_INDEX, |it| it.config.node_index.to_le_bytes()), NO_INDEX);
+    if !is_dialer {
+        stream.read_exact(&mut peer_index).await?;
+        if peer_index == HANDSHAKE_PREFIX {
+            stream.unread_bytes.extend(HANDSHAKE_PREFIX);
+            return Ok(None);
+        }
+        stream.write_all(&own_index).await?;
+    } else if faults.is_some() {
+        stream.write_all(&own_index).await?;
+        stream.read_exact(&mut peer_index).await?;
+    }
+    Ok((own_index != NO_INDEX && peer_index != NO_INDEX).then(|| u32::from_le_bytes(peer_index)))
 }
 
 #[cfg(test)]

@@ -10,8 +10,8 @@ use libp2p::core::transport::PortUse;
 use libp2p::core::upgrade::ReadyUpgrade;
 use libp2p::swarm::handler::ConnectionEvent;
 use libp2p::swarm::{
-    ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm, NetworkBehaviour,
-    SubstreamProtocol, ToSwarm,
+    ConnectionClosed, ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm,
+    ListenFailure, NetworkBehaviour, SubstreamProtocol, ToSwarm,
 };
 use libp2p::{Multiaddr, PeerId, Stream, StreamProtocol};
 use tokio::sync::{mpsc, oneshot};
@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Link;
 use crate::config::HANDSHAKE_TIMEOUT;
 use crate::network::Shared;
+use crate::source_limits::SourceSlots;
 use crate::transport::to_public_key;
 
 const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
@@ -30,11 +31,19 @@ pub(super) type StreamRequest = oneshot::Sender<Stream>;
 pub(crate) struct LinkBehaviour {
     shared: Arc<Shared>,
     new_links: VecDeque<Arc<Link>>,
+    handshake_slots: SourceSlots,
+    /// For the inbound connections of peers that are no operators. The rest of the hard limit is for operators.
+    stranger_slots: SourceSlots,
 }
 
 impl LinkBehaviour {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, new_links: VecDeque::new() }
+    pub fn new(shared: Arc<Shared>, max_connection_count: usize) -> Self {
+        Self {
+            shared,
+            new_links: VecDeque::new(),
+            handshake_slots: SourceSlots::new(max_connection_count, 8),
+            stranger_slots: SourceSlots::new(max_connection_count.saturating_mul(3) / 2, 1),
+        }
     }
 
     fn create_handler(&mut self, id: ConnectionId, peer_id: PeerId) -> Result<LinkHandler, ConnectionDenied> {
@@ -53,13 +62,26 @@ impl NetworkBehaviour for LinkBehaviour {
     type ConnectionHandler = LinkHandler;
     type ToSwarm = Arc<Link>;
 
+    fn handle_pending_inbound_connection(
+        &mut self,
+        id: ConnectionId,
+        _: &Multiaddr,
+        remote_address: &Multiaddr,
+    ) -> Result<(), ConnectionDenied> {
+        self.handshake_slots.take_slot(id, remote_address)
+    }
+
     fn handle_established_inbound_connection(
         &mut self,
         id: ConnectionId,
         peer_id: PeerId,
         _: &Multiaddr,
-        _: &Multiaddr,
+        remote_address: &Multiaddr,
     ) -> Result<LinkHandler, ConnectionDenied> {
+        self.handshake_slots.release_slot(id);
+        if !to_public_key(&peer_id).is_some_and(|peer| self.shared.address_book.lock().is_operator(&peer)) {
+            self.stranger_slots.take_slot(id, remote_address)?;
+        }
         self.create_handler(id, peer_id)
     }
 
@@ -74,7 +96,14 @@ impl NetworkBehaviour for LinkBehaviour {
         self.create_handler(id, peer_id)
     }
 
-    fn on_swarm_event(&mut self, _: FromSwarm<'_>) {}
+    fn on_swarm_event(&mut self, event: FromSwarm<'_>) {
+        if let FromSwarm::ListenFailure(ListenFailure { connection_id, .. })
+        | FromSwarm::ConnectionClosed(ConnectionClosed { connection_id, .. }) = event
+        {
+            self.handshake_slots.release_slot(connection_id);
+            self.stranger_slots.release_slot(connection_id);
+        }
+    }
 
     fn on_connection_handler_event(&mut self, _: PeerId, _: ConnectionId, event: Infallible) {
         match event {}

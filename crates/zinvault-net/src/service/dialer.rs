@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::future::BoxFuture;
@@ -10,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError};
 use rand::seq::IteratorRandom;
+use zinvault_config::address::AddressPolicy;
 use zinvault_ledger::crypto::PublicKey;
 
 use super::{LinkWaiter, Service};
@@ -31,6 +33,7 @@ pub(super) struct Dialer {
     pub lookups: FuturesUnordered<BoxFuture<'static, (DialTarget, Option<SocketAddr>)>>,
     pub bootstrapped_at: Option<Instant>,
     warned_at: Option<Instant>,
+    policy: Arc<AddressPolicy>,
     /// Targets that are being resolved or dialed.
     active_targets: HashSet<DialTarget>,
     dials: HashMap<ConnectionId, DialTarget>,
@@ -38,12 +41,18 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
+    pub fn new(policy: AddressPolicy) -> Self {
+        Self { policy: Arc::new(policy), ..Self::default() }
+    }
+
     /// Resolves `address` and then dials it, unless that is already under way for `target`.
     pub fn start_dial(&mut self, target: DialTarget, address: String) {
         if self.active_targets.insert(target.clone()) {
+            let policy = self.policy.clone();
             self.lookups.push(Box::pin(async move {
-                let addresses = tokio::net::lookup_host(address).await.ok();
-                (target, addresses.and_then(|addresses| addresses.choose(&mut rand::rng())))
+                let result = policy.resolve_address(&address).await;
+                let addresses = result.inspect_err(|error| tracing::debug!(%error, ?address, "not dialing")).ok();
+                (target, addresses.and_then(|addresses| addresses.into_iter().choose(&mut rand::rng())))
             }));
         }
     }
@@ -94,11 +103,15 @@ impl Service {
 
     /// Logs `error`. A node that has no peer at all warns, once in each idle timeout.
     pub(super) fn report_dial_error(&mut self, error: &DialError) {
+        // The network id is the Noise prologue. libp2p erases the type of the resulting error.
+        if format!("{error:?}").contains("Decrypt") {
+            self.shared.has_foreign_peers.store(true, Ordering::Relaxed);
+        }
         let is_due =
             self.dialer.warned_at.get_or_insert_with(Instant::now).elapsed() >= self.shared.timing.idle_timeout;
         if is_due && self.peers.is_empty() {
             self.dialer.warned_at = Some(Instant::now());
-            tracing::warn!(%error, "no peer is reachable; check the network, or list a running node in p2p.bootstrap");
+            tracing::warn!(%error, "no peer is reachable; check the network and the genesis file, or list a running node in p2p.bootstrap");
         } else {
             tracing::trace!(%error, "dial failed");
         }

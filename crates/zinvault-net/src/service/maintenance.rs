@@ -17,7 +17,7 @@ const MIN_PEER_COUNT: usize = 4;
 impl Service {
     pub(super) fn maintain_connections(&mut self) {
         let needed_peers = self.shared.address_book.lock().select_needed_peers();
-        let mesh_peers: HashSet<PeerId> = self.swarm.behaviour().gossip.all_mesh_peers().copied().collect();
+        let mesh_peers: HashSet<PeerId> = self.swarm.behaviour().filtered.gossip.all_mesh_peers().copied().collect();
         let timing = self.shared.timing;
         let mut evictable_links = Vec::new();
         let mut link_count = 0;

@@ -5,7 +5,9 @@ mod maintenance;
 
 use std::collections::HashMap;
 use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -17,6 +19,7 @@ use libp2p::{PeerId, Swarm, gossipsub};
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
+use zinvault_config::address::AddressPolicy;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 
 use crate::address_book::MAX_EXCHANGED_PEER_COUNT;
@@ -25,11 +28,11 @@ use crate::gossip::{VerdictReport, build_gossip};
 use crate::link::{ControlMessage, Link, LinkBehaviour};
 use crate::network::Shared;
 use crate::rate_limit::TokenBucket;
+use crate::topic_filter::TopicFilter;
 use crate::transport::{build_transport, to_multiaddr};
 use crate::{GossipValidation, InboundMessage, NetworkConfig, Topic, Verdict};
 use dialer::Dialer;
 
-const MAX_PENDING_HANDSHAKE_COUNT: u32 = 512;
 /// Both sides may dial at once, and again after a restart that left the old connections half open.
 const MAX_CONNECTIONS_PER_PEER: u32 = 4;
 
@@ -50,7 +53,7 @@ struct Behaviour {
     // A behaviour that may deny a connection precedes those that keep state about it.
     limits: connection_limits::Behaviour,
     links: LinkBehaviour,
-    gossip: gossipsub::Behaviour,
+    filtered: TopicFilter,
 }
 
 struct ConnectedPeer {
@@ -64,6 +67,8 @@ pub(crate) struct Service {
     swarm: Swarm<Behaviour>,
     dialer: Dialer,
     peers: HashMap<PeerId, ConnectedPeer>,
+    /// The length of each gossip message that awaits its verdict.
+    unvalidated_lengths: HashMap<gossipsub::MessageId, usize>,
 }
 
 impl Service {
@@ -78,19 +83,25 @@ impl Service {
         // Maintenance enforces `max_connection_count` by eviction, so that strangers cannot lock operators out.
         let hard_limit = u32::try_from(config.max_connection_count.saturating_mul(2)).ok();
         let limits = ConnectionLimits::default()
-            .with_max_pending_incoming(Some(MAX_PENDING_HANDSHAKE_COUNT))
             .with_max_established_incoming(hard_limit)
             .with_max_established_per_peer(Some(MAX_CONNECTIONS_PER_PEER));
         let behaviour = Behaviour {
             limits: connection_limits::Behaviour::new(limits),
-            links: LinkBehaviour::new(shared.clone()),
-            gossip: build_gossip(&config.topics, config.time_unit),
+            links: LinkBehaviour::new(shared.clone(), config.max_connection_count),
+            filtered: TopicFilter { gossip: build_gossip(&config.topics, config.time_unit), shared: shared.clone() },
         };
         let swarm_config =
             swarm::Config::with_tokio_executor().with_substream_upgrade_protocol_override(Version::V1Lazy);
         let mut swarm = Swarm::new(transport, behaviour, keypair.public().to_peer_id(), swarm_config);
         swarm.listen_on(to_multiaddr(config.listen_address)).map_err(io::Error::other)?;
-        Ok(Self { config, shared, swarm, dialer: Dialer::default(), peers: HashMap::new() })
+        // libp2p's IPv6 sockets accept only IPv6.
+        if config.listen_address.ip() == Ipv6Addr::UNSPECIFIED {
+            let ipv4_address = (Ipv4Addr::UNSPECIFIED, config.listen_address.port()).into();
+            swarm.listen_on(to_multiaddr(ipv4_address)).map_err(io::Error::other)?;
+        }
+        let dialer =
+            Dialer::new(AddressPolicy::new(config.founder_addresses.clone(), config.bootstrap_addresses.clone()));
+        Ok(Self { config, shared, swarm, dialer, peers: HashMap::new(), unvalidated_lengths: HashMap::new() })
     }
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
@@ -118,7 +129,8 @@ impl Service {
     }
 
     fn publish_message(&mut self, topic: Topic, body: Vec<u8>) {
-        match self.swarm.behaviour_mut().gossip.publish(topic.to_gossipsub(), body) {
+        self.shared.offered_gossip_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        match self.swarm.behaviour_mut().filtered.gossip.publish(topic.to_gossipsub(), body) {
             Ok(_) | Err(gossipsub::PublishError::Duplicate) => {}
             Err(error) => {
                 tracing::debug!(?topic, %error, "cannot publish a message");
@@ -128,7 +140,11 @@ impl Service {
     }
 
     fn apply_verdict(&mut self, (message_id, source, verdict): VerdictReport) {
-        self.swarm.behaviour_mut().gossip.report_message_validation_result(&message_id, &source, verdict.into());
+        if let (Some(length), Verdict::Accept) = (self.unvalidated_lengths.remove(&message_id), verdict) {
+            self.shared.offered_gossip_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        }
+        let gossip = &mut self.swarm.behaviour_mut().filtered.gossip;
+        gossip.report_message_validation_result(&message_id, &source, verdict.into());
         if let (Verdict::Reject, Some(peer)) = (verdict, self.peers.get(&source)) {
             self.shared.penalize_peer(peer.key, false);
         }
@@ -140,11 +156,12 @@ impl Service {
         reports: &mpsc::UnboundedSender<VerdictReport>,
     ) {
         match event {
-            SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Message {
+            SwarmEvent::Behaviour(BehaviourEvent::Filtered(gossipsub::Event::Message {
                 propagation_source,
                 message_id,
                 message,
             })) => {
+                self.unvalidated_lengths.insert(message_id.clone(), message.data.len());
                 let validation = GossipValidation::new(message_id, propagation_source, reports.clone());
                 self.receive_gossip(&propagation_source, message, validation);
             }
@@ -178,6 +195,7 @@ impl Service {
 
     fn add_link(&mut self, link: Arc<Link>) {
         tracing::debug!(peer = %link.peer, "connected");
+        self.shared.has_foreign_peers.store(false, Ordering::Relaxed);
         link.send_control(&self.build_hello());
         if self.swarm.is_connected(&link.peer_id) {
             let create_peer = || ConnectedPeer { key: link.peer, gossip_rate_limit: TokenBucket::for_messages() };

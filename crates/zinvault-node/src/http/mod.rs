@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::Uri;
-use axum::middleware::map_request;
+use axum::http::{HeaderValue, Uri};
+use axum::middleware::{map_request, map_response};
+use axum::response::Response;
 use axum::routing::get;
 use tokio::net::TcpListener;
 use zinvault_config::fit_to_file_limit;
+use zinvault_ledger::ids::NetworkId;
 use zinvault_wire::server::{HttpServer, RouterExt, check_body_fields};
-use zinvault_wire::{ErrorCode, SubmitRequest, WireError};
+use zinvault_wire::{ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, WireError};
 
 use crate::{NodeContext, run_blocking};
 
@@ -21,16 +23,18 @@ use crate::{NodeContext, run_blocking};
 const MAX_CONNECTION_COUNT: usize = 16_384;
 
 /// Serves `router` with at most a quarter of the process's file descriptors.
-pub(crate) async fn serve_http(listener: TcpListener, router: Router) -> anyhow::Result<()> {
+pub(crate) async fn serve_http(listener: TcpListener, router: Router, network_id: NetworkId) -> anyhow::Result<()> {
     let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));
-    match server.serve(&listener, router.layer(map_request(check_body_fields))).await {}
+    let headers = [(NETWORK_HEADER, HeaderValue::try_from(network_id.to_string())?)];
+    let add_headers = move |response: Response| std::future::ready((headers.clone(), response));
+    match server.serve(&listener, router.layer(map_request(check_body_fields)).layer(map_response(add_headers))).await {}
 }
 
 /// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.
 pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
     let network_metrics = Arc::new(status::NetworkMetrics::register(&context.metrics));
     Router::new()
-        .route("/v1/status", get(status::get_status))
+        .route(STATUS_PATH, get(status::get_status))
         .route("/v1/blocks/{height}", get(blocks::get_block))
         .route("/metrics", get(move |context| status::get_metrics(context, network_metrics)))
         .route_request(submit_record)

@@ -53,7 +53,10 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         finalized_height: view.finalized.block.height,
         finalized_hash: view.finalized.block.hash,
         peer_count: context.network.list_peers().len(),
-        unsynced_reason: view.unsynced_reason.map(|reason| reason.to_string()),
+        unsynced_reason: view.unsynced_reason.map(|reason| match context.network.has_only_foreign_peers() {
+            true => "the nodes that answer are in another network; check the genesis file".into(),
+            false => reason.to_string(),
+        }),
         pause_reason: view.pause_reason.map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
         index_complete: context.catalog.is_index_complete(),

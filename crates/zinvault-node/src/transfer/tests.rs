@@ -21,6 +21,7 @@ fn start_network(seed_byte: u8) -> Network {
         network_id: Hash::ZERO,
         listen_address: ([127, 0, 0, 1], 0).into(),
         advertise_address: None,
+        founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: Vec::new(),
         max_connection_count: 8,
         time_unit: Duration::from_secs(10),

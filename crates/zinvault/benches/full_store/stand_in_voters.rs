@@ -24,6 +24,7 @@ pub fn start_voter(
         network_id: *state.network_id(),
         listen_address: listener.local_addr()?,
         advertise_address: None,
+        founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: Vec::new(),
         max_connection_count: 16,
         topics: Vec::new(),

@@ -76,6 +76,7 @@ pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Net
         network_id: genesis.compute_network_id(),
         listen_address: ([127, 0, 0, 1], 0).into(),
         advertise_address: None,
+        founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: vec![config.p2p.listen.to_string()],
         max_connection_count: 8,
         topics: Topic::ALL.into(),

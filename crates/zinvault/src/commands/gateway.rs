@@ -23,7 +23,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
         let shutdown = listen_for_shutdown()?;
         let gateway = Gateway::start(&config).await?;
         let url = format!("http://{}", gateway.local_addr()?);
-        output.print_result(&serde_json::json!({"url": url}), format_args!("listening on {url}"))?;
+        // A full log disk must not prevent the start.
+        let _ = output.print_result(&serde_json::json!({"url": url}), format_args!("listening on {url}"));
         gateway.serve(shutdown).await;
         Ok(())
     })

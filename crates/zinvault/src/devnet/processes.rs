@@ -24,8 +24,13 @@ impl ProcessSet {
         let log = OpenOptions::new().create(true).append(true).open(&process.log);
         let log = log.with_context(|| format!("cannot open log file {}", process.log.display()))?;
         let (program, arguments) = process.command.split_first().context("command is empty")?;
-        let child =
-            Command::new(program).args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        let child = Command::new(program)
+            .args(arguments)
+            .envs([("NO_PROXY", "*"), ("no_proxy", "*")])
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn();
         let child = child.with_context(|| format!("cannot run {program}"))?;
         process.pid = child.id();
         self.children.push((child, process.clone()));

@@ -153,6 +153,7 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
             network_id: genesis.compute_network_id(),
             listen_address: ([127, 0, 0, 1], 0).into(),
             advertise_address: None,
+            founder_addresses: vec!["127.0.0.1:0".into()],
             bootstrap_addresses: vec![format!("127.0.0.1:{}", node.p2p_port)],
             max_connection_count: 8,
             topics: Vec::new(),

@@ -1,0 +1,217 @@
+//! Yamux, with bounds on the memory that one peer can occupy in each direction.
+//!
+//! libp2p's own adapter lets the receive windows of a connection grow to 1 GiB. Gossipsub's send queues count messages
+//! and cannot be inspected, so their bytes are estimated here, from what its stream accepts.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+
+use futures::{AsyncRead, AsyncWrite, future};
+use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
+use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
+use parking_lot::Mutex;
+
+use crate::coalescing_stream::CoalescingStream;
+
+/// Each side opens one stream for gossip, one for direct messages and one for each protocol.
+const MAX_STREAM_COUNT: usize = 32;
+/// Each stream has 256 KiB. The other 32 MiB go to the streams whose round trip needs them.
+const MAX_RECEIVE_WINDOW_BYTES: usize = 40 << 20;
+/// A connection that falls this far behind the gossip is closed, which frees its queue.
+const MAX_GOSSIP_BACKLOG_BYTES: u64 = 64 << 20;
+const GOSSIP_PROTOCOL_PREFIX: &[u8] = b"/meshsub/";
+
+/// Builds a [`Muxer`] on each connection.
+#[derive(Clone)]
+pub(crate) struct MuxerUpgrade {
+    /// The bytes of all gossip that this node has published or accepted for relaying.
+    pub offered_gossip_bytes: Arc<AtomicU64>,
+}
+
+impl MuxerUpgrade {
+    fn build_muxer<S: AsyncRead + AsyncWrite + Unpin>(self, socket: S, mode: yamux::Mode) -> Muxer<S> {
+        let mut config = yamux::Config::default();
+        config.set_max_num_streams(MAX_STREAM_COUNT).set_max_connection_receive_window(Some(MAX_RECEIVE_WINDOW_BYTES));
+        let backlog =
+            GossipBacklog { is_writable: false, settled_bytes: self.offered_gossip_bytes.load(Ordering::Relaxed) };
+        Muxer {
+            connection: yamux::Connection::new(CoalescingStream::new(socket), config, mode),
+            inbound_streams: Vec::new(),
+            backlog: Arc::new(Mutex::new(backlog)),
+            offered_gossip_bytes: self.offered_gossip_bytes,
+        }
+    }
+}
+
+impl UpgradeInfo for MuxerUpgrade {
+    type Info = &'static str;
+    type InfoIter = [&'static str; 1];
+
+    fn protocol_info(&self) -> Self::InfoIter {
+        ["/yamux/1.0.0"]
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> InboundConnectionUpgrade<S> for MuxerUpgrade {
+    type Output = Muxer<S>;
+    type Error = io::Error;
+    type Future = future::Ready<io::Result<Muxer<S>>>;
+
+    fn upgrade_inbound(self, socket: S, _: Self::Info) -> Self::Future {
+        future::ok(self.build_muxer(socket, yamux::Mode::Server))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> OutboundConnectionUpgrade<S> for MuxerUpgrade {
+    type Output = Muxer<S>;
+    type Error = io::Error;
+    type Future = future::Ready<io::Result<Muxer<S>>>;
+
+    fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
+        future::ok(self.build_muxer(socket, yamux::Mode::Client))
+    }
+}
+
+struct GossipBacklog {
+    /// The outbound gossip stream exists and its last write did not block. Gossipsub has then emptied its queue.
+    is_writable: bool,
+    /// How much of the offered gossip has been written, or was not meant for this peer.
+    settled_bytes: u64,
+}
+
+pub(crate) struct Muxer<S> {
+    connection: yamux::Connection<CoalescingStream<S>>,
+    /// The streams that the swarm has not taken yet, oldest first. Yamux bounds them by [`MAX_STREAM_COUNT`].
+    inbound_streams: Vec<yamux::Stream>,
+    backlog: Arc<Mutex<GossipBacklog>>,
+    offered_gossip_bytes: Arc<AtomicU64>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
+    type Substream = MuxedStream;
+    type Error = io::Error;
+
+    /// The swarm calls this after `poll`, which has registered the waker.
+    fn poll_inbound(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
+        if self.inbound_streams.is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(MuxedStream { stream: self.inbound_streams.remove(0), backlog: None, is_identified: true }))
+    }
+
+    fn poll_outbound(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
+        let stream = self.connection.poll_new_outbound(context).map_err(io::Error::other);
+        stream.map_ok(|stream| MuxedStream { stream, backlog: Some(self.backlog.clone()), is_identified: false })
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.connection.poll_close(context).map_err(io::Error::other)
+    }
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {
+        // This call performs all I/O of the connection.
+        while let Poll::Ready(stream) = self.connection.poll_next_inbound(context) {
+            self.inbound_streams.push(stream.ok_or(io::ErrorKind::ConnectionAborted)?.map_err(io::Error::other)?);
+        }
+        let (mut backlog, offered_bytes) = (self.backlog.lock(), self.offered_gossip_bytes.load(Ordering::Relaxed));
+        if backlog.is_writable {
+            backlog.settled_bytes = offered_bytes;
+        } else if offered_bytes > backlog.settled_bytes + MAX_GOSSIP_BACKLOG_BYTES {
+            let message = format!("the peer is more than {MAX_GOSSIP_BACKLOG_BYTES} bytes behind the gossip");
+            return Poll::Ready(Err(io::Error::other(message)));
+        }
+        Poll::Pending
+    }
+}
+
+pub(crate) struct MuxedStream {
+    stream: yamux::Stream,
+    /// Present unless the stream is known not to be the outbound gossip stream.
+    backlog: Option<Arc<Mutex<GossipBacklog>>>,
+    /// The first write, which proposes the protocol, has been seen.
+    is_identified: bool,
+}
+
+impl AsyncRead for MuxedStream {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for MuxedStream {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &[u8]) -> Poll<io::Result<usize>> {
+        if !std::mem::replace(&mut self.is_identified, true)
+            && !buffer.windows(GOSSIP_PROTOCOL_PREFIX.len()).any(|window| window == GOSSIP_PROTOCOL_PREFIX)
+        {
+            self.backlog = None;
+        }
+        let result = Pin::new(&mut self.stream).poll_write(context, buffer);
+        if let Some(mut backlog) = self.backlog.as_deref().map(Mutex::lock) {
+            let written_length = if let Poll::Ready(Ok(length)) = result { length } else { 0 };
+            backlog.is_writable = written_length > 0;
+            backlog.settled_bytes += written_length as u64;
+        }
+        result
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.stream).poll_flush(context);
+        if let Some(backlog) = self.backlog.as_ref().filter(|_| self.is_identified) {
+            backlog.lock().is_writable = matches!(result, Poll::Ready(Ok(())));
+        }
+        result
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_close(context)
+    }
+}
+
+impl Drop for MuxedStream {
+    fn drop(&mut self) {
+        if let Some(backlog) = self.backlog.as_ref().filter(|_| self.is_identified) {
+            backlog.lock().is_writable = false;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{AsyncWriteExt, FutureExt};
+    use libp2p::core::muxing::StreamMuxerExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_blocked_gossip_stream_closes_the_connection() {
+        for (protocol, length, is_closed) in
+            [("/meshsub/1", 1 << 20, true), ("/meshsub/1", 1, false), ("/link", 1 << 20, false)]
+        {
+            // The listener never reads, so a stream blocks after its initial window.
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let socket =
+                libp2p::tcp::tokio::TcpStream(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            let mut muxer =
+                MuxerUpgrade { offered_gossip_bytes: Arc::default() }.build_muxer(socket, yamux::Mode::Client);
+            let mut streams = Vec::new();
+            for bytes in [b"/meshsub/1".to_vec(), [protocol.as_bytes(), &vec![0; length]].concat()] {
+                let mut stream = future::poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
+                stream.write_all(&bytes).now_or_never();
+                streams.push(stream);
+            }
+            let mut offer_gossip = |byte_count| {
+                muxer.offered_gossip_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                future::poll_fn(|context| muxer.poll_unpin(context)).now_or_never().is_some_and(|event| event.is_err())
+            };
+            assert_eq!(
+                (offer_gossip(MAX_GOSSIP_BACKLOG_BYTES), offer_gossip(1 << 20)),
+                (false, is_closed),
+                "{protocol}"
+            );
+        }
+    }
+}

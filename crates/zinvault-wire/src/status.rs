@@ -1,0 +1,19 @@
+//! What a node says about itself.
+
+use serde::{Deserialize, Serialize};
+use zinvault_ledger::ids::{Height, NetworkId};
+
+/// Answers `GET` with JSON, even while the node is catching up.
+pub const STATUS_PATH: &str = "/v1/status";
+/// The response header with the node's network id, from which a client recognizes a wrong genesis file.
+pub const NETWORK_HEADER: &str = "zinvault-network";
+
+/// The fields at [`STATUS_PATH`] that clients read. A hint.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub network_id: NetworkId,
+    pub synced: bool,
+    pub tip_height: Height,
+    /// Why no new receipt can be issued.
+    pub pause_reason: Option<String>,
+}
