@@ -18,7 +18,6 @@ pub const OPERATOR_COUNT: usize = 4;
 /// The only uploaded file.
 pub const CONTENT: &[u8] = &[7; 2_500];
 const BLOCK_COUNT: Height = 20;
-const EPOCH_LENGTH: Height = 12;
 const DEMAND_HEIGHT: Height = 7;
 const UPLOAD_HEIGHT: Height = 8;
 const SNAPSHOT_HEIGHT: Height = 16;
@@ -43,7 +42,7 @@ pub struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let parameters = Parameters { epoch_length: EPOCH_LENGTH, refresh_window_chunks: 2, ..Parameters::dev() };
+        let parameters = Parameters { epoch_ms: 6_000, refresh_window_chunks: 2, ..Parameters::dev() };
         let mut chain = TestChain::new(parameters, OPERATOR_COUNT, 2);
         let genesis_state = chain.state.clone();
         let add_block = |_| {
@@ -109,7 +108,7 @@ fn build_batches(chain: &mut TestChain) -> Vec<VerifiedBatch> {
 
 fn prove_finality(chain: &TestChain, block: &ChainBlock) -> Arc<FinalityProof> {
     let (target, voters) = (block.to_ref(), block.state().voters().as_ref());
-    let round = (target.height - 1) % EPOCH_LENGTH + 1;
+    let round = target.height;
     let digest =
         compute_vote_digest(chain.state.network_id(), &voters.compute_hash(), round, VoteKind::Precommit, &target);
     let signatures = voters.voters.iter().map(|voter| chain.get_keyring(&voter.signing_key).sign(&digest));

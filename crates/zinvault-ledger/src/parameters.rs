@@ -115,7 +115,9 @@ define_parameters! {
     delay_bound_ms: 2_000, 200, [0, DAY_MS];
     /// Minimum delay while idle, and the most that ledger time advances in one block
     idle_delay_ms: 30_000, 3_000, [1, 100 * DAY_MS];
-    /// Blocks for which one voter set is responsible
+    /// Time for which one voter set is responsible
+    epoch_ms: 240_000, 24_000, [1, MAX_DURATION_MS];
+    /// Replaced by epoch_ms
     epoch_length: 24, 24, [3, 1_000_000];
     /// Time for which a record may name a challenge
     challenge_lifetime_ms: 320_000, 32_000, [1, MAX_DURATION_MS];
@@ -222,7 +224,6 @@ impl Parameters {
     pub fn validate(&self) -> Result<(), ParameterError> {
         self.version1.iter().try_for_each(version1::Parameters::validate)?;
         self.validate_ranges()?;
-        check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length - 1)?;
         check_range("deadline_ms", self.deadline_ms, self.idle_delay_ms + 1, MAX_DURATION_MS)?;
         let unit_ms = self.time_unit_ms;
         check_range("challenge_lifetime_ms", self.challenge_lifetime_ms, 2 * unit_ms, 1_000 * unit_ms)?;

@@ -7,17 +7,19 @@ use serde::{Deserialize, Serialize};
 use zinvault_seal::Hash;
 
 use crate::crypto::{PublicKey, VrfPublicKey};
-use crate::ids::{Height, OperatorId};
+use crate::ids::OperatorId;
 use crate::signers::SignerSet;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
 
-/// Returns the id of the voter set that is responsible for `height`.
-pub fn get_set_id(height: Height, epoch_length: u64) -> u64 {
+/// Returns the id of the voter set for `height`, in a test chain whose epochs have a fixed length.
+#[cfg(feature = "test-utils")]
+pub fn get_set_id(height: u64, epoch_length: u64) -> u64 {
     height.saturating_sub(1) / epoch_length
 }
 
-/// Returns the last height that set `set_id` finalizes.
-pub fn get_handover_height(set_id: u64, epoch_length: u64) -> Height {
+/// Returns the last height that set `set_id` finalizes in such a chain.
+#[cfg(feature = "test-utils")]
+pub fn get_handover_height(set_id: u64, epoch_length: u64) -> u64 {
     set_id.saturating_add(1).saturating_mul(epoch_length)
 }
 

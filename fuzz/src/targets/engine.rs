@@ -183,7 +183,7 @@ pub fn list_cases() -> Vec<Case> {
     let (scripts, peers) = (build_scripts(&peers.messages), Arc::new(peers));
     // Both kinds of script must get past the handover to the second voter set.
     for (steps, _) in [&scripts[peers.messages.len() - 1], scripts.last().unwrap()] {
-        assert!(peers.run_steps(steps) > FIXTURE.genesis.parameters.epoch_length);
+        assert!(peers.run_steps(steps) > 12);
     }
     let append_message =
         |steps: &[u8], message| [steps, &encode_step(Step::Deliver { is_gossip: false, message })].concat();

@@ -28,6 +28,8 @@ pub(crate) struct Clock {
     /// The last distinct producers with the ledger times of their last blocks, newest first.
     pub(crate) recent_producers: Vec<(OperatorId, u64)>,
     pub(crate) confirmed_time_ms: u64,
+    /// The first block from this ledger time on fixes the next voter set.
+    pub(crate) epoch_end_ms: u64,
     /// The tip's part of all the refresh chunks that an operator has been asked to seal.
     pub(crate) refresh_offsets: Range<u64>,
 }

@@ -35,7 +35,11 @@ impl State {
             parameters: Arc::new(genesis.parameters.clone()),
             timestamp_ms: genesis.timestamp_ms,
             recent_challenges: Arc::new([(constants.network_id, 0)].into()),
-            clock: Clock { refresh_offsets: 0..genesis.parameters.refresh_window_chunks, ..Clock::default() },
+            clock: Clock {
+                refresh_offsets: 0..genesis.parameters.refresh_window_chunks,
+                epoch_end_ms: genesis.parameters.epoch_ms,
+                ..Clock::default()
+            },
             voters: Arc::new(genesis.build_voter_set()),
             volume_count: founder_count,
             registration_count: founder_count,

@@ -29,11 +29,8 @@ fn limit_share(amount: u64, total: u64, budget: u64) -> u64 {
 impl Transition<'_> {
     /// Fixes the next voter set `confirmation_depth` blocks before the handover, so that it is final when it starts.
     pub(crate) fn prepare_next_epoch(&mut self) {
-        if !(self.height() + self.parameters.confirmation_depth).is_multiple_of(self.parameters.epoch_length) {
+        if !self.schedule_handover() {
             return;
-        }
-        if !self.is_version1() {
-            self.state.globals.handover_height = Some(self.height() + self.parameters.confirmation_depth);
         }
         self.activate_capacity();
         let lapsing_ids = self.select_lapsing_founders();
@@ -49,6 +46,21 @@ impl Transition<'_> {
         for operator_id in lapsing_ids {
             self.get_operator_mut(&operator_id).has_founder_weight = false;
         }
+    }
+
+    /// Returns whether this block ends the epoch.
+    fn schedule_handover(&mut self) -> bool {
+        let (now_ms, handover_height) = (self.now_ms(), self.height() + self.parameters.confirmation_depth);
+        if self.is_version1() {
+            return self.state.handover_height() == Some(handover_height);
+        }
+        let globals = &mut self.state.globals;
+        let is_due = globals.handover_height.is_none() && now_ms >= globals.clock.epoch_end_ms;
+        if is_due {
+            globals.handover_height = Some(handover_height);
+            globals.clock.epoch_end_ms = now_ms.max(globals.clock.epoch_end_ms + self.parameters.epoch_ms);
+        }
+        is_due
     }
 
     fn compute_next_voters(&self, lapsing_ids: &[OperatorId]) -> Vec<Voter> {

@@ -15,6 +15,8 @@ impl State {
         state.globals.protocol_version = 2;
         state.globals.parameters = Arc::new(old_parameters.migrate());
         state.migrate_clock();
+        // The set that version 1 fixed has no fast finality, so its epoch is as short as possible.
+        state.globals.clock.epoch_end_ms = self.ledger_time_ms();
 
         state.rebuild_derived_data();
         state.require_attestations();

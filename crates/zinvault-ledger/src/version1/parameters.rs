@@ -108,7 +108,7 @@ macro_rules! define_conversions {
 
 define_conversions! {
     unchanged:
-        confirmation_depth, min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, epoch_length,
+        confirmation_depth, min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms,
         seal_rounds, volume_bytes, volume_deal_limit, max_open_volumes,
         assignment_band_volumes, max_file_bytes, max_block_deals,
         upload_ticket_limit, refresh_window_chunks, audits_per_scan, audit_sample_count,
@@ -118,6 +118,7 @@ define_conversions! {
     renamed:
         deal_lifetime_bytes_per_block => deal_lifetime_bytes_per_unit;
     durations:
+        epoch_length => epoch_ms,
         challenge_lifetime_blocks => challenge_lifetime_ms,
         deal_lifetime_blocks => deal_lifetime_ms,
         refresh_min_blocks => refresh_min_ms,
@@ -189,6 +190,7 @@ impl Parameters {
 
     /// Bounds the parameters that the current version lacks.
     pub(crate) fn validate(&self) -> Result<(), ParameterError> {
+        check_range("confirmation_depth", self.confirmation_depth, 2, self.epoch_length.saturating_sub(1))?;
         check_range("audit_expected_hits", self.audit_expected_hits, 1, 1_024)?;
         check_range("audit_required_hits", self.audit_required_hits, 1, self.audit_expected_hits.min(128))?;
         self.list_enabled_rules().into_iter().try_for_each(|(name, value)| check_range(name, value, 0, 1 << 28))

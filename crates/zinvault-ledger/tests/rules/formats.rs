@@ -122,7 +122,7 @@ fn genesis_survives_json_and_each_defect_is_named() {
         State::from_genesis(&genesis).unwrap_err()
     };
     assert_matches!(reject(|genesis| genesis.version += 1), GenesisError::UnsupportedVersion { .. });
-    assert_matches!(reject(|genesis| genesis.parameters.epoch_length = 6), GenesisError::Parameter(_));
+    assert_matches!(reject(|genesis| genesis.parameters.epoch_ms = 0), GenesisError::Parameter(_));
     assert_matches!(reject(|genesis| genesis.founding_file.content.clear()), GenesisError::WrongFileId { .. });
     assert_matches!(
         reject(|genesis| genesis.founders.truncate(2)),

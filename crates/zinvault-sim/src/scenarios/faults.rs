@@ -20,7 +20,7 @@ fn draw_small_network(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Loa
     let max_delay_ms = options.max_delay_ms.or([50, 500, 2_000, 2_000].choose(&mut random).copied());
     let mut config = ScenarioOptions { max_delay_ms, ..options.clone() }.build_config(seed, node_count, operator_count);
     // Short epochs, small volumes and frequent audits bring rare events within a short run.
-    config.parameters.epoch_length = random.random_range(7..=24);
+    config.parameters.epoch_ms = random.random_range(7..=24) * config.parameters.time_unit_ms;
     config.parameters.volume_bytes = 1 << random.random_range(16..=22);
     config.parameters.audit_period_ms = random.random_range(30..=120) * config.parameters.time_unit_ms;
     config.parameters.refresh_min_ms = random.random_range(4..=60) * config.parameters.time_unit_ms;

@@ -99,10 +99,8 @@ fn pruning_deletes_old_blocks_and_keeps_headers_and_proofs() {
     store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(138))).unwrap();
     assert!(store.read_block(127).unwrap().is_none() && store.read_block(130).unwrap().is_some());
     fixture.assert_history_paths(&store, 140);
-    assert_eq!(
-        store.read_finality_proof(1).unwrap().unwrap().header.height,
-        2 * fixture.genesis.parameters.epoch_length
-    );
+    let mut handovers = fixture.blocks.iter().filter(|(block, _)| block.state().is_handover());
+    assert_eq!(store.read_finality_proof(1).unwrap().unwrap().header, *handovers.nth(1).unwrap().0.header());
     assert!(store.read_block(u64::MAX).unwrap().is_none() && store.read_header(u64::MAX).unwrap().is_none());
     assert_eq!(store.read_snapshot_bytes(135, u64::MAX, 10).unwrap(), Some(Vec::new()));
 }

@@ -43,6 +43,7 @@ const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
 pub struct Generator {
     pub chain: TestChain,
     rng: StdRng,
+    last_handover_height: u64,
 }
 
 impl Generator {
@@ -57,7 +58,9 @@ impl Generator {
         parameters: Parameters,
         find_address: impl Fn(usize) -> Option<SocketAddr>,
     ) -> Self {
-        let parameters = Parameters { audit_period_ms: 1 << 38, refresh_min_ms: 1 << 38, ..parameters };
+        // The pruned blocks are 1 ms apart, and an epoch keeps its number of blocks.
+        let epoch_ms = parameters.epoch_ms / parameters.block_interval_ms();
+        let parameters = Parameters { epoch_ms, audit_period_ms: 1 << 38, refresh_min_ms: 1 << 38, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
         // An address without a port is never resolved or dialed.
@@ -66,7 +69,7 @@ impl Generator {
         }
         let mut chain = TestChain::from_genesis(genesis);
         chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, volume_count);
-        Self { chain, rng: StdRng::seed_from_u64(1) }
+        Self { chain, rng: StdRng::seed_from_u64(1), last_handover_height: 0 }
     }
 
     /// Writes what a pruned node holds of a chain of `block_count` blocks, just before its next snapshot.
@@ -94,7 +97,7 @@ impl Generator {
                 let anchor = SnapshotAnchor { signed_header, witness: self.witness_tip(), proof };
                 let snapshot = Arc::new(Snapshot { anchor, state: block.state().clone() });
                 store.apply_write(&StoreWrite::InstallSnapshot(snapshot))?;
-            } else if height.is_multiple_of(self.chain.genesis.parameters.epoch_length) {
+            } else if block.state().is_handover() {
                 store.write_old_proof(&self.certify_tip(&block))?;
             }
         }
@@ -135,6 +138,9 @@ impl Generator {
 
     fn adopt_block(&mut self, built: BuiltBlock) -> Arc<ChainBlock> {
         self.chain.holdings.add_deals(&built.applied.appended);
+        if self.chain.state.is_handover() {
+            self.last_handover_height = self.chain.state.height();
+        }
         self.chain.state = built.applied.state.clone();
         ChainBlock::new(Arc::new(built.block), built.batches, built.applied)
     }
@@ -223,7 +229,7 @@ impl Generator {
 
     /// Returns the round that finalizes the tip, at one round for each block.
     pub fn get_round(&self) -> u64 {
-        1 + (self.chain.state.height() - 1) % self.chain.genesis.parameters.epoch_length
+        self.chain.state.height() - self.last_handover_height
     }
 
     /// Builds the proof of the tip `block`, with a few more signers than a quorum.

@@ -50,7 +50,7 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
 fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
     const DEPTH: u64 = 3;
     let mut chain =
-        TestChain::new(Parameters { confirmation_depth: DEPTH, epoch_length: 5, ..Parameters::dev() }, 4, 1);
+        TestChain::new(Parameters { confirmation_depth: DEPTH, epoch_ms: 5_000, ..Parameters::dev() }, 4, 1);
     let produce_block = |_| {
         let built = chain.run_block(Vec::new());
         (ChainBlock::new(built.block.into(), built.batches, built.applied), chain.witness_tip(0).unwrap())
