@@ -73,6 +73,11 @@ impl Accounts {
         Ok(accounts)
     }
 
+    /// Lists the key of each account.
+    pub fn list_keys(&self) -> impl Iterator<Item = &Arc<AccountKey>> {
+        self.by_id.values().map(|account| &account.key)
+    }
+
     /// Finds the account that `token` selects.
     pub fn find_by_token(&self, token: &str) -> Option<&Arc<Account>> {
         self.by_token_hash.get(&blake3::hash(token.as_bytes()))

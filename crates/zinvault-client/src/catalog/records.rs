@@ -258,6 +258,11 @@ impl Change {
         self.0.push((key.into(), value.into()));
     }
 
+    /// Returns whether the change has no records.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Lists a deal that has a receipt.
     pub fn add_deal(&mut self, deal: &DealEntry) {
         self.add_record(build_deal_key(deal), deal.recorded_at_ms, deal.expires_at_ms, &ListedDeal::from(deal));

@@ -231,6 +231,18 @@ impl View {
         change
     }
 
+    /// Builds the change that sets `entry`. It is empty if the path has that content, or has changed since.
+    pub async fn describe_entry(&self, entry: &Entry) -> Change {
+        let value = self.sources.get_value(build_key(NAME_SECTION, &entry.path)).await.unwrap_or_default();
+        let is_replaced = Rank::split_value(&value).is_some_and(|(rank, _)| rank.time_ms >= entry.modified_at_ms);
+        let has_content = |current: Entry| (current.digest, &current.attributes) == (entry.digest, &entry.attributes);
+        let mut change = Change::default();
+        if !is_replaced && !Entry::decode(&entry.path, &value).is_some_and(has_content) {
+            change.set_entry(entry);
+        }
+        change
+    }
+
     /// Returns whether `deal` is listed. For a new deal it reads no file, since older runs cannot contain it.
     pub async fn has_deal(&self, deal: &DealEntry) -> bool {
         let runs = self.sources.runs.iter().filter(|run| run.max_expiry_ms >= deal.expires_at_ms).copied().collect();

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use zinvault_client::FileDigest;
 use zinvault_client::wire::WireError;
+use zinvault_client::{FileDigest, SecretScanner};
+use zinvault_ledger::ids::AccountId;
 
 use super::Services;
 use crate::admission::Reservation;
 use crate::spool::SpoolWriter;
-use crate::uploads::{ReceivedBody, run_blocking};
+use crate::uploads::{ReceivedBody, ReceivedUpload, run_blocking};
 
 /// A body up to this length stays in memory until it is spooled. A longer one goes to disk in parts of this length.
 pub(super) const BUFFER_LENGTH: u64 = 1 << 20;
@@ -16,16 +17,35 @@ pub(super) const BUFFER_LENGTH: u64 = 1 << 20;
 /// The chunks of a request body.
 pub(super) type BodyChunks<'a> = dyn Stream<Item = Result<Bytes, WireError>> + Send + Unpin + 'a;
 
+/// Reserves all that an upload occupies, and then reads its body.
+pub(super) async fn receive_upload(
+    services: &Services,
+    account_id: AccountId,
+    chunks: &mut BodyChunks<'_>,
+    declared_size: Option<u64>,
+) -> Result<ReceivedUpload, WireError> {
+    services.client.network().check_file_size(declared_size.unwrap_or(0))?;
+    let mut admission = services.uploads.admit_upload(account_id, declared_size.unwrap_or(0))?;
+    // A body that goes to disk has one part being written while the next is read.
+    let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
+    let buffer_bytes = services.buffer_quota.try_reserve(account_id, buffer_length)?;
+    let (digest, body) = receive_body(services, chunks, declared_size, &mut admission.spool_bytes).await?;
+    Ok(ReceivedUpload { digest, body, admission, buffer_bytes })
+}
+
 /// Reads `body` to its end and hashes it. `spool_bytes` grows with it, for a request without `Content-Length`.
-pub(super) async fn receive_body(
+async fn receive_body(
     services: &Services,
     body: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
     spool_bytes: &mut Reservation,
 ) -> Result<(FileDigest, ReceivedBody), WireError> {
     let mut buffer = read_part(body, declared_size.unwrap_or(0).min(BUFFER_LENGTH)).await?;
+    let mut scanner = SecretScanner::default();
     if buffer.len() as u64 <= BUFFER_LENGTH {
         check_size(services, spool_bytes, buffer.len() as u64)?;
+        scanner.scan_bytes(&buffer);
+        scanner.check_no_secret()?;
         return Ok((FileDigest::from_bytes(&buffer), ReceivedBody::Memory(buffer)));
     }
     let uploads = services.uploads.clone();
@@ -34,6 +54,8 @@ pub(super) async fn receive_body(
     while !buffer.is_empty() {
         size += buffer.len() as u64;
         check_size(services, spool_bytes, size)?;
+        scanner.scan_bytes(&buffer);
+        scanner.check_no_secret()?;
         (writer, buffer) = tokio::try_join!(write_part(writer, buffer), read_part(body, BUFFER_LENGTH))?;
     }
     Ok((writer.compute_digest(), ReceivedBody::File(writer)))

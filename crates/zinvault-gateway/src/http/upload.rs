@@ -8,26 +8,30 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use zinvault_client::time::get_current_time_ms;
-use zinvault_client::wire::WireError;
+use zinvault_client::catalog::ArchivePath;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
+use zinvault_client::wire::{ErrorCode, WireError};
 
 use super::Services;
-use super::body::{BUFFER_LENGTH, receive_body};
+use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::receipt::{build_pending_response, build_receipt_response};
-use crate::uploads::Upload;
+use crate::uploads::Submission;
+
+const MAX_NAMING_WAIT_MS: u64 = 1000;
+const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 
 #[derive(Deserialize)]
 #[serde(default)]
 struct Parameters {
     wait: bool,
     wait_ms: u64,
+    name: Option<String>,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { wait: true, wait_ms: 50_000 }
+        Self { wait: true, wait_ms: 50_000, name: None }
     }
 }
 
@@ -38,19 +42,24 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (parameters, upload) = match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
-        Ok(accepted) => accepted,
-        Err(error) => {
-            discard_body(&headers, body);
-            return Err(error);
-        }
-    };
+    let (parameters, Submission { upload, naming_task }) =
+        match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                discard_body(&headers, body);
+                return Err(error);
+            }
+        };
     // These share the connection's read buffer, which a waiting request should not keep alive.
     drop((uri, headers, body));
-    let file_id = upload.file_id;
+    let (file_id, deadline) = (upload.file_id, compute_deadline(parameters.wait_ms));
     if parameters.wait
-        && let Ok(result) = tokio::time::timeout_at(compute_deadline(parameters.wait_ms), upload.result.wait()).await
+        && let Ok(result) = tokio::time::timeout_at(deadline, upload.result.wait()).await
     {
+        if let Some(naming_task) = naming_task {
+            // A listing that follows the response should have the name.
+            let _ = tokio::time::timeout_at(deadline.min(compute_deadline(MAX_NAMING_WAIT_MS)), naming_task).await;
+        }
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
         return Ok((StatusCode::CREATED, location, build_receipt_response(&result.clone()?)).into_response());
     }
@@ -67,22 +76,21 @@ async fn accept_upload(
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Parameters, Arc<Upload>), WireError> {
+) -> Result<(Parameters, Submission), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
-    let parameters = parse_query(uri)?;
-    let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
-    services.client.network().check_file_size(declared_size.unwrap_or(0))?;
-    let mut admission = services.uploads.admit_upload(account_id, declared_size.unwrap_or(0))?;
-    // A body that goes to disk has one part being written while the next is read.
-    let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
-    let _buffer_reservation = services.buffer_quota.try_reserve(account_id, buffer_length)?;
-
-    let mut chunks = body.map_err(convert_body_error);
-    let (digest, received) = receive_body(services, &mut chunks, declared_size, &mut admission.spool_bytes).await?;
-    let earlier_upload = services.uploads.find_upload(&digest.file_id, &account_id);
-    if let Some(upload) = earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
-        return Ok((parameters, upload));
+    let mut parameters: Parameters = parse_query(uri)?;
+    if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
+        return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
     }
-    account.check_balance(&services.client, &digest).await?;
-    Ok((parameters, services.uploads.commit_upload(account.key.clone(), digest, received, admission).await?))
+    let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
+    let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
+    let listing = services.uploads.build_listing(&account_id, parameters.name.take(), get_content_type(headers));
+    Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?))
+}
+
+/// Ignores the types that HTTP clients send when their user states none.
+fn get_content_type(headers: &HeaderMap) -> Option<String> {
+    let content_type = headers.get(header::CONTENT_TYPE)?.to_str().ok()?;
+    let is_default = ["", "application/octet-stream", "application/x-www-form-urlencoded"].contains(&content_type);
+    (!is_default && content_type.len() <= MAX_CONTENT_TYPE_LENGTH).then(|| content_type.to_owned())
 }

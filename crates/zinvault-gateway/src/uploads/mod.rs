@@ -1,8 +1,9 @@
 //! Takes each upload from admission through the spool to its receipt or failure, whether or not its client waits.
 
+mod listing;
 mod registry;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,17 +11,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, FileDigest, UploadRequest};
+use zinvault_ledger::codec;
 use zinvault_ledger::ids::{AccountId, FileId};
 
+pub(crate) use listing::Listing;
+use listing::{Lister, PendingListing};
 use registry::Registry;
 pub(crate) use registry::Upload;
 
-use crate::accounts::Accounts;
+use crate::accounts::{Account, Accounts};
 use crate::admission::{Quota, Reservation};
 use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter, UploadAttributes, UploadHeader};
 
@@ -40,6 +44,21 @@ pub(crate) enum ReceivedBody {
     File(Box<SpoolWriter>),
 }
 
+/// An admitted upload whose body has arrived.
+pub(crate) struct ReceivedUpload {
+    pub digest: FileDigest,
+    pub body: ReceivedBody,
+    pub admission: Admission,
+    pub buffer_bytes: Reservation,
+}
+
+/// An upload that is durable in the spool, or already saved.
+pub(crate) struct Submission {
+    pub upload: Arc<Upload>,
+    /// Ends when the catalog has the upload's name, or when the upload has failed.
+    pub naming_task: Option<JoinHandle<()>>,
+}
+
 /// The upload pipeline of a gateway.
 pub(crate) struct Uploads {
     pub spool: Spool,
@@ -47,6 +66,7 @@ pub(crate) struct Uploads {
     pub unsent_quota: Arc<Quota>,
     pub spool_quota: Arc<Quota>,
     client: Arc<Client>,
+    listers: HashMap<AccountId, Arc<Lister>>,
     failures: FailureStore,
     /// The uploads that have a marker in `failures`.
     failure_keys: Mutex<HashSet<(FileId, AccountId)>>,
@@ -77,7 +97,12 @@ impl Uploads {
     ) -> io::Result<Arc<Self>> {
         let (spool, records) = Spool::open(&data_directory.join("spool"))?;
         let (failure_store, failures) = FailureStore::open(&data_directory.join("failures"))?;
+        let time_unit = client.network().time_unit();
+        let open_lister =
+            |key: &Arc<AccountKey>| client.open_catalog(key).map(|it| (key.id, Lister::new(it, time_unit)));
+        let listers = accounts.list_keys().map(open_lister).collect::<Result<_, _>>().map_err(io::Error::other)?;
         let uploads = Arc::new(Self {
+            listers,
             spool,
             pending_quota: Quota::new("pending upload slots", limits.max_pending_uploads as u64),
             unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
@@ -105,6 +130,10 @@ impl Uploads {
                 tracing::warn!(%file_id, %account_id, "an upload stays in the spool until its account is configured");
             }
         }
+        for lister in uploads.listers.values() {
+            let catalog = lister.catalog.clone();
+            uploads.spawn_task(async move { catalog.run_publisher().await });
+        }
         Ok(uploads)
     }
 
@@ -131,6 +160,26 @@ impl Uploads {
         let _ = self.stop_signal.set(());
     }
 
+    fn spawn_task(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let (uploads, task) = (self.clone(), Box::pin(task));
+        tokio::spawn(async move {
+            tokio::select! {
+                () = task => {}
+                _ = uploads.stop_signal.wait() => {}
+            }
+        })
+    }
+
+    /// Describes an upload of `account_id` that becomes the newest version of `path`, if it has one.
+    pub fn build_listing(&self, account_id: &AccountId, path: Option<String>, content_type: Option<String>) -> Listing {
+        match path {
+            Some(path) => {
+                Listing::Named { path, content_type, accepted_at_ms: self.listers[account_id].allocate_time() }
+            }
+            None => Listing::Unnamed { content_type },
+        }
+    }
+
     /// Lists the uploads of `file_id`, oldest first.
     pub fn list_uploads(&self, file_id: &FileId) -> Vec<Arc<Upload>> {
         self.registry.lock().list_uploads(file_id).to_vec()
@@ -150,24 +199,31 @@ impl Uploads {
         })
     }
 
-    /// Makes `body` durable and starts its upload.
-    pub async fn commit_upload(
+    /// Makes `body` durable and starts its upload, unless the account's earlier upload of it leaves nothing to do.
+    pub async fn submit_upload(
         self: &Arc<Self>,
-        account: Arc<AccountKey>,
-        digest: FileDigest,
-        body: ReceivedBody,
-        admission: Admission,
-    ) -> Result<Arc<Upload>, WireError> {
-        let uploads = self.clone();
+        account: &Account,
+        ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
+        listing: Listing,
+    ) -> Result<Submission, WireError> {
+        let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
+        match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
+            Some(_) if matches!(listing, Listing::Named { .. }) => {}
+            Some(upload) => return Ok(Submission { upload, naming_task: None }),
+            None => account.check_balance(&self.client, &digest).await?,
+        }
+        let (uploads, account) = (self.clone(), account.key.clone());
         // A separate task, so that a disconnect cannot leave a spool record without an upload.
         let task = tokio::spawn(async move {
             let account_id = account.id;
             uploads.clear_failure(digest.file_id, account_id).await?;
-            let header = UploadHeader { account_id, digest, attributes: UploadAttributes::default() };
+            let attributes = UploadAttributes { metadata: codec::encode(&listing), ..UploadAttributes::default() };
+            let header = UploadHeader { account_id, digest, attributes };
             let record = match body {
                 ReceivedBody::Memory(bytes) => uploads.spool.append(header, bytes).await.map_err(to_disk_error),
                 ReceivedBody::File(writer) => run_blocking(move || writer.commit(header)).await,
             };
+            drop(buffer_bytes);
             Ok(uploads.start_upload(account, record?, admission, false))
         });
         task.await.map_err(|error| to_disk_error(error.into()))?
@@ -180,44 +236,47 @@ impl Uploads {
         record: SpoolRecord,
         admission: Admission,
         is_resumed: bool,
-    ) -> Arc<Upload> {
+    ) -> Submission {
         let (file_id, mut registry) = (record.digest.file_id, self.registry.lock());
+        let listing = Listing::decode(&record.attributes.metadata);
+        let is_named = matches!(listing, Listing::Named { .. });
+        let listing = self.listers[&account.id].register_listing(listing);
         // If the running upload failed while this one was being spooled, its marker applies to both.
         let has_marker = self.failure_keys.lock().contains(&(file_id, account.id));
-        if let Some(upload) = registry.find_upload(&file_id, &account.id)
-            && (has_marker || upload.is_live(get_current_time_ms()))
-        {
-            self.spool.release_record(record);
-            return upload;
-        }
-        let upload = Upload::new(file_id, account.id, record.digest.size, Some(admission.unsent_slot));
-        registry.insert_upload(upload.clone());
-        let request = UploadRequest {
-            is_resumed,
-            observer: Some(upload.clone()),
-            ..UploadRequest::new(account, record.digest, record.to_content())
+        let earlier_upload = registry.find_upload(&file_id, &account.id);
+        let (upload, request) = match earlier_upload.filter(|it| has_marker || it.is_live(get_current_time_ms())) {
+            Some(upload) => (upload, None),
+            None => {
+                let upload = Upload::new(file_id, account.id, record.digest.size, Some(admission.unsent_slot));
+                registry.insert_upload(upload.clone());
+                let request = UploadRequest {
+                    is_resumed,
+                    observer: Some(upload.clone()),
+                    ..UploadRequest::new(account, record.digest, record.to_content())
+                };
+                (upload, Some(request))
+            }
         };
-        let reservations = [admission.pending_slot, admission.spool_bytes];
-        tokio::spawn(self.clone().run_upload(Box::new(UploadTask {
-            upload: upload.clone(),
-            request,
-            record,
-            reservations,
-        })));
-        upload
+        let Admission { pending_slot, spool_bytes, .. } = admission;
+        let task = UploadTask { upload: upload.clone(), request, listing, record, pending_slot, spool_bytes };
+        let task = self.spawn_task(self.clone().run_upload(Box::new(task)));
+        Submission { upload, naming_task: is_named.then_some(task) }
     }
 
     async fn run_upload(self: Arc<Self>, task: Box<UploadTask>) {
-        let result = tokio::select! {
-            result = self.client.upload_file(&task.request) => result.map_err(WireError::from),
-            _ = self.stop_signal.wait() => return,
-        };
-        if let Err(error) = &result {
-            Box::pin(self.record_failure(&task.upload, error)).await;
+        if let Some(request) = &task.request {
+            let result = self.client.upload_unlisted_file(request).await.map_err(WireError::from);
+            if let Err(error) = &result {
+                Box::pin(self.record_failure(&task.upload, error)).await;
+            }
+            drop(task.pending_slot);
+            self.registry.lock().finish_upload(task.upload.clone(), result);
+        }
+        if let Ok(receipt) = task.upload.result.wait().await {
+            Box::pin(task.listing.list_deal(receipt.entry())).await;
         }
         self.spool.release_record(task.record);
-        drop(task.reservations);
-        self.registry.lock().finish_upload(task.upload, result);
+        drop(task.spool_bytes);
     }
 
     /// Returns once the failure is durable. Until then the upload counts as pending.
@@ -247,7 +306,10 @@ impl Uploads {
 
 struct UploadTask {
     upload: Arc<Upload>,
-    request: UploadRequest,
+    /// `None` if another task sends the same bytes.
+    request: Option<UploadRequest>,
+    listing: PendingListing,
     record: SpoolRecord,
-    reservations: [Reservation; 2],
+    pending_slot: Reservation,
+    spool_bytes: Reservation,
 }

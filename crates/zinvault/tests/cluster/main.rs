@@ -1,6 +1,7 @@
 //! Tests that drive the built program on real processes. Those marked `ignore` are the long runs.
 
 mod bad_input;
+mod catalog;
 mod chain;
 mod cheating;
 mod disk_faults;

@@ -1,0 +1,134 @@
+//! One catalog for all interfaces, and uploads that must not happen.
+
+use std::io::Write;
+use std::time::Duration;
+
+use serde_json::Value;
+use zinvault_client::config::ClientConfig;
+use zinvault_client::{AccountKey, Client, UploadRequest};
+
+use crate::harness::{Devnet, compute_file_id, parse_success, wait_until};
+use crate::records_office::{build_client_command, read_tree, run_as_first_client, write_file};
+
+#[track_caller]
+fn assert_command_fails(devnet: &Devnet, arguments: &str, expected_text: &str) {
+    let output = build_client_command(devnet, &devnet.cluster.clients[0].config, arguments).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains(expected_text), "`{arguments}`: {stderr}");
+}
+
+fn list_field(rows: &[Value], field: &str) -> Vec<String> {
+    rows.iter().map(|row| row[field].as_str().unwrap().to_owned()).collect()
+}
+
+fn get_page(devnet: &Devnet, query: &str) -> (Vec<String>, Value) {
+    let request = devnet.build_get(&format!("/v1/account/files?{query}")).bearer_auth(&devnet.cluster.clients[0].token);
+    let page: Value = request.send().unwrap().error_for_status().unwrap().json().unwrap();
+    (list_field(page["files"].as_array().unwrap(), "path"), page["next_cursor"].clone())
+}
+
+/// Uploads as a program of release 0.1.0 does, which ends as soon as it has the receipt.
+#[tokio::main]
+async fn upload_through_library(devnet: &Devnet, content: Vec<u8>) -> Result<(), String> {
+    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+    let request = UploadRequest::from_bytes(AccountKey::from_config(&config).unwrap(), content);
+    Client::from_config(&config).unwrap().upload_file(&request).await.map(drop).map_err(|error| error.to_string())
+}
+
+fn check_wrong_uploads_cost_nothing(devnet: &Devnet) {
+    let key = std::fs::read(devnet.cluster.clients[1].config.with_extension("key")).unwrap();
+    let archive = [&vec![0; (1 << 20) - 30][..], &key, &[0; 9000]].concat();
+    for content in [key, archive] {
+        write_file(&devnet.get_path("backup/file"), &content);
+        assert_command_fails(devnet, "put backup", "secret key");
+        assert_eq!(devnet.build_upload(&devnet.cluster.clients[0].token, &content).send().unwrap().status(), 400);
+        assert!(upload_through_library(devnet, content).unwrap_err().contains("secret key"));
+    }
+    std::fs::create_dir_all(devnet.get_path("unmounted/empty")).unwrap();
+    assert_command_fails(devnet, "put unmounted", "no files");
+    write_file(&devnet.get_path("blocked/proofs"), b"not a directory");
+    assert_command_fails(devnet, "put blocked/proofs --receipt-dir blocked", "cannot write to");
+
+    let mut growing_file = std::fs::File::create(devnet.get_path("scan.tif")).unwrap();
+    std::thread::scope(|scope| {
+        let put_thread = scope.spawn(|| assert_command_fails(devnet, "put scan.tif", "still being written"));
+        while !put_thread.is_finished() {
+            growing_file.write_all(b"a line of pixels").unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+    assert_eq!(list_field(&run_as_first_client(devnet, "statement"), "type"), ["other"]);
+}
+
+#[test]
+fn all_interfaces_share_one_catalog_and_refuse_the_wrong_bytes() {
+    let mut devnet = Devnet::start("--operators 4");
+    check_wrong_uploads_cost_nothing(&devnet);
+    for (name, content) in [("web/a b.pdf", "first"), ("web/a b.pdf", "second"), ("web/copy", "second")] {
+        let request = devnet.build_upload(&devnet.cluster.clients[0].token, content.as_bytes());
+        assert_eq!(request.query(&[("name", name)]).send().unwrap().status(), 202);
+    }
+    devnet.crash_and_restart_gateway();
+    for (path, content) in [("a/scans/1", "a"), ("a/scans/shape", "file"), ("b/scans/1", "b")] {
+        write_file(&devnet.get_path(path), content.as_bytes());
+    }
+    std::thread::scope(|scope| {
+        scope.spawn(|| upload_through_library(&devnet, "library".into()).unwrap());
+        run_as_first_client(&devnet, "put a/scans");
+    });
+    std::fs::remove_file(devnet.get_path("a/scans/shape")).unwrap();
+    write_file(&devnet.get_path("a/scans/shape/page"), b"directory");
+    run_as_first_client(&devnet, "put b/scans a/scans");
+
+    let unnamed_path = format!("unnamed/{}", compute_file_id(b"library"));
+    let paths = ["scans/1", "scans/shape/page", "scans~2/1", &unnamed_path, "web/a b.pdf", "web/copy"];
+    wait_until("both see all paths", devnet.get_intervals(90), || {
+        get_page(&devnet, "").0 == paths && list_field(&run_as_first_client(&devnet, "ls"), "path") == paths
+    });
+    run_as_first_client(&devnet, "restore --output restored");
+    let file_ids = ["a", "directory", "b", "library", "second", "second"].map(|it| compute_file_id(it.as_bytes()));
+    assert_eq!(read_tree(&devnet.get_path("restored")), paths.map(Into::into).into_iter().zip(file_ids).collect());
+    assert_eq!(run_as_first_client(&devnet, "expiries --within 20years --receipt-dir none").len(), 7);
+    assert_eq!(run_as_first_client(&devnet, "ls --versions web").len(), 3);
+
+    let (first_page, cursor) = get_page(&devnet, "prefix=scans&limit=2");
+    let (second_page, last_cursor) = get_page(&devnet, &format!("prefix=scans&cursor={}", cursor.as_str().unwrap()));
+    assert!([first_page, second_page].concat() == paths[..3] && last_cursor.is_null());
+    assert_eq!(get_page(&devnet, "search=PDF+web").0, ["web/a b.pdf"]);
+    assert_eq!(get_page(&devnet, &format!("search={}", compute_file_id(b"second"))).0, paths[4..]);
+
+    std::os::unix::fs::symlink("b/scans/1", devnet.get_path("link")).unwrap();
+    run_as_first_client(&devnet, "get web/copy --output link");
+    assert!(devnet.get_path("link").is_symlink() && std::fs::read(devnet.get_path("b/scans/1")).unwrap() == b"second");
+    assert_command_fails(&devnet, "get web --output link", "no path");
+}
+
+#[test]
+#[ignore = "waits for a term of 90 s to end"]
+fn first_receipt_and_paths_outlive_the_first_term() {
+    let devnet = Devnet::start("--operators 4 --set retention_ms=90000 --set volume_age_ms=5000");
+    ["kept", "dropped"].iter().for_each(|name| write_file(&devnet.get_path(&format!("deeds/{name}")), name.as_bytes()));
+    run_as_first_client(&devnet, "put deeds");
+    let file_id = compute_file_id(b"kept");
+    let first_receipt = devnet.wait_for_receipt(&file_id);
+    run_as_first_client(&devnet, "renew --stop deeds/dropped");
+    let head_path =
+        format!("/v1/files/{}", run_as_first_client(&devnet, "balance")[0]["manifest_id"].as_str().unwrap());
+    let is_due = || !run_as_first_client(&devnet, "expiries --within 15s").is_empty();
+    wait_until("the term nearly ends", Duration::from_secs(90), is_due);
+    assert_eq!(run_as_first_client(&devnet, "renew --within 1year").len(), 1);
+    let mut command = build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deeds/kept");
+    parse_success(command.output().unwrap());
+    let has_expired = || devnet.build_get(&head_path).send().unwrap().status() == 404;
+    wait_until("the old catalog files expire", Duration::from_secs(90), has_expired);
+
+    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+    std::fs::remove_dir_all(config.data_dir.unwrap().join("catalog")).unwrap();
+    let restored = run_as_first_client(&devnet, "restore --output restored --receipt-dir new-receipts");
+    assert_eq!(list_field(&restored, "path"), ["restored/deeds/kept"]);
+    assert_eq!(restored[0]["expires_at"], first_receipt["expires_at"]);
+    assert_eq!(devnet.wait_for_receipt(&file_id)["recorded_at"], first_receipt["recorded_at"]);
+    let history = &run_as_first_client(&devnet, &format!("history {file_id}"))[0];
+    assert!(history["deal"]["recorded_at"] == first_receipt["recorded_at"] && history["deals"][2].is_object());
+    assert_ne!(history["volume_id"], first_receipt["volume_id"]);
+}
