@@ -15,6 +15,8 @@ const SEED_DIGIT_COUNT: usize = 64;
 /// The field name and its value lie within this many bytes.
 const WINDOW_LENGTH: usize = 512;
 const MAX_CONFIG_LENGTH: usize = 64 << 10;
+/// Uploads that start together share their look-ups only if none waits for another thread first.
+const MAX_INLINE_SCAN_LENGTH: usize = 1 << 20;
 
 /// Receives content in pieces. It finds a key file at any offset, as in a tar archive, but not in compressed data.
 #[derive(Default)]
@@ -81,6 +83,7 @@ impl Write for SecretScanner {
 
 /// Applies [`SecretScanner::check_no_secret`] to the first `size` bytes of `content`.
 pub(crate) async fn check_content(content: &Content, size: u64) -> Result<(), ClientError> {
+    let is_quick = matches!(content, Content::Memory(bytes) if bytes.len() <= MAX_INLINE_SCAN_LENGTH);
     let content = content.clone();
     let scan_content = move || {
         let mut scanner = SecretScanner::default();
@@ -97,8 +100,8 @@ pub(crate) async fn check_content(content: &Content, size: u64) -> Result<(), Cl
         }
         io::Result::Ok(scanner.check_no_secret())
     };
-    let result = run_blocking(scan_content).await.map_err(|error| ClientError::Content(error.to_string()))?;
-    result.map_err(ClientError::Refused)
+    let result = if is_quick { scan_content() } else { run_blocking(scan_content).await };
+    result.map_err(|error| ClientError::Content(error.to_string()))?.map_err(ClientError::Refused)
 }
 
 #[cfg(test)]

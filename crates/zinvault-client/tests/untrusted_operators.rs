@@ -30,7 +30,7 @@ fn make_request(bytes: &[u8]) -> UploadRequest {
 }
 
 async fn run_upload(client: &Client, request: UploadRequest) -> Result<Receipt, ClientError> {
-    tokio::time::timeout(UPLOAD_TIMEOUT, client.upload_file(&request)).await.expect("the upload timed out")
+    tokio::time::timeout(UPLOAD_TIMEOUT, client.upload_unlisted_file(&request)).await.expect("the upload timed out")
 }
 
 async fn store_bytes(client: &Client, bytes: &[u8]) -> FileId {

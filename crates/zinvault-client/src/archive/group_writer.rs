@@ -52,7 +52,7 @@ impl GroupWriter {
     /// After `None`, the next request starts another thread.
     fn take_group(&self) -> Option<Vec<Request>> {
         let mut queue = self.0.lock();
-        let length = queue.requests.len().min(MAX_GROUP_LENGTH);
+        let length = queue.requests.len().min(zinvault_config::fit_to_file_limit(MAX_GROUP_LENGTH, 8));
         queue.has_writer_thread = length > 0;
         queue.has_writer_thread.then(|| queue.requests.drain(..length).collect())
     }

@@ -83,7 +83,10 @@ impl Archive {
     /// Creates the handle. `receipt_directory` is created when the first receipt is saved.
     pub fn new(client: Arc<Client>, account: Arc<AccountKey>, receipt_directory: &Path) -> Self {
         let receipts = Arc::new(ReceiptStore::new(receipt_directory, account.id, client.network().create_verifier()));
-        Self { client, account, receipts, download_permits: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENTS)) }
+        // Each segment in transfer needs a connection.
+        let min_segment_count = FileReader::count_buffered_segments(u64::MAX) as usize;
+        let segment_count = zinvault_config::fit_to_file_limit(MAX_BUFFERED_SEGMENTS, 8).max(min_segment_count);
+        Self { client, account, receipts, download_permits: Arc::new(Semaphore::new(segment_count)) }
     }
 
     /// Returns the account's catalog.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use futures::StreamExt;
 use serde::Serialize;
 use zinvault_ledger::ids::FileId;
+use zinvault_ledger::state::{Transfer, TransferKind};
 
 use super::{Archive, ArchiveError, MAX_CONCURRENT_LOOKUPS};
 use crate::ClientError;
@@ -75,6 +76,18 @@ impl Archive {
         }
         for (time_ms, price) in view.list_charges().await {
             lines.push(StatementLine::new(LineKind::Catalog, Some(time_ms), -i128::from(price)));
+        }
+        for Transfer { kind, amount, reference, timestamp_ms, .. } in
+            self.client.list_transfers(self.account.id).await?
+        {
+            let (kind, amount) = match kind {
+                TransferKind::Deposit { .. } => (LineKind::Deposit, amount.into()),
+                TransferKind::Withdrawal => (LineKind::Withdrawal, -i128::from(amount)),
+            };
+            lines.push(StatementLine {
+                reference: Some(reference),
+                ..StatementLine::new(kind, Some(timestamp_ms), amount)
+            });
         }
         let balance = self.client.get_account(self.account.id).await?.balance;
         let other_amount = i128::from(balance) - lines.iter().map(|line| line.amount).sum::<i128>();

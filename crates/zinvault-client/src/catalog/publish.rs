@@ -67,10 +67,13 @@ impl Catalog {
     ///
     /// It waits out an outage of the network, so apply a timeout if you need one. Dropping the future loses nothing.
     pub async fn publish_changes(&self) -> Result<(), ClientError> {
-        if self.outbox.count_records() == 0 {
-            return Ok(());
+        while self.outbox.count_records() > 0 {
+            match self.publish_batch(None).await {
+                Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
+                result => return result.map(drop),
+            }
         }
-        self.publish_batch(None).await.map(drop)
+        Ok(())
     }
 
     /// Publishes changes as they are applied, in batches of about one time unit. It never returns.

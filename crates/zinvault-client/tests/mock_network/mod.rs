@@ -102,7 +102,7 @@ fn make_genesis(listeners: &[TcpListener]) -> Genesis {
         Founder { owner_key: keyring.public_key(), keys: (&keyring).into(), profile }
     };
     Genesis {
-        version: 1,
+        version: zinvault_ledger::version::PROTOCOL_VERSION,
         timestamp_ms: 0,
         parameters: Parameters { min_delay_ms: 40, lottery_mean_ms: 10, max_file_bytes: 8 << 20, ..Parameters::dev() },
         founding_file: FoundingFile::new("mock network"),

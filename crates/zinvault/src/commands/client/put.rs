@@ -12,7 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use zinvault_client::archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
 
-use super::report::{Reporter, format_path, merge_fields};
+use super::report::{Reporter, format_path, merge_fields, print_message};
 use super::session::{ArchiveArguments, PaymentArguments};
 use crate::output::Output;
 
@@ -83,7 +83,7 @@ async fn store_paths(archive: &Archive, paths: &[PathBuf], options: &PutOptions,
         task_bar.suspend(|| {
             task_reporter.report_file(report);
             if let Some(receipt_path) = receipt_path {
-                eprintln!("receipt: {receipt_path}");
+                print_message(format_args!("receipt: {receipt_path}"));
             }
         });
     };

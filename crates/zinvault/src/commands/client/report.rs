@@ -1,6 +1,7 @@
 //! Prints one line for each file of a command, and counts the failures.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,6 +24,11 @@ pub fn describe_path(path: &Path) -> Value {
 /// Formats `path` on one line, quoted and escaped if it has control characters or is not UTF-8.
 pub fn format_path(path: &Path) -> String {
     path.to_str().filter(|text| !text.contains(char::is_control)).map_or_else(|| format!("{path:?}"), str::to_owned)
+}
+
+/// Prints one line on stderr. A full disk there must not stop work that is already paid for.
+pub fn print_message(message: impl Display) {
+    let _ = writeln!(std::io::stderr(), "{message}");
 }
 
 /// Returns the fields of both JSON objects.
@@ -70,7 +76,7 @@ impl Reporter {
     /// Reports a failure of the file that `subject` and `name` identify.
     pub fn report_failure(&self, subject: Value, name: impl Display, error: impl Display) {
         self.failed_count.fetch_add(1, Ordering::Relaxed);
-        eprintln!("error: {name}: {error}");
+        print_message(format_args!("error: {name}: {error}"));
         if self.output.is_json() {
             let _ = self.output.print_result(&merge_fields(subject, json!({"error": error.to_string()})), "");
         }
