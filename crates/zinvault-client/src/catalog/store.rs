@@ -47,7 +47,7 @@ impl NetworkStore {
 #[async_trait]
 impl CatalogStore for NetworkStore {
     async fn read_account(&self, account: &AccountKey) -> Result<Account, ClientError> {
-        let entry = self.get_client()?.get_account_entry(account.id).await?;
+        let entry = self.get_client()?.check_account_id(account).await?;
         let mut newest_account = self.newest_account.lock();
         *newest_account = newest_account.take().into_iter().chain(entry).max_by_key(|entry| entry.nonce);
         Ok(newest_account.unwrap_or_else(|| Account::new(account.keyring.public_key())))

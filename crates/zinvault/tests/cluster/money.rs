@@ -37,7 +37,7 @@ fn repeated_and_mistaken_commands_move_no_credits() {
     assert_refused(build_command(&[&"withdraw", &"1", &"--reference=x", &"--config", config]), "not the current key");
     let (rotated_config, account_id) = (devnet.get_path("rotated.toml"), get_text(&first_key["account_id"]));
     std::fs::write(&rotated_config, format!("genesis = {:?}\nkey_file = 'new.key'", devnet.cluster.genesis)).unwrap();
-    for line in ["balance", "withdraw 1 --reference x"] {
+    for line in ["balance", "ls", "expiries", "renew --within 1d", "withdraw 1 --reference x"] {
         let mut command = build_command(&[]);
         command.args(line.split(' ')).arg("--config").arg(&rotated_config).current_dir(devnet.get_path(""));
         assert_refused(command, &account_id);

@@ -28,9 +28,8 @@ pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<
         let key = AccountKey::from_config(config)?;
         let (mut previous_entry, mut is_observable) = (None, true);
         loop {
-            let entry =
-                client.check_account_id(&key).await?.ok_or(BatchError::UnknownAccount { account_id: key.id })?;
-            let effect = find_effect(client, key.id, &entry, &action).await?;
+            let entry = fetch_account(client, &key).await?;
+            let effect = find_effect(client, key.id, &action).await?;
             // Version 2 may begin meanwhile, and its state does not show a withdrawal of version 1.
             is_observable &= effect.is_some();
             let is_applied = match effect.filter(|_| is_observable) {
@@ -51,13 +50,23 @@ pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<
     }))
 }
 
+/// Reads the account of `key`, which must exist.
+pub async fn fetch_account(client: &Client, key: &AccountKey) -> Result<Account> {
+    Ok(client.check_account_id(key).await?.ok_or(BatchError::UnknownAccount { account_id: key.id })?)
+}
+
+pub fn check_current_key(key: &AccountKey, entry: &Account) -> Result<()> {
+    ensure!(
+        entry.key == key.keyring.public_key(),
+        "key_file is not the current key of account {}, which is {}",
+        key.id,
+        entry.key
+    );
+    Ok(())
+}
+
 /// Returns whether the final state shows the effect of `action`, or `None` if it cannot show it.
-async fn find_effect(
-    client: &Client,
-    account_id: AccountId,
-    entry: &Account,
-    action: &AccountAction,
-) -> Result<Option<bool>> {
+async fn find_effect(client: &Client, account_id: AccountId, action: &AccountAction) -> Result<Option<bool>> {
     let operator = fetch_own_operator(client, account_id, action).await?;
     Ok(Some(match action {
         AccountAction::Withdraw { amount, reference } => {
@@ -70,7 +79,6 @@ async fn find_effect(
             ensure!(earlier.amount == *amount, BatchError::ReferenceUsed { height: earlier.height });
             true
         }
-        AccountAction::RotateKey { new_key } => entry.key == *new_key,
         AccountAction::RegisterOperator { profile, .. } | AccountAction::UpdateOperator { profile, .. } => {
             operator.is_some_and(|operator| operator.membership == Membership::Active && operator.profile == *profile)
         }
@@ -93,12 +101,7 @@ fn has_used_nonce(previous: &Account, current: &Account) -> Result<bool> {
 
 /// Fails at once where the ledger would refuse `action`. A refusal by nodes counts only after many blocks.
 async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action: &AccountAction) -> Result<()> {
-    ensure!(
-        entry.key == key.keyring.public_key(),
-        "key_file is not the current key of account {}, which is {}",
-        key.id,
-        entry.key
-    );
+    check_current_key(key, entry)?;
     if let AccountAction::RegisterOperator { keys, .. } | AccountAction::RotateOperatorKeys { keys, .. } = action {
         ensure!(
             verify_signatures(&[keys.to_check(&client.network().id(), &key.id)]),

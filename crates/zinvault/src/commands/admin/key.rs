@@ -1,17 +1,18 @@
 //! `zinvault key`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use serde_json::json;
-use zinvault_client::AccountKey;
 use zinvault_client::key_file::{generate_key_file, read_key_file};
-use zinvault_ledger::crypto::PublicKey;
+use zinvault_client::{AccountKey, AccountStatus, Client};
+use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{AccountId, OperatorId};
-use zinvault_ledger::records::AccountAction;
 use zinvault_node::keys::generate_node_key;
 
-use super::{ConfigArguments, submit_action};
+use super::ConfigArguments;
+use super::action::{check_current_key, fetch_account};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -41,9 +42,10 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Generate { path, node: false } => generate_key_file(&path)?,
         Command::Show { path } => read_key_file(&path)?,
         Command::Rotate { path, config } => {
-            let new_key = read_key_file(&path)?.public_key();
-            check_key_unused(&config, new_key)?;
-            let account = submit_action(&config, AccountAction::RotateKey { new_key })?.account;
+            let keyring = read_key_file(&path)?;
+            let account = run_async(config.run_with_client(async |client, config| {
+                rotate_key(client, &AccountKey::from_config(config)?, &keyring).await
+            }))?;
             let text = format!(
                 "Rotated. Set key_file = {path:?} and account_id = \"{}\" in the configuration.",
                 account.account_id
@@ -59,13 +61,15 @@ pub fn run(command: Command, output: Output) -> Result<()> {
     )
 }
 
-/// Refuses the first key of another account, which commands without `account_id` would then act on.
-fn check_key_unused(config: &ConfigArguments, key: PublicKey) -> Result<()> {
-    run_async(config.run_with_client(async |client, config| {
-        let account_id = AccountId::from_first_key(&key);
-        if account_id != AccountKey::from_config(config)?.id && client.get_account_entry(account_id).await?.is_some() {
-            bail!("the new key is the first key of account {account_id}; generate another");
-        }
-        Ok(())
-    }))
+async fn rotate_key(client: &Client, account: &Arc<AccountKey>, new_keyring: &Keyring) -> Result<AccountStatus> {
+    let (entry, new_key) = (fetch_account(client, account).await?, new_keyring.public_key());
+    if entry.key != new_key {
+        check_current_key(account, &entry)?;
+        // Commands without `account_id` would act on that other account.
+        let derived_id = AccountId::from_first_key(&new_key);
+        let is_taken = derived_id != account.id && client.get_account_entry(derived_id).await?.is_some();
+        ensure!(!is_taken, "the new key is the first key of account {derived_id}; generate another");
+        client.open_catalog(account)?.rotate_key(new_keyring).await?;
+    }
+    Ok(client.get_account(account.id).await?)
 }

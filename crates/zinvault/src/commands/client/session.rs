@@ -61,10 +61,11 @@ impl ArchiveArguments {
         operation: impl AsyncFnOnce(&Archive, &ClientConfig) -> Result<T>,
     ) -> Result<T> {
         let run_operation = async |client: &Arc<Client>, config: &ClientConfig| {
-            let archive = Archive::new(client.clone(), AccountKey::from_config(config)?, &self.receipt_dir);
+            let account = AccountKey::from_config(config)?;
             // Uploads retry until their timeout, so a network that is wholly unreachable is reported here.
             client.check_reachable().await?;
-            operation(&archive, config).await
+            client.check_account_id(&account).await?;
+            operation(&Archive::new(client.clone(), account, &self.receipt_dir), config).await
         };
         self.config.run_with_client(run_operation).await
     }
