@@ -217,7 +217,7 @@ pub struct Operator {
     pub demand_refill_ms: u64,
     /// The height at which one of the operator's own demands was last closed. Those signed up to it are stale.
     pub demand_close_height: Height,
-    /// Rises with each repair that the operator stalls, and falls with each that it finishes.
+    /// Rises with each repair that the operator stalls, falls with each that it finishes, and halves at each audit.
     pub stalled_repair_count: u32,
 }
 

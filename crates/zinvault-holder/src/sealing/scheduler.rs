@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::transition::MAX_CONCURRENT_REPAIRS;
 
 use super::{SealingTask, TaskKind, plan_sealing_tasks};
 use crate::Action;
 use crate::context::Context;
 
-/// The most repairs that an operator runs at one time. More would delay the most urgent ones.
-const MAX_CONCURRENT_REPAIRS: usize = 4;
 /// The first delay before a failed task runs again, as a divisor of the time unit.
 const BACKOFF_DIVISOR: u64 = 10;
 /// That delay doubles up to this many times.
@@ -80,20 +79,24 @@ impl Scheduler {
 
     pub fn advance(&mut self, context: &mut Context) {
         let Self { waiting_tasks, running_tasks, backoffs, finished_targets } = self;
-        let mut repair_count = running_tasks.values().filter(|running| running.task.kind != TaskKind::Upload).count();
+        let repairs = running_tasks.values().filter(|running| running.task.kind != TaskKind::Upload);
+        let mut repair_count = repairs.clone().count();
+        let mut retry_count = repairs.filter(|running| backoffs.contains_key(&running.task.volume_id)).count();
         waiting_tasks.retain(|task| {
             let (volume_id, is_repair) = (task.volume_id, task.kind != TaskKind::Upload);
             let backoff = backoffs.get(&volume_id);
             // A volume whose holders are all gone fails again and again, and must not occupy every slot.
-            let repair_limit = if backoff.is_some() { MAX_CONCURRENT_REPAIRS / 2 } else { MAX_CONCURRENT_REPAIRS };
+            let has_slot = repair_count < MAX_CONCURRENT_REPAIRS
+                && (backoff.is_none() || retry_count < MAX_CONCURRENT_REPAIRS / 2);
             let needs_slot = is_repair && finished_targets.get(&volume_id) != Some(&task.target);
-            if (needs_slot && (repair_count >= repair_limit || context.free_disk_bytes == 0))
+            if (needs_slot && (!has_slot || context.free_disk_bytes == 0))
                 || running_tasks.contains_key(&volume_id)
                 || backoff.is_some_and(|backoff| !context.is_due(backoff.retry_ms))
             {
                 return true;
             }
             repair_count = repair_count.saturating_add(is_repair.into());
+            retry_count = retry_count.saturating_add((is_repair && backoff.is_some()).into());
             let is_retry = backoff.is_some_and(|backoff| backoff.failure_count % 2 == 1);
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });

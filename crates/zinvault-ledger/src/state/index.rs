@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use imbl::OrdSet;
 
 use super::State;
+use super::repair_queue::RepairRequest;
 use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
@@ -24,6 +25,11 @@ pub(crate) struct VolumeIndex {
     pub(crate) open: OrdSet<VolumeId>,
     /// The volumes with something to seal, repair or answer.
     pub(crate) busy: OrdSet<VolumeId>,
+    /// The volumes with an unresponsive holder.
+    pub(crate) unresponsive: OrdSet<VolumeId>,
+    pub(crate) repair_requests: OrdSet<RepairRequest>,
+    /// The replacements that are at work, each with its bytes.
+    pub(crate) running_repairs: OrdSet<(OperatorId, VolumeId, u64)>,
     /// The ledger time at which each volume may next change without a record.
     pub(crate) timers: OrdSet<(u64, VolumeId)>,
     /// The block timestamp at which each volume expires.
@@ -47,6 +53,14 @@ impl VolumeIndex {
         });
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
+        update_set(&mut self.unresponsive, change, |volume| {
+            volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Unresponsive).then_some(volume.id)
+        });
+        update_set(&mut self.repair_requests, change, |volume| volume.find_repair_request(parameters));
+        update_set(&mut self.running_repairs, change, |volume| {
+            let build_key = |it: &Replica| (it.operator_id, volume.id, volume.count_repair_bytes(parameters));
+            Vec::from_iter(volume.list_working_repairers().map(build_key))
+        });
         update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
     }
@@ -98,7 +112,7 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
         1 => volume.appends.first().is_some_and(|append| append.seals.is_some()),
         _ => volume.has_releasable_deals(),
     };
-    if volume.needs_repairer() || is_waiting_for_blocks {
+    if (parameters.protocol_version() == 1 && volume.needs_repairer()) || is_waiting_for_blocks {
         return Some(0);
     }
     let closing_ms = volume.opened_ms + parameters.volume_age_ms;

@@ -7,6 +7,7 @@ mod id_window;
 mod index;
 mod merkle_map;
 mod recent_ids;
+pub(crate) mod repair_queue;
 mod transfers;
 mod usage;
 

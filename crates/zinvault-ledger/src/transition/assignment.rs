@@ -1,8 +1,7 @@
-//! Fair queuing: who holds a new volume, and who replaces a failed holder.
+//! Fair queuing: how operators are drawn, and who holds a new volume.
 
 use super::Transition;
-use super::seals::compute_sealing_ms;
-use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::Outcome;
 use crate::parameters::{Parameters, multiply_divide};
@@ -17,20 +16,20 @@ const MAX_DRAW_ATTEMPTS: usize = 256;
 
 /// What assignment needs to know of an assignable operator.
 #[derive(Clone, Copy)]
-struct Candidate {
-    id: OperatorId,
+pub(crate) struct Candidate {
+    pub(crate) id: OperatorId,
     registration_index: u32,
     queue_position: u64,
     /// The queue position less the permitted lead. The operator is in the band if this is not above the median.
     band_position: u64,
-    capacity_bytes: u64,
-    free_bytes: u64,
+    pub(crate) capacity_bytes: u64,
+    pub(crate) free_bytes: u64,
     open_volume_count: u64,
     frozen_slot_count: u64,
-    backlog_bytes: u64,
-    sealing_rate: u64,
+    pub(crate) backlog_bytes: u64,
+    pub(crate) sealing_rate: u64,
     /// Whether the operator is on probation or unresponsive.
-    is_unreliable: bool,
+    pub(crate) is_unreliable: bool,
 }
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
@@ -40,7 +39,7 @@ pub(crate) fn find_reference_position(queue: Vec<(u64, u64)>) -> u64 {
 }
 
 /// Finds the lowest value that half of the capacity, and at least `min_count` of the pairs, do not exceed.
-fn find_weighted_median(mut queue: Vec<(u64, u64)>, min_count: usize) -> u64 {
+pub(crate) fn find_weighted_median(mut queue: Vec<(u64, u64)>, min_count: usize) -> u64 {
     queue.sort_unstable_by_key(|&(position, _)| position);
     let total_bytes: u128 = queue.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
     let mut cumulative_bytes = 0;
@@ -52,14 +51,18 @@ fn find_weighted_median(mut queue: Vec<(u64, u64)>, min_count: usize) -> u64 {
 }
 
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
-fn prefer_candidates(candidates: &mut Vec<&Candidate>, min_count: usize, predicate: impl Fn(&Candidate) -> bool) {
+pub(crate) fn prefer_candidates(
+    candidates: &mut Vec<&Candidate>,
+    min_count: usize,
+    predicate: impl Fn(&Candidate) -> bool,
+) {
     if candidates.iter().filter(|candidate| predicate(candidate)).take(min_count).count() == min_count {
         candidates.retain(|candidate| predicate(candidate));
     }
 }
 
 /// Keeps the `candidates` that are not far ahead of their median, and returns that median.
-fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
+pub(crate) fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
     let queue = candidates.iter().map(|candidate| (candidate.queue_position, candidate.capacity_bytes));
     let reference = find_reference_position(queue.collect());
     candidates.retain(|candidate| candidate.band_position <= reference);
@@ -67,22 +70,16 @@ fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
 }
 
 impl Transition<'_> {
-    /// Assigns replacements for `short_volume_ids`, the most endangered first, and then opens volumes.
-    pub(crate) fn assign_copies(&mut self, mut short_volume_ids: Vec<VolumeId>) {
+    /// Assigns replacements, and then opens volumes. Only version 1 reads `short_volume_ids`.
+    pub(crate) fn assign_copies(&mut self, short_volume_ids: Vec<VolumeId>) {
         let assignable = self.state.list_operators().filter(|operator| operator.is_assignable());
         let mut candidates: Vec<_> = assignable.map(|operator| self.build_candidate(operator)).collect();
         candidates.sort_unstable_by_key(|candidate| candidate.registration_index);
 
-        short_volume_ids.sort_by_cached_key(|&id| self.state.get_volume(id).map(Volume::get_repair_priority));
-        for volume_id in short_volume_ids {
-            while let Ok(mut volume) = self.load_volume(volume_id)
-                && volume.needs_repairer()
-                && let Some(operator_id) = self.choose_repairer(&candidates, &volume)
-            {
-                self.start_repair(&mut volume, operator_id);
-                self.state.put_volume(volume);
-                self.update_candidate(&mut candidates, &operator_id);
-            }
+        if self.is_version1() {
+            self.assign_version1_repairs(&mut candidates, short_volume_ids);
+        } else {
+            self.assign_replacements(&mut candidates);
         }
 
         while let Some(holder_ids) = self.choose_holders(&candidates) {
@@ -112,7 +109,7 @@ impl Transition<'_> {
         }
     }
 
-    fn update_candidate(&self, candidates: &mut [Candidate], operator_id: &OperatorId) {
+    pub(crate) fn update_candidate(&self, candidates: &mut [Candidate], operator_id: &OperatorId) {
         let updated = self.build_candidate(self.get_operator(operator_id));
         if let Ok(index) = candidates.binary_search_by_key(&updated.registration_index, |old| old.registration_index) {
             candidates[index] = updated;
@@ -175,27 +172,11 @@ impl Transition<'_> {
         lag_volumes.saturating_sub(self.parameters.assignment_band_volumes).min(self.parameters.catch_up_volumes())
     }
 
-    fn choose_repairer(&mut self, candidates: &[Candidate], volume: &Volume) -> Option<OperatorId> {
-        let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
-        let mut band: Vec<_> = (candidates.iter())
-            .filter(|candidate| candidate.free_bytes >= byte_count && volume.find_replica(&candidate.id).is_none())
-            .collect();
-        prefer_candidates(&mut band, 1, |candidate| !candidate.is_unreliable);
-        let compute_finish_ms =
-            |candidate: &&Candidate| compute_sealing_ms(candidate.backlog_bytes + byte_count, candidate.sealing_rate);
-        let earliest_ms = band.iter().map(compute_finish_ms).min()?;
-        let backlog_limit_ms = self.parameters.repair_backlog_ms;
-        let latest_ms = backlog_limit_ms.max(earliest_ms.saturating_add(earliest_ms / 32));
-        band.retain(|candidate| compute_finish_ms(candidate) <= latest_ms);
-        let reference = restrict_to_band(&mut band);
-        self.draw_candidate(&band, reference)
-    }
-
     /// Draws from `band` in proportion to capacity, with double odds at or below the `reference` position.
     ///
     /// The draw proposes registration indices until one is accepted. An operator that enters or leaves the band thus
     /// changes only the draws that propose it, and cannot shift a draw onto another.
-    fn draw_candidate(&mut self, band: &[&Candidate], reference: u64) -> Option<OperatorId> {
+    pub(crate) fn draw_candidate(&mut self, band: &[&Candidate], reference: u64) -> Option<OperatorId> {
         let get_odds =
             |candidate: &&Candidate| candidate.capacity_bytes << u32::from(candidate.queue_position <= reference);
         let max_odds = band.iter().map(get_odds).max()?;

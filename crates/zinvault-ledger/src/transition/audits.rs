@@ -19,6 +19,8 @@ const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
 const MAX_COPIES_PER_AUDIT: usize = 256;
 /// The samples of an audit of a whole replacement. One without a fifth of its chunks passes them with odds of 6e-7.
 const REPLACEMENT_SAMPLE_COUNT: u64 = 64;
+/// Such an audit has this fraction of the hits of a scheduled one.
+const REPLACEMENT_HIT_DIVISOR: u64 = 8;
 
 impl Transition<'_> {
     /// The seed has nothing that the block's producer chooses.
@@ -50,7 +52,9 @@ impl Transition<'_> {
         let ranges: Vec<_> = ranges.take(MAX_COPIES_PER_AUDIT).collect();
         let audited_chunk_count = ranges.iter().map(|(_, positions)| positions.end - positions.start).sum();
         if !self.is_version1() {
-            self.get_operator_mut(operator_id).storage_estimate.start_audit(audited_chunk_count);
+            let operator = self.get_operator_mut(operator_id);
+            operator.storage_estimate.start_audit(audited_chunk_count);
+            operator.stalled_repair_count /= 2;
         }
         for (volume_id, positions) in ranges {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
@@ -70,7 +74,13 @@ impl Transition<'_> {
         let chunk_count = replica.version.sealed_chunk_count;
         let mut random = self.create_audit_randomness(&replica.operator_id);
         let samples = (0..REPLACEMENT_SAMPLE_COUNT).map(|_| random.draw_below(chunk_count)).collect();
-        self.open_obligation(volume.id, replica, samples, Some(self.build_scan(0..chunk_count, chunk_count)), None);
+        self.open_obligation(
+            volume.id,
+            replica,
+            samples,
+            Some(self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR)),
+            None,
+        );
     }
 
     fn build_scan(&self, positions: Range<u64>, audited_chunk_count: u64) -> Scan {

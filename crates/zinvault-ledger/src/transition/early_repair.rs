@@ -5,34 +5,24 @@
 use std::collections::BTreeSet;
 
 use super::Transition;
-use super::seals::compute_sealing_ms;
 use crate::ids::{OperatorId, REPLICA_COUNT};
 use crate::operator::Operator;
 use crate::volume::{Replica, ReplicaStatus};
 use crate::voters::sum_weights;
 
-/// At most this fraction of the weight becomes unresponsive. Witnesses do not yet protect answers this early, so the
-/// producers of a few consecutive blocks could otherwise exclude all other operators from assignment.
-const MAX_SILENT_WEIGHT_DIVISOR: u64 = 5;
-/// Bounds the work of one block. At full size, these volumes occupy all sealers for over 15 block intervals.
+/// More silent weight means a partition without a quorum. The limit exceeds a dead tenth plus a third that feigns silence.
+const MAX_SILENT_WEIGHT_PERCENT: u64 = 45;
+/// Bounds the work of one block. At full size, these volumes occupy all sealers for over `repair_backlog_ms`.
 const MAX_CHANGED_VOLUMES_PER_BLOCK: usize = 4_096;
 
 impl Transition<'_> {
-    /// Returns whether the operator has recorded nothing in the `early_repair_ms` since a demand on it.
-    fn is_unresponsive(&self, operator: &Operator) -> bool {
-        let silence_ms = self.parameters.early_repair_ms();
-        if silence_ms == 0 || operator.is_suspended || self.now_ms() < operator.last_active_ms + silence_ms {
-            return false;
-        }
-        let demands = self.state.list_obligations(&operator.id).filter(|(_, open)| open.demander.is_some());
-        let mut demand_times_ms = demands.map(|(_, demand)| demand.deadline_ms - self.parameters.deadline_ms());
-        demand_times_ms.any(|demand_ms| (operator.last_active_ms..=self.now_ms() - silence_ms).contains(&demand_ms))
-    }
-
     /// Sets [`ReplicaStatus::Unresponsive`] during a mass failure, and clears it for operators that are active again.
     pub(crate) fn update_unresponsive_holders(&mut self) {
         let silent_ids = BTreeSet::from_iter(self.select_operators(|operator| self.is_unresponsive(operator)));
         let is_mass_failure = !silent_ids.is_empty() && self.is_mass_failure(&silent_ids);
+        if !is_mass_failure && !self.state.has_unresponsive_holders() {
+            return;
+        }
         let compute_status = |holder: &Replica| match holder.status {
             ReplicaStatus::Active if is_mass_failure && silent_ids.contains(&holder.operator_id) => {
                 ReplicaStatus::Unresponsive
@@ -62,23 +52,33 @@ impl Transition<'_> {
         }
     }
 
-    /// Returns whether the others need more than `repair_backlog_ms` to seal the copies of `silent_ids` and of
-    /// the suspended operators. A smaller loss has enough slack, so a single reboot in a large network moves no data.
-    fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
-        let set = self.state.voters();
-        let silent_weight = sum_weights(set.voters.iter().filter(|voter| silent_ids.contains(&voter.operator_id)));
-        if silent_weight > set.compute_total_weight() / MAX_SILENT_WEIGHT_DIVISOR {
-            return false;
+    /// Returns whether the operator has left a request unanswered for long enough that a failure is likely.
+    pub(crate) fn is_unresponsive(&self, operator: &Operator) -> bool {
+        if self.is_version1() {
+            return self.is_silent_under_demand(operator);
         }
-        let (mut failed_bytes, mut sealing_rate) = (0u64, 0u64);
+        let request = operator.find_open_heartbeat_request();
+        request.is_some_and(|it| it.time_ms + self.parameters.early_repair_ms() <= self.state.confirmed_time_ms())
+    }
+
+    /// Returns whether the copies of `silent_ids` and of the suspended operators exceed the others' repair windows. A
+    /// smaller loss has enough slack, so a single reboot in a large network moves no data.
+    fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
+        let (mut failed_bytes, mut survivors) = (0u64, Vec::new());
         for operator in self.state.list_operators() {
             if operator.is_suspended || silent_ids.contains(&operator.id) {
                 failed_bytes = failed_bytes.saturating_add(operator.usage.sealed_bytes);
             } else if operator.is_assignable() {
-                sealing_rate = sealing_rate.saturating_add(operator.profile.sealing_rate);
+                survivors.push(operator);
             }
         }
-        let backlog_limit_ms = self.parameters.repair_backlog_ms;
-        sealing_rate > 0 && compute_sealing_ms(failed_bytes, sealing_rate) > backlog_limit_ms
+        let set = self.state.voters();
+        let silent_weight = sum_weights(set.voters.iter().filter(|voter| silent_ids.contains(&voter.operator_id)));
+        if self.is_version1() {
+            return self.is_version1_mass_failure(silent_weight, failed_bytes, &survivors);
+        }
+        let windows = survivors.iter().map(|operator| self.compute_repair_window_bytes(operator));
+        silent_weight < set.compute_total_weight() / 100 * MAX_SILENT_WEIGHT_PERCENT
+            && failed_bytes > windows.fold(0, u64::saturating_add)
     }
 }

@@ -5,7 +5,7 @@
 use super::Transition;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Height, OperatorId};
-use crate::operator::{HeartbeatRequest, Operator};
+use crate::operator::HeartbeatRequest;
 use crate::outcome::Outcome;
 use crate::state::State;
 
@@ -73,15 +73,10 @@ impl Transition<'_> {
         Ok(())
     }
 
-    /// Returns whether the operator has left a request for a heartbeat unanswered for `duration_ms`.
-    ///
-    /// Its other records do not count, because a producer can record them long after the operator has died.
-    pub(crate) fn is_heartbeat_late(&self, operator: &Operator, duration_ms: u64) -> bool {
-        operator.find_open_heartbeat_request().is_some_and(|request| request.time_ms + duration_ms <= self.now_ms())
-    }
-
+    /// Other records than a heartbeat do not count, because a producer can include them long after their signer died.
     pub(crate) fn suspend_silent_operators(&mut self) {
-        for operator_id in self.select_operators(|it| self.is_heartbeat_late(it, self.parameters.deadline_ms)) {
+        let is_overdue = |request: HeartbeatRequest| request.time_ms + self.parameters.deadline_ms <= self.now_ms();
+        for operator_id in self.select_operators(|it| it.find_open_heartbeat_request().is_some_and(is_overdue)) {
             self.suspend_operator(&operator_id);
         }
     }

@@ -4,7 +4,7 @@
 //! record touched or whose timer is due, assigns copies, and advances the operators' schedules.
 
 mod accounts;
-mod assignment;
+pub(crate) mod assignment;
 mod attestations;
 mod audits;
 mod builder;
@@ -23,7 +23,8 @@ mod proposals;
 mod reconcile;
 mod refresh;
 mod release;
-mod repair;
+pub(crate) mod repair;
+mod replacements;
 mod saving;
 mod seal_records;
 pub(crate) mod seals;
@@ -37,6 +38,7 @@ pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_b
 pub use self::candidate::{verify_candidate, verify_ticket_record};
 pub(crate) use self::context::Transition;
 pub use self::epoch::RestartError;
+pub use self::replacements::MAX_CONCURRENT_REPAIRS;
 pub(crate) use self::saving::to_recorded_seal;
 use crate::batch::{Batch, VerifiedBatch};
 use crate::block::Block;

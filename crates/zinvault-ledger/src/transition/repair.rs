@@ -1,27 +1,46 @@
 //! A replacement's way from its assignment to becoming a holder.
 
 use super::Transition;
-use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT};
+use super::seals::clear_seal_fault;
+use crate::ids::{OperatorId, REPLICA_COUNT};
 use crate::operator::Membership;
 use crate::outcome::Outcome;
 use crate::state::compute_queue_distance;
+use crate::state::repair_queue::MAX_STALLED_COUNT;
 use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
 
 impl Transition<'_> {
-    /// Adds `operator_id` as a replacement, instead of a stalled one if the volume has enough.
-    pub(crate) fn start_repair(&mut self, volume: &mut Volume, operator_id: OperatorId) {
-        if volume.repairers().len() >= volume.count_outgoing_holders()
-            && let Some(index) = find_repairer(volume, |repairer| repairer.fault.is_some())
-        {
-            self.start_probation(&volume.replicas[index].operator_id);
-            self.cancel_repair(volume, index);
-        }
-        let allowance_ms = self.compute_backlog_allowance_ms(&operator_id, volume.prefix.chunk_count * CHUNK_BYTES);
+    /// Adds `operator_id` as a replacement that must finish within `duration_ms`.
+    pub(crate) fn add_repairer(&mut self, volume: &mut Volume, operator_id: OperatorId, duration_ms: u64) {
         volume.replicas.push(Replica {
-            seal_deadline_ms: Some((self.now_ms() + self.parameters.deadline_ms()).saturating_add(allowance_ms)),
+            seal_deadline_ms: Some(self.now_ms().saturating_add(duration_ms)),
             ..Replica::new(operator_id, ReplicaStatus::Repairing, self.height())
         });
         self.outcomes.push(Outcome::RepairAssigned { volume_id: volume.id, operator_id });
+    }
+
+    /// Records which replacements have finished and which have stalled. Nothing that they record extends a deadline.
+    pub(crate) fn update_repair_deadlines(&mut self, volume: &mut Volume) {
+        // After a first stall the sources are as suspect as the replacements.
+        let (has_source, is_first_attempt) = (volume.has_live_source(), volume.count_stalled_repairers() == 0);
+        for index in REPLICA_COUNT..volume.replicas.len() {
+            let is_finished = volume.is_repair_finished(&volume.replicas[index]);
+            let repairer = &mut volume.replicas[index];
+            if is_finished {
+                if repairer.seal_deadline_ms.is_some() || repairer.fault == Some(SuspensionReason::MissedSeal) {
+                    let count = &mut self.get_operator_mut(&repairer.operator_id).stalled_repair_count;
+                    *count = count.saturating_sub(1);
+                }
+                clear_seal_fault(repairer, true);
+            } else if repairer.seal_deadline_ms.take_if(|deadline_ms| *deadline_ms <= self.now_ms()).is_some() {
+                if has_source {
+                    repairer.fault = Some(SuspensionReason::MissedSeal);
+                    self.get_operator_mut(&repairer.operator_id).stalled_repair_count += u32::from(is_first_attempt);
+                } else {
+                    repairer.seal_deadline_ms = Some(self.now_ms() + self.parameters.deadline_ms);
+                }
+            }
+        }
     }
 
     /// Drops replacements that cannot finish, promotes finished ones, and drops those that are no longer needed.
@@ -35,18 +54,37 @@ impl Transition<'_> {
             }
             self.cancel_repair(volume, index);
         }
+        // Anyone can keep a demand open, so it must not hold back a promotion.
+        let waits_for_answers = self.is_version1();
+        let is_ready =
+            |it: &Replica| is_finished(it) && it.fault.is_none() && (it.obligations.is_empty() || !waits_for_answers);
         while let Some(holder_index) = self.find_replaceable_holder(volume)
-            && let Some(index) =
-                find_repairer(volume, |copy| is_finished(copy) && copy.obligations.is_empty() && copy.fault.is_none())
+            && let Some(index) = find_repairer(volume, is_ready)
         {
             self.promote_repairer(volume, index, holder_index);
         }
-        while volume.repairers().len() > volume.count_outgoing_holders() {
-            let indices = REPLICA_COUNT..volume.replicas.len();
-            let shortest = indices.min_by_key(|&index| volume.replicas[index].version.sealed_chunk_count);
-            let index = shortest.unwrap_or(REPLICA_COUNT);
+        while let Some(index) = self.find_surplus_repairer(volume) {
             self.revert_queue_position(&volume.replicas[index].operator_id, chunk_count);
             self.cancel_repair(volume, index);
+        }
+    }
+
+    /// Spares stay until enough replacements have finished. Of the stalled ones, those with the most progress stay.
+    fn find_surplus_repairer(&self, volume: &Volume) -> Option<usize> {
+        let (outgoing_count, indices) = (volume.count_outgoing_holders(), REPLICA_COUNT..volume.replicas.len());
+        let has_surplus = volume.repairers().len() > outgoing_count;
+        let get_length = |index: &usize| volume.replicas[*index].version.sealed_chunk_count;
+        let is_stalled = |index: &usize| volume.replicas[*index].fault.is_some();
+        if self.is_version1() {
+            indices.min_by_key(get_length).filter(|_| has_surplus)
+        } else if volume.count_finished_repairers() >= outgoing_count {
+            let is_ready = |index: &usize| volume.is_repair_finished(&volume.replicas[*index]) && !is_stalled(index);
+            indices.rev().min_by_key(is_ready).filter(|_| has_surplus)
+        } else {
+            indices
+                .filter(is_stalled)
+                .min_by_key(get_length)
+                .filter(|_| volume.count_stalled_repairers() > MAX_STALLED_COUNT)
         }
     }
 
@@ -107,20 +145,20 @@ impl Transition<'_> {
         self.require_burial();
     }
 
-    fn cancel_repair(&mut self, volume: &mut Volume, index: usize) {
+    pub(crate) fn cancel_repair(&mut self, volume: &mut Volume, index: usize) {
         let mut repairer = volume.replicas.remove(index);
         self.cancel_obligations(&mut repairer);
         self.remember_replaced_version(&repairer);
         self.outcomes.push(Outcome::RepairCancelled { volume_id: volume.id, operator_id: repairer.operator_id });
     }
 
-    fn start_probation(&mut self, operator_id: &OperatorId) {
+    pub(crate) fn start_probation(&mut self, operator_id: &OperatorId) {
         let duration_ms = self.parameters.audit_period_ms;
         self.get_operator_mut(operator_id).probation_end_ms = self.now_ms() + duration_ms;
     }
 }
 
 /// Finds the index in `volume.replicas` of the first replacement that satisfies `predicate`.
-fn find_repairer(volume: &Volume, predicate: impl Fn(&Replica) -> bool) -> Option<usize> {
+pub(crate) fn find_repairer(volume: &Volume, predicate: impl Fn(&Replica) -> bool) -> Option<usize> {
     volume.repairers().iter().position(predicate).map(|offset| REPLICA_COUNT + offset)
 }

@@ -5,12 +5,9 @@ use zinvault_seal::Hash;
 use super::Transition;
 use crate::chunk_proof::ReplicaVersion;
 use crate::error::{BatchError, ensure};
-use crate::ids::{Height, OperatorId, VolumeId};
+use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::parameters::multiply_divide;
 use crate::volume::{Replica, SuspensionReason, Volume};
-
-/// Deadlines ask for this fraction of the declared sealing rate.
-pub(crate) const RATE_SLACK_FACTOR: u64 = 2;
 
 /// Computes the time that `byte_count` bytes take at `sealing_rate` bytes a second.
 pub(crate) fn compute_sealing_ms(byte_count: u64, sealing_rate: u64) -> u64 {
@@ -26,29 +23,19 @@ pub(crate) fn clear_seal_fault(replica: &mut Replica, has_repairer: bool) {
 }
 
 impl Transition<'_> {
-    /// Computes the time that deadlines allow for the operator's backlog plus `extra_bytes`.
-    pub(crate) fn compute_backlog_allowance_ms(&self, operator_id: &OperatorId, extra_bytes: u64) -> u64 {
-        let operator = self.get_operator(operator_id);
-        let byte_count = RATE_SLACK_FACTOR * (operator.usage.backlog_bytes + extra_bytes);
-        compute_sealing_ms(byte_count, operator.profile.sealing_rate)
-    }
-
     /// Clears the deadlines and faults of complete, attested copies, and records the misses of the others.
     ///
     /// Only founding copies and replacements have a deadline. An upload that is not sealed in time is released.
     pub(crate) fn update_faults(&mut self, volume: &mut Volume) {
-        let (has_repairer, has_source) = (!volume.repairers().is_empty(), volume.count_good_copies() > 0);
-        for replica in &mut volume.replicas {
-            if replica.attested_chunk_count() >= volume.prefix.chunk_count {
-                clear_seal_fault(replica, has_repairer);
-            } else if replica.fault.is_none() {
-                if !replica.is_holder() && !has_source {
-                    replica.seal_deadline_ms =
-                        replica.seal_deadline_ms.max(Some(self.now_ms() + self.parameters.deadline_ms));
-                }
-                self.enforce_seal_deadline(replica);
+        let has_repairer = !volume.repairers().is_empty();
+        for holder in &mut volume.replicas[..REPLICA_COUNT] {
+            if holder.attested_chunk_count() >= volume.prefix.chunk_count {
+                clear_seal_fault(holder, has_repairer);
+            } else if holder.fault.is_none() {
+                self.enforce_seal_deadline(holder);
             }
         }
+        self.update_repair_deadlines(volume);
     }
 
     pub(crate) fn enforce_seal_deadline(&mut self, replica: &mut Replica) {

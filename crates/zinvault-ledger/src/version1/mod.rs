@@ -10,6 +10,7 @@ mod migration;
 mod parameters;
 mod records;
 mod refresh;
+mod repair;
 pub(crate) mod saving;
 mod seals;
 

@@ -1,9 +1,10 @@
 //! Version 1's seal records, which count unchecked, and its deadlines for sealing uploads.
 
+use super::repair::RATE_SLACK_FACTOR;
 use crate::chunk_proof::ReplicaVersion;
 use crate::ids::CHUNK_BYTES;
 use crate::transition::Transition;
-use crate::transition::seals::{RATE_SLACK_FACTOR, clear_seal_fault, compute_sealing_ms};
+use crate::transition::seals::{clear_seal_fault, compute_sealing_ms};
 use crate::volume::Volume;
 
 impl Transition<'_> {

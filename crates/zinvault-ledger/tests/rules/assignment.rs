@@ -53,8 +53,9 @@ fn shares_follow_capacity() {
 }
 
 #[test]
-fn repair_follows_declared_rates_and_avoids_a_full_disk() {
-    let mut genesis = build_genesis(Parameters { refresh_window_chunks: 1, ..Parameters::production() }, 20, 0);
+fn repair_in_version_1_follows_declared_rates_and_avoids_a_full_disk() {
+    let parameters = Parameters { refresh_window_chunks: 1, ..Parameters::production() }.to_version1();
+    let mut genesis = build_genesis(parameters, 20, 0);
     genesis.founders[1].profile.sealing_rate *= 3;
     let mut chain = TestChain::from_genesis(genesis.clone());
     let [lost_id, fast_id, full_id, normal_id] = [0, 1, 2, 3].map(derive_operator_id);

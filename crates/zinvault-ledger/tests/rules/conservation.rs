@@ -84,7 +84,7 @@ fn assert_consistent(state: &State) {
         assert_eq!(state.list_operator_volumes(&operator.id).count(), copies.len());
     }
     for volume in state.list_volumes() {
-        assert!(volume.replicas.len() <= 6);
+        assert!(volume.replicas.len() <= 10);
         for (index, replica) in volume.replicas.iter().enumerate() {
             assert_eq!(replica.status == ReplicaStatus::Repairing, index >= 3);
             assert!(volume.replicas[..index].iter().all(|earlier| earlier.operator_id != replica.operator_id));

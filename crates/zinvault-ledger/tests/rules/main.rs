@@ -11,6 +11,7 @@ mod membership;
 mod optional_rules;
 mod refresh;
 mod repair;
+mod repair_windows;
 mod seals;
 mod storage_estimate;
 mod support;

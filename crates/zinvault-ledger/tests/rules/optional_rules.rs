@@ -12,11 +12,12 @@ use zinvault_ledger::volume::ReplicaStatus;
 
 use crate::support::*;
 
-/// Takes every third of the first founders offline, with a demand on each.
+/// Takes every third of the first founders offline, with a demand or a request for a heartbeat on each.
 fn silence_founders(chain: &mut TestChain, founder_count: u32) -> Vec<OperatorId> {
     let silent_ids: Vec<_> = (0..founder_count).map(|index| derive_operator_id(3 * index as usize)).collect();
     chain.offline_ids.extend(&silent_ids);
-    let demands = (0..).zip(&silent_ids).map(|(index, &id)| sign_demand(chain, derive_operator_id(1), 3 * index, id));
+    let demands =
+        (0..).zip(&silent_ids).map(|(index, &id)| sign_silence_report(chain, derive_operator_id(1), 3 * index, id));
     chain.produce_block(demands.collect());
     silent_ids
 }
@@ -40,14 +41,15 @@ fn count_repairs(state: &State) -> usize {
 fn repair_starts_before_the_suspension_only_in_a_mass_failure() {
     let count_early_repairs =
         |parameters, volume_count| count_repairs(&run_short_outage(parameters, volume_count, 1).0.state);
-    assert_matches!(count_early_repairs(Parameters::production(), 600), 170..=190);
+    assert_matches!(count_early_repairs(Parameters::production().to_version1(), 600), 170..=190);
+    assert_matches!(count_early_repairs(Parameters::production(), 600), 72..=75);
     assert_eq!(count_early_repairs(Parameters::production(), 100), 0);
     assert_eq!(count_early_repairs(disable_optional_rules(Parameters::production()), 600), 0);
 }
 
 #[test]
-fn silence_of_over_a_fifth_of_the_weight_closes_no_volume_before_the_deadline() {
-    let (chain, earlier_state) = run_short_outage(Parameters::production(), 600, 3);
+fn silence_of_over_a_fifth_of_the_weight_closes_no_volume_before_the_deadline_in_version_1() {
+    let (chain, earlier_state) = run_short_outage(Parameters::production().to_version1(), 600, 3);
     assert_eq!((count_repairs(&chain.state), chain.state.next_volume_id()), (0, earlier_state.next_volume_id()));
 }
 

@@ -112,6 +112,19 @@ pub fn sign_heartbeat_requests(chain: &TestChain, sender_id: OperatorId, operato
     chain.sign_operator_action(sender_id, OperatorAction::RequestHeartbeats(operator_ids.to_vec()))
 }
 
+/// Signs what a checker records when a holder is silent.
+pub fn sign_silence_report(
+    chain: &TestChain,
+    checker_id: OperatorId,
+    volume_id: VolumeId,
+    holder_id: OperatorId,
+) -> VerifiedBatch {
+    match chain.state.protocol_version() {
+        1 => sign_demand(chain, checker_id, volume_id, holder_id),
+        _ => sign_heartbeat_requests(chain, checker_id, &[holder_id]),
+    }
+}
+
 pub fn get_volume(chain: &TestChain, volume_id: VolumeId) -> &Volume {
     chain.state.get_volume(volume_id).unwrap()
 }
