@@ -19,6 +19,7 @@ use crate::wire::{ErrorCode, WireError};
 #[derive(Debug, Clone)]
 pub struct Network {
     parameters: Arc<Parameters>,
+    current_parameters: Arc<parking_lot::RwLock<Parameters>>,
     founders: Arc<TrustedVoters>,
     founder_urls: Arc<OperatorUrls>,
 }
@@ -28,6 +29,7 @@ impl From<&Genesis> for Network {
         let founder_urls = genesis.founders.iter().map(|founder| (founder.compute_id(), founder.profile.url.clone()));
         Self {
             parameters: Arc::new(genesis.parameters.clone()),
+            current_parameters: Arc::new(genesis.parameters.clone().into()),
             founders: Arc::new(genesis.build_trusted_voters()),
             founder_urls: Arc::new(founder_urls.collect()),
         }
@@ -45,7 +47,7 @@ impl Network {
         self.founders.network_id
     }
 
-    /// Returns the parameters.
+    /// Returns the parameters of the genesis document. [`crate::Client::fetch_parameters`] gives the current ones.
     pub fn parameters(&self) -> &Parameters {
         &self.parameters
     }
@@ -66,8 +68,14 @@ impl Network {
     }
 
     /// Computes the price of a deal for a file of `size` bytes. It is never zero.
+    ///
+    /// It uses the prices as of the client's last read of an account or of the parameters.
     pub fn compute_price(&self, size: u64) -> Credits {
-        self.parameters.compute_price(size)
+        self.current_parameters.read().compute_price(size)
+    }
+
+    pub(crate) fn set_prices(&self, parameters: &Parameters) {
+        self.current_parameters.write().clone_from(parameters);
     }
 
     /// Fails if a file of `size` bytes is too large to store.

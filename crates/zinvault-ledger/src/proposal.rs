@@ -13,14 +13,13 @@ use crate::parameters::{ParameterError, Parameters, check_range};
 use crate::voters::VoterSet;
 
 /// The parameters that a proposal can change. Nodes and clients read all others from the genesis document.
-pub const CHANGEABLE_PARAMETERS: [&str; 10] = [
+pub const CHANGEABLE_PARAMETERS: [&str; 9] = [
     "price_per_file",
     "price_per_byte",
     "retention_ms",
     "producer_cut_ppm",
     "producer_payout_ppm",
     "demand_deposit",
-    "min_bond",
     "unbonding_ms",
     "capacity_growth_ppm",
     "volume_age_ms",
@@ -67,6 +66,15 @@ pub struct Proposal {
     pub expiry_ms: u64,
     /// The ledger time at which the changes apply. It is set while two thirds of the weight approve.
     pub effective_ms: Option<u64>,
+}
+
+/// The parameters and proposals of one state.
+#[derive(Debug, Clone, Default)]
+pub struct ParameterStatus {
+    pub parameters: Parameters,
+    pub proposals: Vec<Proposal>,
+    /// The clock of the proposals' times.
+    pub ledger_time_ms: u64,
 }
 
 /// Computes two thirds of the weight, rounded up.

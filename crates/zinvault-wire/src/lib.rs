@@ -72,6 +72,7 @@ define_routes! {
     "/rpc/v1/history": HistoryRequest => HistoryResponse, 4;
     "/rpc/v1/chunk-proofs": ChunkProofRequest => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/state": StateRequest => StateResponse, 32;
+    "/rpc/v1/parameters": ParametersRequest => (StateAnchor, zinvault_ledger::state::ParametersProof), 4;
     "/rpc/v1/transfers": TransfersRequest => TransfersResponse, 4;
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
     "/rpc/v1/submit": SubmitRequest => (), 1;

@@ -61,3 +61,10 @@ pub struct TransfersResponse {
 pub struct KeyOwnerRequest {
     pub key: PublicKey,
 }
+
+/// Asks for the current parameters and the proposals to change them. The answer is `NotFound` in version 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ParametersRequest {
+    /// See [`StateRequest::known_anchor_hash`].
+    pub known_anchor_hash: Hash,
+}

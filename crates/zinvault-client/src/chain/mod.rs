@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod follower;
+mod parameters;
 mod proof_cache;
 mod state;
 
@@ -40,6 +41,8 @@ pub(crate) struct LightClient {
     finality_fetch_lock: tokio::sync::Mutex<()>,
     /// When the directory was last fetched. Held during a fetch.
     directory_fetch_time: tokio::sync::Mutex<Option<Instant>>,
+    /// The same for the prices.
+    price_fetch_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl LightClient {
@@ -55,6 +58,7 @@ impl LightClient {
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),
+            price_fetch_time: Default::default(),
             network,
         };
         light_client.load_data_directory();

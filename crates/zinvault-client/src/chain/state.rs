@@ -46,7 +46,8 @@ async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, O
     let ids = list_distinct_keys(&batch);
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
     let result = light_client.fetch_state(request, |root, response| verify_entries(root, &ids, &response.accounts));
-    send_results(batch, &ids, result.await);
+    // A balance is compared with prices.
+    send_results(batch, &ids, tokio::try_join!(result, light_client.refresh_prices()).map(|(accounts, ())| accounts));
 }
 
 async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {
@@ -98,7 +99,7 @@ impl LightClient {
     }
 
     /// Returns the header of `anchor`, if it is final and not much older than `known_block`.
-    async fn verify_state_anchor<'a>(
+    pub(super) async fn verify_state_anchor<'a>(
         &self,
         node: &Node,
         anchor: &'a StateAnchor,

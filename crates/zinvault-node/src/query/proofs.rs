@@ -7,6 +7,7 @@ use zinvault_consensus::{ChainReader, ChainView};
 use zinvault_ledger::header::SignedHeader;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVoters};
+use zinvault_ledger::state::ParametersProof;
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
 use zinvault_wire::{
@@ -133,6 +134,16 @@ impl<'a> Prover<'a> {
         let proof =
             proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, "protocol version 1 lists no transfers"))?;
         Ok(TransfersResponse { anchor: self.build_state_anchor(request.known_anchor_hash), proof })
+    }
+
+    pub(super) fn prove_parameters(
+        &self,
+        known_anchor_hash: Hash,
+    ) -> Result<(StateAnchor, ParametersProof), WireError> {
+        let proof = self.view.finalized.state.prove_parameters();
+        let proof =
+            proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, "protocol version 1 has fixed parameters"))?;
+        Ok((self.build_state_anchor(known_anchor_hash), proof))
     }
 
     fn build_state_anchor(&self, known_anchor_hash: Hash) -> StateAnchor {

@@ -7,6 +7,7 @@ use axum::Router;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::light::{ChainProof, FinalityProof};
+use zinvault_ledger::state::ParametersProof;
 use zinvault_store::StoreResult;
 use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
@@ -34,6 +35,7 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_header_proof)
         .route_request(handle_chain_proof)
         .route_request(handle_state)
+        .route_request(handle_parameters)
         .route_request(handle_transfers)
         .route_request(handle_key_owner)
         .route_request(handle_lookup)
@@ -82,6 +84,13 @@ async fn handle_state(service: Service, request: StateRequest) -> Result<StateRe
     check_batch_length("volume_ids", &request.volume_ids)?;
     check_batch_length("operator_ids", &request.operator_ids)?;
     run_prover(&service, move |prover| Ok(prover.prove_state(request))).await
+}
+
+async fn handle_parameters(
+    service: Service,
+    request: ParametersRequest,
+) -> Result<(StateAnchor, ParametersProof), WireError> {
+    run_prover(&service, move |prover| prover.prove_parameters(request.known_anchor_hash)).await
 }
 
 async fn handle_transfers(service: Service, request: TransfersRequest) -> Result<TransfersResponse, WireError> {

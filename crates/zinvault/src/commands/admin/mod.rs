@@ -5,6 +5,7 @@ mod deposit;
 mod genesis;
 mod key;
 mod operator;
+mod parameters;
 mod treasury;
 mod withdraw;
 
@@ -31,6 +32,9 @@ pub enum Command {
     /// Describe, register, inspect, change and retire an operator.
     #[command(subcommand)]
     Operator(operator::Command),
+    /// Show the network's parameters, and propose or approve new values.
+    #[command(subcommand)]
+    Parameters(parameters::Command),
     /// Credit an account against an outside payment, as the treasury.
     #[command(subcommand)]
     Deposit(deposit::Command),
@@ -48,6 +52,7 @@ impl Command {
             Self::Key(command) => key::run(command, output),
             Self::Genesis(arguments) => genesis::run(arguments, output),
             Self::Operator(command) => operator::run(command, output),
+            Self::Parameters(command) => parameters::run(command, output),
             Self::Deposit(command) => deposit::run(command, output),
             Self::Treasury(command) => treasury::run(command, output),
             Self::Withdraw(arguments) => withdraw::run(arguments, output),

@@ -1,0 +1,57 @@
+//! The network's current parameters, which proposals can change.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use zinvault_ledger::proposal::ParameterStatus;
+
+use super::LightClient;
+use crate::transport::{CallError, Node};
+use crate::wire::{ParametersRequest, StateRequest};
+use crate::{Client, ClientError};
+
+impl LightClient {
+    /// Updates the prices of [`crate::Network::compute_price`], at most once per time unit.
+    pub async fn refresh_prices(&self) -> Result<(), ClientError> {
+        let mut fetch_time = self.price_fetch_time.lock().await;
+        if fetch_time.is_none_or(|time| time.elapsed() >= self.network.time_unit()) {
+            Box::pin(self.fetch_parameters()).await?;
+            *fetch_time = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    async fn fetch_parameters(&self) -> Result<ParameterStatus, ClientError> {
+        let known_block = self.get_recent_final_block().await;
+        let known_anchor_hash = known_block.hash;
+        let call_node = |node: Arc<Node>| async move {
+            match node.send_request(&ParametersRequest { known_anchor_hash }).await {
+                Ok((anchor, proof)) => {
+                    let header = self.verify_state_anchor(&node, &anchor, known_block).await?;
+                    proof.verify(&header.state_root).map_err(CallError::from_invalid)?;
+                    let (parameters, proposals) = (proof.parameters, proof.proposals);
+                    Ok(ParameterStatus { parameters, proposals, ledger_time_ms: proof.ledger_time_ms })
+                }
+                // Version 1 has no such proof, because its parameters never change.
+                Err(error) => {
+                    let anchor =
+                        node.send_request(&StateRequest { known_anchor_hash, ..Default::default() }).await?.anchor;
+                    let version = self.verify_state_anchor(&node, &anchor, known_block).await?.protocol_version;
+                    let status =
+                        ParameterStatus { parameters: self.network.parameters().clone(), ..Default::default() };
+                    if version == 1 { Ok(status) } else { Err(error) }
+                }
+            }
+        };
+        let status = self.hedge_across_nodes(call_node).get_first_response("the parameters").await?;
+        self.network.set_prices(&status.parameters);
+        Ok(status)
+    }
+}
+
+impl Client {
+    /// Reads the parameters, prices included, from proven ledger state.
+    pub async fn fetch_parameters(&self) -> Result<ParameterStatus, ClientError> {
+        self.light_client.fetch_parameters().await
+    }
+}
