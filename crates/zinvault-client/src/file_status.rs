@@ -1,17 +1,23 @@
 //! What the ledger says about one file: its deal, its receipt, its current copies and its price.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
-use crate::time::get_current_time_ms;
+use crate::time::{format_timestamp, get_current_time_ms};
+use crate::transport::{Hedge, Node};
 use crate::wire::{ErrorCode, WireError};
 use crate::{Client, ClientError, FileDigest, Progress};
 
 /// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
 pub(crate) const RECEIPT_ATTEMPT_COUNT: usize = 3;
+/// A new connection and one request take two round trips of up to 4 s.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// A deal in a final block.
 #[derive(Debug, Clone)]
@@ -37,6 +43,18 @@ pub enum FileState {
     Saved,
 }
 
+/// Whether a saved file can be read now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    /// A holder has answered this client.
+    Available,
+    /// No holder has answered this client.
+    Unreachable,
+    /// The paid term has ended, so the holders may delete the file.
+    Expired,
+}
+
 /// A recorded sealed copy of an operator in good standing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 pub struct ReplicaStatus {
@@ -52,6 +70,12 @@ pub struct FileStatus {
     pub replicas: Vec<ReplicaStatus>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub volume_id: Option<VolumeId>,
+    /// Absent while the file is pending.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub availability: Option<Availability>,
+    /// The end of the paid term, in RFC 3339 form. Absent while the file is pending.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<String>,
     /// Known only to the process that is uploading the file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub progress: Option<Progress>,
@@ -60,7 +84,16 @@ pub struct FileStatus {
 impl FileStatus {
     /// Describes a pending file whose deal is in no final block yet.
     pub fn new_unrecorded(file_id: FileId, size: u64) -> Self {
-        Self { file_id, size, state: FileState::Pending, replicas: Vec::new(), volume_id: None, progress: None }
+        Self {
+            file_id,
+            size,
+            state: FileState::Pending,
+            replicas: Vec::new(),
+            volume_id: None,
+            availability: None,
+            expires_at: None,
+            progress: None,
+        }
     }
 }
 
@@ -121,11 +154,39 @@ impl Client {
         }
     }
 
-    /// Lists the current copies of the file of `deal`, from proven ledger state.
+    async fn probe_holders(&self, holder_ids: Vec<OperatorId>) -> Availability {
+        let light_client = &self.light_client;
+        let ask_holders = || async {
+            let call_node = |node: Arc<Node>| async move { node.fetch_report().await };
+            let mut hedge =
+                Hedge::new(light_client.directory.find_operators(&holder_ids), &light_client.query_delay, call_node);
+            hedge.wait_for_response().await.is_some()
+        };
+        // The holders may be new, or may have moved.
+        let ask_twice = async {
+            ask_holders().await || {
+                light_client.refresh_directory_briefly().await;
+                ask_holders().await
+            }
+        };
+        match tokio::time::timeout(PROBE_TIMEOUT, Box::pin(ask_twice)).await {
+            Ok(true) => Availability::Available,
+            _ => Availability::Unreachable,
+        }
+    }
+
+    /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether a holder answers.
     pub async fn get_deal_status(&self, deal: &FileDeal) -> Result<FileStatus, ClientError> {
         let volume = self.state.volumes.run_query(deal.volume_id).await?;
         let copies = volume.iter().flat_map(|volume| volume.list_good_copies(deal.entry.end_chunk()));
+        let availability = match deal.receipt {
+            None => None,
+            Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
+            Some(_) => Some(self.probe_holders(volume.iter().flat_map(|volume| volume.holder_ids()).collect()).await),
+        };
         Ok(FileStatus {
+            availability,
+            expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
             replicas: copies.map(|copy| ReplicaStatus { operator_id: copy.operator_id }).collect(),
             volume_id: Some(deal.volume_id),

@@ -40,7 +40,7 @@ pub use audit::{AuditVerdict, CopyAudit, FileAudit};
 pub use chain::read_checkpoint;
 pub use client::Client;
 pub use error::{ClientError, SetupError};
-pub use file_status::{FileDeal, FileState, FileStatus, ReplicaStatus};
+pub use file_status::{Availability, FileDeal, FileState, FileStatus, ReplicaStatus};
 pub use history::{FileHistory, HistoryDeal, HistoryEvent};
 pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};

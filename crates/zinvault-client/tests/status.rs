@@ -1,4 +1,4 @@
-//! What the client reports about the network and its files, and which addresses it contacts.
+//! What the client reports about the network, and which addresses it contacts.
 
 mod mock_network;
 

@@ -63,8 +63,10 @@ pub fn create_key_file(path: &Path, seed: &[u8; 32]) -> Result<Keyring, KeyFileE
 pub fn read_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
     let to_error = |cause| KeyFileError::Read { path: path.to_owned(), cause };
     let file = std::fs::File::open(path).map_err(to_error)?;
-    let mode = file.metadata().map_err(to_error)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(to_error)?;
+    let mode = metadata.permissions().mode() & 0o777;
+    // Reading a directory fails below, with the right cause.
+    if mode & 0o077 != 0 && !metadata.is_dir() {
         return Err(KeyFileError::NotOwnerOnly { path: path.to_owned(), mode });
     }
     let reason = match serde_json::from_str(&zinvault_fs::read_text(file, MAX_KEY_FILE_LENGTH).map_err(to_error)?) {

@@ -5,10 +5,10 @@
 
 mod accounts;
 mod activity;
-mod admission;
 mod http;
 mod server;
 mod spool;
 mod uploads;
 
 pub use server::{Gateway, GatewayError};
+use zinvault_client::wire::server::quota as admission;

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde_json::{Value, json};
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountStatus, FileDeal, FileHistory, FileState, FileStatus};
 
@@ -17,7 +18,9 @@ pub(super) async fn get_file_status(
     FileIdParameter(file_id): FileIdParameter,
 ) -> Result<Json<FileStatus>, WireError> {
     let uploads = services.uploads.list_uploads(&file_id);
-    let deal = match uploads.iter().rev().find_map(|upload| upload.result.get()?.clone().ok()) {
+    let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.clone().ok());
+    // A deal that has expired may have been renewed elsewhere.
+    let deal = match receipts.rev().find(|receipt| receipt.entry().expires_at_ms > get_current_time_ms()) {
         Some(receipt) => Ok(FileDeal::from(receipt)),
         None => services.client.find_deal(file_id, None).await,
     };
@@ -51,13 +54,16 @@ pub(super) async fn get_account(
 /// A readiness check that answers from memory: it fails until the gateway has verified a final block.
 pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) -> Result<Json<Value>, WireError> {
     let (position, uploads) = (services.client.get_chain_position(), &services.uploads);
+    let pause_reason = services.activity.get_pause_reason();
     if position.finalized_height == 0 {
-        return Err(WireError::new(ErrorCode::Syncing, "no operator has reported a final block yet"));
+        let message = pause_reason.unwrap_or_else(|| "no operator has reported a final block yet".into());
+        return Err(WireError::new(ErrorCode::Syncing, message));
     }
     Ok(Json(json!({
         "network_id": services.client.network().id(),
         "tip_height": position.tip_height,
         "finalized_height": position.finalized_height,
+        "pause_reason": pause_reason,
         "pending_uploads": uploads.pending_quota.get_usage(),
         "unsent_uploads": uploads.unsent_quota.get_usage(),
         "spool_bytes": uploads.spool_quota.get_usage(),

@@ -6,7 +6,8 @@
  *   | {stage: "buried", depth: number, confirmation_depth: number}} Progress
  * @typedef {{file_id: string, state: "pending", progress: Progress}} Pending
  * @typedef {{operator_id: string}} Replica
- * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[]}} FileStatus
+ * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[],
+ *   availability?: "available" | "unreachable" | "expired"}} FileStatus
  * @typedef {{height: number, timestamp_ms: number, deal_count: number, repair_backlog: number}} BlockActivity
  * @typedef {{file_id: string, size: number, sha256: string, account_id: string, price: number, recorded_at: string,
  *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[]}} Receipt

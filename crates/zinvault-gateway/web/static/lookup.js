@@ -5,6 +5,7 @@ import { createElement, createFieldList, getElement, registerFormHandler } from 
 import { createHistoryView } from "./history.js";
 
 const input = getElement("lookup-id", HTMLInputElement);
+const STATE_TEXTS = { pending: "pending", available: "saved", unreachable: "no holder answers", expired: "expired" };
 
 registerFormHandler("lookup", async (result) => {
   const path = `v1/files/${input.value.trim()}`;
@@ -12,7 +13,7 @@ registerFormHandler("lookup", async (result) => {
   const status = await fetchJson(`${path}/status`);
   result.append(
     createFieldList({
-      State: `${status.state}, ${status.replicas.length} of 3 sealed copies`,
+      State: `${STATE_TEXTS[status.availability ?? "pending"]}, ${status.replicas.length} of 3 sealed copies`,
       Size: `${status.size.toLocaleString()} bytes`,
       Holders: status.replicas.map((replica) => replica.operator_id).join("\n") || "none",
     }),

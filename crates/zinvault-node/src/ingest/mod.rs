@@ -17,8 +17,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use zinvault_holder::ingest::get_request_timeout_ms;
+use zinvault_wire::server::quota::Quota;
 use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
 use self::range_transfer::RangeActivity;
@@ -27,20 +27,20 @@ use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
 
-/// The memory for small files between the start of their request and their acknowledgement. Above it uploads get 429.
-const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// The memory for small files between the start of their request and their acknowledgement. One account gets half.
+const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 /// Added to each small file's size, so that [`MAX_BUFFERED_BYTES`] also bounds their number.
-const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
-/// The large files that are written at one time. Each buffers a few MiB. Above it uploads get 429.
-const MAX_STREAMED_FILES: usize = 24;
+const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
+/// The large files that are written at one time. Each buffers a few MiB. One account gets half.
+const MAX_STREAMED_FILES: u64 = 48;
 
 /// What the tasks of the upload path share.
 pub(crate) struct Ingest {
     context: Arc<NodeContext>,
     holder: Arc<HolderHandle>,
     range_activity: RangeActivity,
-    buffer_permits: Arc<Semaphore>,
-    stream_permits: Semaphore,
+    buffer_quota: Arc<Quota>,
+    stream_quota: Arc<Quota>,
     pending_uploads: Mutex<PendingUploads>,
     accepted_count: Counter,
     refused_count: Counter,
@@ -66,8 +66,8 @@ pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (A
         context: context.clone(),
         holder,
         range_activity: RangeActivity::default(),
-        buffer_permits: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
-        stream_permits: Semaphore::new(MAX_STREAMED_FILES),
+        buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
+        stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),
         pending_uploads: Mutex::default(),
         accepted_count: metrics.register_counter("uploads_accepted", "Uploads that three holders acknowledged"),
         refused_count: metrics.register_counter("uploads_refused", "Uploads that were answered with an error"),

@@ -123,8 +123,7 @@ pub(super) async fn stage_large_file(
     deal: Deal,
     segments: impl Stream<Item = Result<Bytes, WireError>>,
 ) -> Result<(), WireError> {
-    let _stream_permit = (ingest.stream_permits.try_acquire())
-        .map_err(|_| WireError::new(ErrorCode::Busy, "the operator is receiving too many large files"))?;
+    let _reservation = ingest.stream_quota.try_reserve(deal.account_id, 1)?;
     let context = ingest.context.clone();
     let mut writer =
         run_blocking(move || context.staging.create_large_file(deal)).await.map_err(convert_store_error)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use zinvault_holder::Event;
 use zinvault_holder::ingest::{CoHolder, DealOffer, IngestAction, IngestEvent, OfferRefusal, UploadId};
 use zinvault_ledger::codec;
@@ -15,6 +15,7 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_net::Protocol;
 use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
+use zinvault_wire::server::quota;
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
@@ -31,7 +32,7 @@ type UploadResult = Result<VolumeId, WireError>;
 /// An upload that has passed all of the entry holder's checks.
 pub(super) struct Upload {
     /// The file with its share of the memory limit. `None` for a large file, which is already staged.
-    pub small_file: Option<(VerifiedSmallFile, OwnedSemaphorePermit)>,
+    pub small_file: Option<(VerifiedSmallFile, quota::Reservation)>,
     pub _reservation: Reservation,
 }
 

@@ -77,9 +77,7 @@ async fn accept_upload(
     };
 
     let small_file = if deal.size <= MAX_SMALL_FILE_SIZE {
-        let permit_count = (deal.size as usize + REQUEST_OVERHEAD_BYTES) as u32;
-        let buffer_permit = (ingest.buffer_permits.clone().try_acquire_many_owned(permit_count))
-            .map_err(|_| WireError::new(ErrorCode::Busy, "the operator's upload buffer is full"))?;
+        let buffer_permit = ingest.buffer_quota.try_reserve(deal.account_id, deal.size + REQUEST_OVERHEAD_BYTES)?;
         let content = reader.read_segment().await?;
         let file = if content.len() <= MAX_INLINE_HASH_BYTES {
             VerifiedSmallFile::new(deal, content)

@@ -5,6 +5,7 @@ mod body;
 mod connections;
 mod integrity;
 mod metering;
+pub mod quota;
 
 use axum::body::Body;
 use axum::extract::State;

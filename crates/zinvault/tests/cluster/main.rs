@@ -5,6 +5,7 @@ mod catalog;
 mod chain;
 mod cheating;
 mod disk_faults;
+mod environment;
 mod file_index;
 mod flooding_peer;
 mod founders;

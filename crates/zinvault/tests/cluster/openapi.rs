@@ -103,6 +103,7 @@ fn gateway_responds_as_its_openapi_document_says() {
         (build_read(""), 200),
         (build_read("").header("range", "bytes=1-2"), 206),
         (build_read("").header("if-none-match", "*"), 304),
+        (build_read("").header("if-match", "\"other\""), 412),
         (build_read("").header("range", "bytes=7-"), 416),
         (devnet.http.head(format!("{url}{file_path}")), 200),
         (build_read("/receipt"), 200),

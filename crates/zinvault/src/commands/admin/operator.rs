@@ -124,7 +124,9 @@ fn parse_address(text: &str) -> Result<String> {
 
 fn parse_url(text: &str) -> Result<String> {
     ensure!(!text.contains(char::is_whitespace), "expected http://HOST:PORT without white space");
-    ensure!(reqwest::Url::parse(text)?.scheme() == "http", "expected http://HOST:PORT");
+    zinvault_config::address::parse_operator_url(text)
+        .map_err(anyhow::Error::msg)
+        .context("expected http://HOST:PORT")?;
     Ok(text.trim_end_matches('/').to_owned())
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zinvault_client::{FileState, FileStatus, NetworkStatus, write_checkpoint};
+use zinvault_client::{Availability, FileStatus, NetworkStatus, write_checkpoint};
 use zinvault_ledger::ids::{FileId, REPLICA_COUNT};
 
 use super::report::{describe_path, format_path, merge_fields};
@@ -34,7 +34,12 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> Result<(
 }
 
 fn format_file_status(status: &FileStatus) -> String {
-    let state = if status.state == FileState::Saved { "saved" } else { "pending" };
+    let state = match status.availability {
+        None => "pending".into(),
+        Some(Availability::Available) => "saved".into(),
+        Some(Availability::Unreachable) => "unreachable (it has a receipt, but no holder answers)".into(),
+        Some(Availability::Expired) => format!("expired at {}", status.expires_at.as_deref().unwrap_or_default()),
+    };
     let (file_id, size, replica_count) = (status.file_id, status.size, status.replicas.len());
     let summary = format!("{file_id}: {state}, {size} bytes, {replica_count} of {REPLICA_COUNT} sealed copies");
     status.replicas.iter().fold(summary, |text, replica| format!("{text}\n  operator {}", replica.operator_id))

@@ -8,11 +8,12 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::AccountId;
 
+use crate::{ErrorCode, WireError};
+
 /// One bounded resource.
-pub(crate) struct Quota {
+pub struct Quota {
     /// Names the resource in errors, in the plural.
     unit_name: &'static str,
     limit: u64,
@@ -33,7 +34,7 @@ impl Usage {
 }
 
 /// An amount of a resource, which is returned on drop.
-pub(crate) struct Reservation {
+pub struct Reservation {
     quota: Arc<Quota>,
     account_id: AccountId,
     amount: u64,
@@ -76,7 +77,7 @@ impl Reservation {
         let free_amount = limit.saturating_sub(usage.total - self.amount);
         if amount > free_amount || held_amount >= free_amount {
             let message = format!(
-                "the gateway is busy: {} of at most {limit} {unit_name} are in use, {held_amount} by this account",
+                "the server is busy: {} of at most {limit} {unit_name} are in use, {held_amount} by this account",
                 usage.total
             );
             return Err(WireError::new(ErrorCode::Busy, message));

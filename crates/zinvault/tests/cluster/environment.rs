@@ -1,0 +1,88 @@
+//! Processes in the environments that hosts give them: few file descriptors, a full log disk, a proxy, other files.
+
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use zinvault::devnet::cluster::ProcessInfo;
+use zinvault::devnet::processes::ProcessSet;
+
+use crate::harness::{Devnet, build_command, generate_content, parse_success, run_failing_command, wait_until};
+
+/// Runs its arguments with 256 file descriptors, and with a stderr on which every write fails.
+const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@" 2>/dev/full"#, "bash"];
+
+#[test]
+fn processes_work_within_their_environment() {
+    let mut devnet = Devnet::start("--operators 4");
+    check_restricted_processes(&mut devnet);
+    check_proxy(&devnet);
+    check_documented_node(&devnet);
+}
+
+fn check_restricted_processes(devnet: &mut Devnet) {
+    devnet.kill_nodes(&[0]);
+    devnet.cluster.nodes[0].process.command.splice(..0, RESTRICTED_SHELL.map(String::from));
+    devnet.restart_nodes(&[0]);
+    let is_synced = || devnet.get_node_json(0, "/v1/status").is_some_and(|status| status["synced"] == true);
+    wait_until("node 0 is synced", Duration::from_secs(60), is_synced);
+    let node = &devnet.cluster.nodes[0];
+    let addresses = [node.process.url.replace("http://", ""), format!("127.0.0.1:{}", node.p2p_port)];
+    let _idle_connections: Vec<_> = (0..600).map(|index| TcpStream::connect(&addresses[index % 2]).unwrap()).collect();
+
+    let directory = devnet.get_path("files");
+    std::fs::create_dir(&directory).unwrap();
+    (0..400).for_each(|seed| std::fs::write(directory.join(seed.to_string()), generate_content(seed, 100)).unwrap());
+    let mut command = Command::new(RESTRICTED_SHELL[0]);
+    command.args(&RESTRICTED_SHELL[1..]).args([env!("CARGO_BIN_EXE_zinvault"), "put", "files", "--json", "--config"]);
+    parse_success(command.arg(&devnet.cluster.clients[0].config).current_dir(devnet.get_path("")).output().unwrap());
+    let height = devnet.get_tip_height(1);
+    wait_until("node 0 follows the chain", Duration::from_secs(30), || devnet.get_tip_height(0) >= height);
+}
+
+fn check_proxy(devnet: &Devnet) {
+    let (proxy, (sender, request_lines)) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+    let mut command = build_command(&[&"status", &"--config", &devnet.cluster.clients[0].config]);
+    command.env_clear().env("http_proxy", format!("http://localhost:{}", proxy.local_addr().unwrap().port()));
+    std::thread::spawn(move || {
+        let lines = proxy.incoming().filter_map(|socket| BufReader::new(socket.ok()?).lines().next()?.ok());
+        lines.map(|line| sender.send(line)).find(Result::is_err)
+    });
+    parse_success(command.env("no_proxy", "127.0.0.1").output().unwrap());
+    assert!(request_lines.try_recv().is_err());
+    assert!(!command.env_remove("no_proxy").output().unwrap().status.success());
+    assert!(request_lines.try_recv().unwrap().contains(" http://127.0.0.1:"));
+}
+
+/// Starts an observer without a `[devnet]` section, once with the right genesis file and once with a wrong one.
+fn check_documented_node(devnet: &Devnet) {
+    let mut genesis = zinvault_client::read_genesis(&devnet.cluster.genesis).unwrap();
+    genesis.timestamp_ms += 1;
+    std::fs::write(devnet.get_path("other.json"), genesis.to_json()).unwrap();
+    zinvault_client::key_file::generate_key_file(&devnet.get_path("observer.key")).unwrap();
+    let (config_path, port) = (devnet.get_path("extra.toml"), devnet.unused_port);
+    let url = format!("http://127.0.0.1:{port}");
+    for (name, field, expected) in [("genesis", "synced", "true"), ("other", "unsynced_reason", "genesis file")] {
+        let config = format!(
+            "genesis = '{name}.json'\nkey_file = 'observer.key'\ndata_dir = '{name}-data'\nrole = 'observer'\n\
+             http_listen = '127.0.0.1:{port}'\n[p2p]\nlisten = '127.0.0.1:0'\n"
+        );
+        std::fs::write(&config_path, config).unwrap();
+        let command = [env!("CARGO_BIN_EXE_zinvault"), "node", "--config", config_path.to_str().unwrap()];
+        let (command, mut processes) = (command.map(String::from).into(), ProcessSet::default());
+        let mut process = ProcessInfo { pid: 0, url: url.clone(), command, log: devnet.get_path("observer.log") };
+        processes.start_process(&mut process).unwrap();
+        wait_until(&format!("{field} is {expected}"), Duration::from_secs(60), || {
+            let status = devnet.http.get(format!("{url}/v1/status")).send().and_then(|body| body.json::<Value>());
+            status.is_ok_and(|status| status[field].to_string().contains(expected))
+        });
+        let metrics = devnet.http.get(format!("{url}/metrics")).send().unwrap();
+        assert!(metrics.headers()["content-type"].as_bytes().starts_with(b"application/openmetrics-text"));
+        assert!(metrics.text().unwrap().ends_with("# EOF\n"));
+    }
+    std::fs::write(&config_path, "genesis = 'other.json'").unwrap();
+    let message = run_failing_command(&[&"status", &"0".repeat(64), &"--config", &config_path]);
+    assert!(message.contains("the genesis file is that of network"), "{message}");
+}
