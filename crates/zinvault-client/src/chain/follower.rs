@@ -32,6 +32,13 @@ pub(crate) struct ChainStatus {
     pub source: Option<Arc<Node>>,
 }
 
+impl ChainStatus {
+    pub fn to_position(&self) -> zinvault_upload::ChainPosition {
+        let Self { tip_height, finalized_height, finalized_tick, .. } = *self;
+        zinvault_upload::ChainPosition { tip_height, finalized_height, finalized_tick }
+    }
+}
+
 /// Each poller's node and the tip height that it last reported.
 type Reports = Mutex<[Option<(Arc<Node>, Option<Height>)>; POLLER_COUNT]>;
 

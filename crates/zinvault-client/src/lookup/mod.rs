@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use zinvault_ledger::ids::{AccountId, FileId, Height};
+use zinvault_upload::MAX_LAG_BLOCKS;
 
 use holders::HolderQuery;
 pub(crate) use holders::{DealState, FoundDeal, UnverifiedReceipt};
@@ -17,9 +18,6 @@ use crate::chain::LightClient;
 use crate::transport::Batcher;
 use crate::wire::{DealQuery, VolumeLocation};
 
-/// How far an answer may lag behind the client's checkpoint. A saved file's deal lies at least three blocks below
-/// the final block that saved it, so an answer within this bound omits no saved file.
-pub(crate) const MAX_LAG_BLOCKS: u64 = 3;
 const MAX_CONCURRENT_VOLUMES: usize = 32;
 
 /// The deals that a search found.

@@ -5,14 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
-use tokio::time::Instant;
 use zinvault_config::address::{AddressPolicy, to_host_and_port};
 use zinvault_ledger::ids::OperatorId;
 
 use super::{ConnectionPools, Node};
 use crate::Network;
-
-const MAX_QUORUM: usize = 5;
 
 /// Each operator's base URL.
 pub(crate) type OperatorUrls = BTreeMap<OperatorId, String>;
@@ -54,12 +51,8 @@ impl Directory {
     }
 
     /// Returns how many operators must agree on a statement that has no proof, such as that a file is unknown.
-    ///
-    /// In a small network this exceeds a third of the operators, which is the most that can be cut off while the
-    /// others finalize blocks.
     pub fn get_quorum(&self) -> usize {
-        let operator_count = self.operators.read().len();
-        (operator_count / 3 + 1).clamp(2, MAX_QUORUM).min(operator_count.max(1))
+        zinvault_upload::compute_quorum(self.operators.read().len())
     }
 
     /// Lists the operators in the order in which to try them.
@@ -82,8 +75,7 @@ impl Directory {
 
 /// Shuffles `nodes`, and moves those that failed recently to the end.
 pub(crate) fn sort_by_health(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
-    let now = Instant::now();
     nodes.shuffle(&mut rand::rng());
-    nodes.sort_by_cached_key(|node| node.is_backing_off(now));
+    nodes.sort_by_cached_key(|node| node.is_backing_off());
     nodes
 }

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
+use zinvault_upload::LatencyEstimate;
 
 use super::{CallError, Node};
 use crate::ClientError;
@@ -17,23 +18,22 @@ use crate::ClientError;
 pub(crate) struct HedgeDelay {
     min_delay: Duration,
     max_delay: Duration,
-    smoothed_latency: Mutex<Duration>,
+    latency: Mutex<LatencyEstimate>,
 }
 
 impl HedgeDelay {
     /// Creates a delay that starts at `min_delay`.
     pub fn new(min_delay: Duration, max_delay: Duration) -> Self {
-        Self { min_delay, max_delay, smoothed_latency: Mutex::default() }
+        Self { min_delay, max_delay, latency: Mutex::default() }
     }
 
     /// Returns the current delay.
     pub fn get_delay(&self) -> Duration {
-        (3 * *self.smoothed_latency.lock()).clamp(self.min_delay, self.max_delay)
+        Duration::from_millis(self.latency.lock().get_hedge_delay_ms()).clamp(self.min_delay, self.max_delay)
     }
 
     fn record_latency(&self, latency: Duration) {
-        let mut smoothed_latency = self.smoothed_latency.lock();
-        *smoothed_latency = (7 * *smoothed_latency + latency) / 8;
+        self.latency.lock().record_latency(latency.as_millis() as u64);
     }
 }
 
@@ -189,7 +189,7 @@ mod tests {
         let start_time = Instant::now();
         Hedge::new(nodes.clone(), &delay, simulate_call).get_first_response("a test value").await.unwrap();
         assert_eq!(start_time.elapsed(), DELAY);
-        let backoff_flags: Vec<_> = nodes.iter().map(|node| node.is_backing_off(Instant::now())).collect();
+        let backoff_flags: Vec<_> = nodes.iter().map(|node| node.is_backing_off()).collect();
         assert_eq!(backoff_flags, [true, true, true, false]);
     }
 

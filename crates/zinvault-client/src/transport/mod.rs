@@ -1,6 +1,7 @@
 //! Reaches nodes: single calls, the list of nodes, hedging across nodes, and batching across callers.
 
 mod batcher;
+pub(crate) mod clock;
 mod directory;
 mod hedge;
 mod node;

@@ -10,7 +10,9 @@ use tokio::time::{Instant, timeout};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
+use zinvault_upload::NodeHealth;
 
+use super::clock;
 use super::pools::{ConnectionPools, Pool};
 use crate::wire::{self, ErrorBody, ErrorCode, NodeReport, Request, UploadResponse, WireError};
 
@@ -19,8 +21,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// The longest time for a whole response body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const URL_CHECK_LIFETIME: Duration = Duration::from_secs(300);
-const MIN_BACKOFF: Duration = Duration::from_millis(500);
-const MAX_BACKOFF: Duration = Duration::from_secs(15);
 const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
 
 /// Why one call to one node failed.
@@ -75,13 +75,6 @@ impl From<tokio::time::error::Elapsed> for CallError {
     }
 }
 
-/// While this lasts, a node is tried only after all others.
-#[derive(Debug, Clone, Copy)]
-struct Backoff {
-    start_time: Instant,
-    duration: Duration,
-}
-
 /// One node's HTTP endpoint.
 #[derive(Debug)]
 pub(crate) struct Node {
@@ -91,7 +84,7 @@ pub(crate) struct Node {
     pools: Arc<ConnectionPools>,
     /// Until then the URL counts as checked.
     url_check_expiry: Mutex<Option<Instant>>,
-    backoff: Mutex<Option<Backoff>>,
+    health: Mutex<NodeHealth>,
 }
 
 impl Node {
@@ -102,7 +95,7 @@ impl Node {
             url: url.to_owned(),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),
-            backoff: Mutex::new(None),
+            health: Mutex::default(),
         })
     }
 
@@ -170,29 +163,25 @@ impl Node {
     }
 
     /// Returns whether the node failed recently.
-    pub fn is_backing_off(&self, now: Instant) -> bool {
-        self.backoff.lock().is_some_and(|backoff| now < backoff.start_time + backoff.duration)
+    pub fn is_backing_off(&self) -> bool {
+        self.health.lock().is_backing_off(clock::read_ms())
     }
 
     /// Restarts the back-off of a node that has failed, so that one request probes it and the others keep avoiding it.
     pub fn record_attempt(&self) {
-        if let Some(backoff) = self.backoff.lock().as_mut() {
-            backoff.start_time = Instant::now();
-        }
+        self.health.lock().record_attempt(clock::read_ms());
     }
 
     /// Ends the back-off.
     pub fn record_success(&self) {
-        *self.backoff.lock() = None;
+        self.health.lock().record_success();
     }
 
     /// Starts or doubles the back-off, if `error` is the node's fault.
     pub fn record_error(&self, error: &CallError) {
         tracing::debug!(url = self.url, %error, "node call failed");
         if error.is_node_failure() {
-            let mut backoff = self.backoff.lock();
-            let duration = backoff.map_or(MIN_BACKOFF, |backoff| (2 * backoff.duration).min(MAX_BACKOFF));
-            *backoff = Some(Backoff { start_time: Instant::now(), duration });
+            self.health.lock().record_failure(clock::read_ms());
         }
     }
 }

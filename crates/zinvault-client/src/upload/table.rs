@@ -33,8 +33,8 @@ pub(super) struct SavedEvent {
 pub(super) enum Wakeup {
     /// A final outcome covers the deal.
     Saved(Arc<SavedEvent>),
-    /// The deal was not recorded or not saved by its deadline.
-    Overdue,
+    /// A block has recorded the deal, or a reorg has dropped it.
+    RecordingChanged { is_recorded: bool },
 }
 
 /// One pending deal.
@@ -42,8 +42,8 @@ pub(super) struct TrackedDeal {
     pub deal_id: DealId,
     pub account_id: AccountId,
     pub position: Option<DealPosition>,
-    /// The tip height at which the deal is overdue.
-    pub deadline_height: Height,
+    /// What the upload's task was last told.
+    pub is_reported_as_recorded: bool,
     pub waker: Option<oneshot::Sender<Wakeup>>,
     observer: Option<Arc<dyn ProgressObserver>>,
     progress: Progress,
@@ -53,7 +53,7 @@ impl TrackedDeal {
     /// Creates a deal that has not been sent.
     pub fn new(deal_id: DealId, account_id: AccountId, observer: Option<Arc<dyn ProgressObserver>>) -> Self {
         let progress = Progress::Sending;
-        Self { deal_id, account_id, position: None, deadline_height: 0, waker: None, observer, progress }
+        Self { deal_id, account_id, position: None, is_reported_as_recorded: false, waker: None, observer, progress }
     }
 
     /// Reports `progress` to the observer if it is a change.
@@ -143,9 +143,7 @@ impl DealTable {
         self.retain_events(|height| height < first_height);
         self.new_positions.retain(|_, position| position.height < first_height);
         for deal in self.deals.values_mut() {
-            if let Some(position) = deal.position.take_if(|position| position.height >= first_height) {
-                deal.deadline_height = position.height.saturating_add(super::RECORD_DEADLINE_BLOCKS);
-            }
+            deal.position.take_if(|position| position.height >= first_height);
         }
     }
 
@@ -157,19 +155,14 @@ impl DealTable {
         });
     }
 
-    /// Updates every deal's progress in one pass, and wakes the tasks whose deals are saved or overdue.
+    /// Updates every deal's progress in one pass, and wakes the tasks whose deals were recorded, dropped or saved.
     pub fn update_deals(&mut self, tip_height: Height, finalized_height: Height) {
         let confirmation_depth = self.confirmation_depth;
         self.retain_events(|height| height + 2 * confirmation_depth >= finalized_height);
         let new_positions = std::mem::take(&mut self.new_positions);
         let no_events = VolumeEvents::default();
         for deal in self.deals.values_mut() {
-            if deal.position.is_none()
-                && let Some(position) = new_positions.get(&deal.deal_id)
-            {
-                deal.position = Some(*position);
-                deal.deadline_height = tip_height + super::get_save_deadline_blocks(confirmation_depth);
-            }
+            deal.position = deal.position.or_else(|| new_positions.get(&deal.deal_id).copied());
             let mut final_outcome = None;
             if let Some(DealPosition { volume_id, end_chunk, .. }) = deal.position {
                 let volume = self.volumes.get(&volume_id).unwrap_or(&no_events);
@@ -185,10 +178,14 @@ impl DealTable {
                 });
                 final_outcome = outcome.filter(|outcome| outcome.outcome_height <= finalized_height);
             }
-            if (final_outcome.is_some() || tip_height >= deal.deadline_height)
+            let is_recorded = deal.position.is_some();
+            if (final_outcome.is_some() || is_recorded != deal.is_reported_as_recorded)
                 && let Some(waker) = deal.waker.take()
+                && waker
+                    .send(final_outcome.cloned().map_or(Wakeup::RecordingChanged { is_recorded }, Wakeup::Saved))
+                    .is_ok()
             {
-                let _ = waker.send(final_outcome.cloned().map_or(Wakeup::Overdue, Wakeup::Saved));
+                deal.is_reported_as_recorded = is_recorded;
             }
         }
     }
@@ -216,7 +213,11 @@ mod tests {
     /// Returns a table whose one deal is recorded at height 1.
     fn make_table() -> (DealTable, oneshot::Receiver<Wakeup>) {
         let (mut table, (sender, receiver)) = (DealTable::new(6), oneshot::channel());
-        let deal = TrackedDeal { waker: Some(sender), ..TrackedDeal::new(DEAL.deal_id, AccountId::ZERO, None) };
+        let deal = TrackedDeal {
+            waker: Some(sender),
+            is_reported_as_recorded: true,
+            ..TrackedDeal::new(DEAL.deal_id, AccountId::ZERO, None)
+        };
         table.deals.insert(0, Box::new(deal));
         table.apply_block(BlockEvents { deals: vec![DEAL], ..make_block(1) });
         table.update_deals(1, 0);
@@ -250,12 +251,12 @@ mod tests {
     }
 
     #[test]
-    fn deal_dropped_by_a_reorg_becomes_overdue() {
+    fn deal_dropped_by_a_reorg_is_reported() {
         let (mut table, mut receiver) = make_table();
         table.update_deals(3, 0);
         assert!(receiver.try_recv().is_err());
         table.revert_blocks(1);
         table.update_deals(3, 0);
-        assert_eq!(receiver.try_recv(), Ok(Wakeup::Overdue));
+        assert_eq!(receiver.try_recv(), Ok(Wakeup::RecordingChanged { is_recorded: false }));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -115,12 +116,11 @@ impl Registration<'_> {
         }
     }
 
-    /// Waits until the deal is saved, or is overdue after `block_count` more blocks. Recording extends the deadline.
-    pub async fn wait_for_wakeup(&self, block_count: u64) -> Wakeup {
-        let deadline_height = self.tracker.light_client.status.borrow().tip_height + block_count;
+    /// Returns the next wakeup, or `None` after `timeout`.
+    pub async fn wait_for_wakeup(&self, timeout: Duration) -> Option<Wakeup> {
         let (sender, receiver) = oneshot::channel();
-        self.update_deal(|deal| (deal.deadline_height, deal.waker) = (deadline_height, Some(sender)));
-        receiver.await.unwrap_or(Wakeup::Overdue)
+        self.update_deal(|deal| deal.waker = Some(sender));
+        tokio::time::timeout(timeout, receiver).await.ok()?.ok()
     }
 }
 

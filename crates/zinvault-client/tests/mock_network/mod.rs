@@ -104,7 +104,7 @@ fn make_genesis(listeners: &[TcpListener]) -> Genesis {
     Genesis {
         version: zinvault_ledger::version::PROTOCOL_VERSION,
         timestamp_ms: 0,
-        parameters: Parameters { min_delay_ms: 40, lottery_mean_ms: 10, max_file_bytes: 8 << 20, ..Parameters::dev() },
+        parameters: Parameters { max_file_bytes: 8 << 20, ..Parameters::dev().scale_durations(50) },
         founding_file: FoundingFile::new("mock network"),
         treasury: Treasury { keys: vec![make_keyring(0, 0).public_key()], threshold: 1 },
         founders: listeners.iter().enumerate().map(make_founder).collect(),
