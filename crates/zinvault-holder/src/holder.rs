@@ -11,7 +11,8 @@ use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::OperatorAction;
 
-use crate::audit::{Answers, Inventory, SpotChecks};
+use crate::attestation::{Attester, SealBatcher};
+use crate::audit::{Answers, Inventory, SpotCheckKind, SpotChecks};
 use crate::context::Context;
 use crate::ingest::{Ingest, IngestState};
 use crate::outbox::Outbox;
@@ -39,6 +40,8 @@ pub struct Holder {
     has_new_input: bool,
     ingest: IngestState,
     sealing: Sealing,
+    attester: Attester,
+    seal_batcher: SealBatcher,
     spot_checks: SpotChecks,
     answers: Answers,
     inventory: Inventory,
@@ -65,6 +68,8 @@ impl Holder {
             has_new_input: true,
             ingest: IngestState::default(),
             sealing: Sealing::new(&context),
+            attester: Attester::new(secret_seed),
+            seal_batcher: SealBatcher::default(),
             spot_checks: SpotChecks::new(secret_seed),
             answers: Answers::default(),
             inventory: Inventory::default(),
@@ -90,6 +95,12 @@ impl Holder {
             Event::SealingFinished { volume_id, result } => sealing.handle_task_result(context, volume_id, result),
             Event::RefreshWindowFailed { challenge } => sealing.refresh.handle_window_failure(context, challenge),
             Event::RefreshFinished { volume_id, result } => sealing.handle_refresh_result(volume_id, result),
+            Event::VersionAnnounced { volume_id, holder_id, version } => {
+                self.attester.handle_announcement(context, (volume_id, holder_id), version);
+            }
+            Event::SpotCheckFinished { check, result } if matches!(check.kind, SpotCheckKind::Attestation { .. }) => {
+                self.attester.handle_result(context, &check, result);
+            }
             Event::SpotCheckFinished { check, result } => {
                 self.spot_checks.handle_result(context, outbox, &check, result);
             }
@@ -144,17 +155,22 @@ impl Holder {
 
     fn advance_duties(&mut self) {
         self.context.timeout_ms = u64::MAX;
-        self.access_ingest(self.context.now_ms).advance();
+        Ingest { context: &mut self.context, state: &mut self.ingest }.advance(&mut self.outbox);
         self.sealing.advance(&mut self.context);
         if !self.context.view.is_synced() {
             return;
         }
         if let Some(changed_ids) = self.take_changed_volumes() {
+            self.attester.handle_tip(&self.context, &changed_ids);
+            self.seal_batcher.handle_tip(&self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
             self.inventory.handle_tip(&self.context, &changed_ids);
             self.answers.handle_tip();
         }
         let Self { context, outbox, .. } = self;
+        self.sealing.take_new_records().into_iter().for_each(|record| self.seal_batcher.push_record(context, record));
+        self.attester.advance(context, outbox, &mut self.seal_batcher);
+        self.seal_batcher.advance(context, &self.attester);
         // It first drops the answers that no longer apply, so that they are built again.
         outbox.advance(context);
         self.spot_checks.advance(context);

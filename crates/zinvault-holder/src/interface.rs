@@ -67,6 +67,12 @@ pub enum Action {
         recorded: ReplicaVersion,
         salt: Hash,
     },
+    /// Deliver [`Event::VersionAnnounced`] to the co-holder `holder_id`, at most once.
+    AnnounceVersion {
+        volume_id: VolumeId,
+        holder_id: OperatorId,
+        version: ReplicaVersion,
+    },
     /// Request and verify the proofs of `check` within `timeout_ms`. Report [`Event::SpotCheckFinished`].
     RunSpotCheck {
         check: SpotCheck,
@@ -99,6 +105,12 @@ pub enum Event {
     RefreshFinished {
         volume_id: VolumeId,
         result: Result<SealedVersion, String>,
+    },
+    /// The authenticated operator `holder_id` asks for an attestation of a version of its replica.
+    VersionAnnounced {
+        volume_id: VolumeId,
+        holder_id: OperatorId,
+        version: ReplicaVersion,
     },
     SpotCheckFinished {
         check: SpotCheck,

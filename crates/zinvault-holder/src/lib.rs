@@ -16,6 +16,7 @@
 )]
 
 pub mod admission;
+pub mod attestation;
 pub mod audit;
 pub mod batching;
 mod context;

@@ -47,8 +47,7 @@ impl ReplicaRetention<'_> {
         // A longer version is progress that is not final yet. One of equal length is a refresh or a dead fork's.
         chunk_count > final_chunk_count
             || (chunk_count == final_chunk_count && !self.is_settled())
-            || replica.version.replica_root == *replica_root
-            || replica.obligations.iter().any(|obligation| obligation.version.replica_root == *replica_root)
+            || replica.list_provable_versions().any(|version| version.replica_root == *replica_root)
     }
 
     /// Returns whether the replica is not assigned, and its volume has expired or has three final replicas without it.

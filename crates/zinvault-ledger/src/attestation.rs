@@ -138,6 +138,13 @@ impl Volume {
         replica.attested_chunk_count() >= self.prefix.chunk_count
     }
 
+    /// Returns whether a record of `chunk_count` chunks extends a holder's intact copy over unsaved deals. No repair,
+    /// refresh or loss can outdate such a record, so it need not name the root that it replaces.
+    pub fn is_upload_record(&self, operator_id: &OperatorId, chunk_count: u64) -> bool {
+        let holder = self.holders().iter().find(|holder| holder.operator_id == *operator_id && holder.fault.is_none());
+        holder.is_some_and(|holder| chunk_count > holder.version.sealed_chunk_count.max(self.saved_prefix.chunk_count))
+    }
+
     /// Returns whether a stall would release deals. Founding deals wait for replacements instead.
     pub fn has_releasable_deals(&self) -> bool {
         self.has_waiting_receipts() && !self.is_founding()

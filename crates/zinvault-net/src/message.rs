@@ -24,11 +24,14 @@ pub enum Protocol {
     Audit,
     /// The file index.
     Index,
+    /// New roots and their checks among a volume's holders.
+    Attestation,
 }
 
 impl Protocol {
     /// All protocols. The index in this list is the number on the wire.
-    pub const ALL: [Self; 6] = [Self::Sync, Self::Ingest, Self::IngestRange, Self::Replica, Self::Audit, Self::Index];
+    pub const ALL: [Self; 7] =
+        [Self::Sync, Self::Ingest, Self::IngestRange, Self::Replica, Self::Audit, Self::Index, Self::Attestation];
 }
 
 /// A gossip message or a direct message.

@@ -11,7 +11,7 @@ use zinvault_ledger::ids::OperatorId;
 use zinvault_wire::time::get_current_time_ms;
 
 use crate::NodeContext;
-use crate::audit::Auditor;
+use crate::audit::{Auditor, announce_version};
 use crate::holder_handle::HolderHandle;
 use crate::ingest::Ingest;
 use crate::sealer::{Progress, Sealer};
@@ -96,6 +96,9 @@ impl Driver {
             Action::SealRefreshWindow { view } => self.spawn_job(sealer.seal_refresh_window(view)),
             Action::FinishRefresh { volume_id, recorded, salt } => {
                 self.spawn_job(sealer.finish_refresh(volume_id, recorded, salt));
+            }
+            Action::AnnounceVersion { volume_id, holder_id, version } => {
+                self.spawn_job(announce_version(self.context.clone(), volume_id, holder_id, version).map(|()| None));
             }
             Action::RunSpotCheck { check, timeout_ms } => self.spawn_job(auditor.run_spot_check(check, timeout_ms)),
             Action::BuildAnswer { volume_id, obligation } => {

@@ -20,6 +20,7 @@ mod services;
 mod tasks;
 pub mod transfer;
 
+pub use self::audit::AttestationRequest;
 pub use context::{NodeContext, report_store_error};
 pub use node::Node;
 #[cfg(any(test, feature = "test-utils"))]

@@ -56,6 +56,13 @@ pub fn verify_path(root: &Hash, leaf: Hash, index: u64, leaf_count: u64, path: &
     compute_path_root(leaf, index, leaf_count, path).as_ref() == Some(root)
 }
 
+/// Computes the root over the leaves before `index`, from the verified `path` of that leaf. Its left siblings are
+/// exactly the peaks of that shorter tree.
+pub fn compute_root_before(index: u64, leaf_count: u64, path: &[Hash]) -> Hash {
+    let left_siblings = list_siblings(index, leaf_count).zip(path).filter(|(sibling_id, _)| sibling_id.index % 2 == 0);
+    left_siblings.map(|(_, sibling)| *sibling).reduce(|right, left| hash_parent(&left, &right)).unwrap_or(EMPTY_ROOT)
+}
+
 /// The subtree over leaves `index << level .. (index + 1) << level`. Its hash never changes once it is complete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
@@ -245,6 +252,17 @@ mod tests {
                 let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
                 hash_parent(&compute_reference_root(left), &compute_reference_root(right))
             }
+        }
+    }
+
+    #[test]
+    fn path_of_a_leaf_gives_the_root_of_the_leaves_before_it() {
+        let leaves = Vec::from_iter((0..40).map(|index| Hash([index; 32])));
+        let tree = MerkleTree::from_iter(leaves.clone());
+        for (index, leaf_count) in (1..=40).flat_map(|leaf_count| (0..leaf_count).map(move |index| (index, leaf_count)))
+        {
+            let root = compute_root_before(index, leaf_count, &tree.build_path_at(index, leaf_count).unwrap());
+            assert_eq!(root, compute_root(leaves[..index as usize].iter().copied()));
         }
     }
 

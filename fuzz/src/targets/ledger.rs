@@ -48,8 +48,10 @@ fn sign_actions(chain: &TestChain) -> Vec<VerifiedBatch> {
     let proof = FIXTURE.blocks[0].block.block.ticket.proof.clone();
     let report =
         BadChunkReport { volume_id: 0, holder_id, replica_root: get_root(holder_id), proof, plaintext: vec![0; 64] };
+    let version = chain.state.get_volume(0).unwrap().find_replica(&holder_id).unwrap().version;
     let operator_actions = [
-        OperatorAction::ReportBadChunk(Box::new(report)),
+        OperatorAction::ReportFraud { version, report: Box::new(report) },
+        OperatorAction::ReportSilentHolder { volume_id: 0, holder_id },
         OperatorAction::ReportLoss { volume_id: 0, replica_root: get_root(operator_id) },
         OperatorAction::Resume,
         OperatorAction::SetDiskFull(true),

@@ -39,11 +39,6 @@ impl<B: Backend> Engine<B> {
     /// Plays `ticket`, unless it is not for the current tip and challenge or an earlier one is due sooner.
     pub fn submit_ticket(&mut self, now_ms: u64, ticket: LocalTicket) {
         self.handle_input(now_ms, |engine| {
-            if let Some(seal_batch) = &ticket.seal_batch
-                && let Err(error) = engine.admit_local_batch(seal_batch)
-            {
-                tracing::debug!(%error, "the seal batch of a ticket does not apply");
-            }
             let Some(production) = engine.plan_production(ticket) else { return };
             let is_better = |known: &Production| known.parent != production.parent || production.due_ms <= known.due_ms;
             if engine.production.as_ref().is_none_or(is_better) {
@@ -110,6 +105,12 @@ impl<B: Backend> Engine<B> {
             return;
         }
         let Some(production) = self.production.take() else { return };
+        // Most tickets lose, and their records then travel in a later batch, together with attestations.
+        if let Some(seal_batch) = &production.ticket.seal_batch
+            && let Err(error) = self.admit_local_batch(seal_batch)
+        {
+            tracing::debug!(%error, "the seal batch of a ticket does not apply");
+        }
         if let Some(body) = self.build_candidate(&production) {
             self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
             self.send_candidate(&body);

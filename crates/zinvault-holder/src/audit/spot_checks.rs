@@ -13,6 +13,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditDemand, BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, ReplicaStatus, Volume};
+use zinvault_seal::merkle::compute_root_before;
 
 use crate::Action;
 use crate::context::Context;
@@ -42,9 +43,13 @@ const STEPS_PER_TIME_UNIT: u64 = 4;
 /// Why a replica is checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SpotCheckKind {
-    /// The replica has a new seal record, whose receipts only a prompt demand holds back.
+    /// Only in version 1: the replica has a new seal record, whose receipts only a prompt demand holds back.
     NewRecord,
     Routine,
+    /// The version needs an attestation. Its root must extend that of `base`, which ends at the first position.
+    Attestation {
+        base: ReplicaVersion,
+    },
 }
 
 /// A request for chunk proofs that the driver sends to `holder_id`.
@@ -60,10 +65,14 @@ pub struct SpotCheck {
 
 impl SpotCheck {
     /// Returns the time after which silence is a failure.
-    fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
+    pub(crate) fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
         match self.kind {
             // The second block after the record is at least two minimum delays away. The demand needs the other one.
             SpotCheckKind::NewRecord => parameters.min_delay_ms,
+            // A retry must still precede the release. The holders are connected, since they have acknowledged the deals.
+            SpotCheckKind::Attestation { .. } => {
+                parameters.delay_bound_ms.saturating_mul(4).max(parameters.time_unit_ms())
+            }
             // This leaves time for a dial, which takes three round trips.
             SpotCheckKind::Routine => {
                 parameters.delay_bound_ms.saturating_mul(8).saturating_add(parameters.time_unit_ms())
@@ -71,9 +80,16 @@ impl SpotCheck {
         }
     }
 
-    /// Returns whether `proofs` are for exactly the requested positions. It does not verify them.
+    /// Returns whether `proofs` are for exactly the requested positions, and extend the base. It does not verify them.
     pub fn matches_proofs(&self, proofs: &[ChunkProof]) -> bool {
-        proofs.iter().map(|proof| &proof.position).eq(&self.positions)
+        let extends_base = match (self.kind, proofs.first()) {
+            (SpotCheckKind::Attestation { base }, Some(first)) if base.sealed_chunk_count > 0 => {
+                let root = compute_root_before(first.position, self.version.sealed_chunk_count, &first.replica_path);
+                (root, first.position) == (base.replica_root, base.sealed_chunk_count)
+            }
+            _ => true,
+        };
+        extends_base && proofs.iter().map(|proof| &proof.position).eq(&self.positions)
     }
 }
 
@@ -134,7 +150,8 @@ impl SpotChecks {
             for replica in volume.replicas.iter().filter(|replica| replica.operator_id != own_id) {
                 let key = (volume_id, replica.operator_id);
                 let previous = previous_replicas.get(&key);
-                let next_check_ms = match (find_new_chunks(volume, replica, previous.map(|it| &it.version)), previous) {
+                let new_start = find_new_chunks(volume, replica, previous.map(|it| &it.version));
+                let next_check_ms = match (new_start.filter(|_| view.tip.state.protocol_version() == 1), previous) {
                     (Some(new_start), _) => {
                         self.start_check(context, volume_id, replica, Some(new_start));
                         self.draw_check_time_ms(context, 75..=125)

@@ -4,6 +4,7 @@
 //! into batches, selects one of its open volumes and collects its co-holders' acknowledgements. The driver moves the
 //! bytes and verifies digests and signatures.
 
+mod co_holders;
 mod replication;
 mod reservations;
 mod volume_selection;
@@ -153,7 +154,7 @@ impl Ingest<'_> {
             return Err(WireError::new(ErrorCode::Busy, reason));
         }
         self.update_for_tip();
-        self.state.selector.update_connections(is_connected);
+        self.state.selector.update_connections(self.context, is_connected);
         self.state.selector.check_entry_holder(self.context, deal)
     }
 

@@ -11,13 +11,14 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_wire::{ErrorCode, WireError};
 
-use super::volume_selection::build_no_volume_error;
+use super::volume_selection::{build_no_volume_error, is_bulk};
 use super::{
     CoHolder, DealOffer, Ingest, IngestAction, IngestEvent, MAX_OFFERED_DEALS, MAX_SMALL_FILE_SIZE, OfferId,
     OfferRefusal, UploadId,
 };
 use crate::Action;
 use crate::batching::compute_batch_interval_ms;
+use crate::outbox::Outbox;
 
 /// A group is sent early at this size.
 const TARGET_GROUP_BYTES: u64 = 3 << 20;
@@ -79,7 +80,8 @@ impl Ingest<'_> {
         }
     }
 
-    pub(crate) fn advance(&mut self) {
+    pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
+        self.state.selector.report_silent_co_holders(self.context, outbox);
         let Replications { queued_uploads, next_group_ms, .. } = &self.state.replications;
         if !queued_uploads.is_empty() && self.context.is_due(*next_group_ms) {
             self.start_queued_group();
@@ -137,16 +139,19 @@ impl Ingest<'_> {
         };
         let OfferRefusal { is_busy, reason } = match result {
             Ok(acknowledgement) if is_answer_of(&acknowledgement, &co_holder, &attempt.offer) => {
+                if (0..attempt.offer.deals.len()).any(|index| acknowledgement.is_accepted(index)) {
+                    self.state.selector.co_holders.record_acknowledgement(&co_holder_id);
+                } else {
+                    self.state.selector.co_holders.record_refusal(self.context, co_holder_id, false, true);
+                }
                 attempt.acknowledgements.push(acknowledgement);
                 return self.continue_attempt(group, attempt);
             }
             Ok(_) => OfferRefusal { is_busy: false, reason: "its acknowledgement is invalid".to_owned() },
             Err(refusal) => refusal,
         };
-        // A busy co-holder may have refused only one account, whose uploads must not exclude those of the others.
-        if let Some(keyed) = attempt.offer.deals.first().filter(|_| !is_busy) {
-            self.state.selector.avoid_co_holder(self.context, co_holder_id, &keyed.deal);
-        }
+        let is_bulk = attempt.offer.deals.first().is_some_and(|keyed| is_bulk(self.context, &keyed.deal));
+        self.state.selector.co_holders.record_refusal(self.context, co_holder_id, is_bulk, is_busy);
         let message = format!("holder {co_holder_id} of volume {volume_id} did not acknowledge: {reason}");
         tracing::debug!("{message}");
         let code = if is_busy { ErrorCode::Busy } else { ErrorCode::NoWritableVolume };

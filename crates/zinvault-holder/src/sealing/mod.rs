@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::records::SealRecord;
 
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
@@ -55,6 +56,11 @@ impl Sealing {
             rate_estimator: RateEstimator::new(context.parameters()),
             upload_sample: (0, 0),
         }
+    }
+
+    /// Returns the records that wait for a batch.
+    pub fn take_new_records(&mut self) -> Vec<SealRecord> {
+        std::mem::take(&mut self.records.unbatched_records)
     }
 
     pub fn handle_version(&mut self, version: SealedVersion) {

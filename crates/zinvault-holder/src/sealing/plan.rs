@@ -68,9 +68,9 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
     tasks
 }
 
-/// Lists the operators that may have `volume`: its holders and replacements, and optionally its interim candidates.
+/// Lists the operators that may have `volume`: those on the ledger, and optionally its interim candidates.
 pub fn list_sources(state: &State, volume: &Volume, includes_interim_copies: bool) -> Vec<OperatorId> {
-    let mut operator_ids: Vec<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
+    let mut operator_ids = volume.list_source_ids();
     if includes_interim_copies {
         operator_ids.extend(interim::list_candidates(state, volume).take(MAX_INTERIM_SOURCES));
     }
@@ -93,8 +93,9 @@ pub fn build_seal_record(
         return None;
     }
     // The newest prefix stays valid for the most blocks.
-    let prefixes = volume.appends.iter().rev().map(|append| append.prefix).chain([volume.saved_prefix]);
-    let prefix = prefixes.take_while(|prefix| prefix.chunk_count >= sealed_chunk_count).find(has_deals)?;
+    let prefixes =
+        volume.appends.iter().rev().map(|append| append.prefix).chain([volume.saved_prefix, recorded.prefix]);
+    let prefix = prefixes.filter(|prefix| prefix.chunk_count >= sealed_chunk_count).find(has_deals)?;
     let previous_root = recorded.replica_root;
     Some(SealRecord { volume_id: volume.id, prefix, sealed_chunk_count, previous_root, replica_root })
 }

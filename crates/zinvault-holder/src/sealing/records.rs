@@ -1,6 +1,7 @@
 //! The seal records and the upload ticket that the operator signs in one round.
 //!
 //! A round signs at most one record per volume, because two records that replace the same root exclude each other.
+//! Only the record that completes an upload may follow a shorter one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use super::{build_seal_record, get_sealing_window_ms};
 use crate::Action;
 use crate::context::Context;
 
-/// A finished version waits at most this fraction of the sealing window for the round's other uploads.
+/// In version 1, a finished version waits at most this fraction of the sealing window for the round's other uploads.
 const GROUPING_DIVISOR: u64 = 6;
 
 /// The lowest leaf hash among the tickets that a version contains.
@@ -73,6 +74,8 @@ impl TicketOffer {
 pub(super) struct SealRecords {
     /// The records of this round.
     records: BTreeMap<VolumeId, SealRecord>,
+    /// The records that will share a batch with attestations, which version 1 lacks.
+    pub unbatched_records: Vec<SealRecord>,
     best_leaf: Option<Hash>,
     /// The records that the engine is probably still gossiping, each with the time at which it is signed again.
     submitted_records: BTreeMap<VolumeId, (SealRecord, u64)>,
@@ -123,7 +126,8 @@ impl SealRecords {
             return;
         }
         let max_end_ms = context.add_delay(get_sealing_window_ms(context.parameters()) / GROUPING_DIVISOR);
-        if !scheduler.is_sealing_new_uploads() || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
+        let is_grouping = context.tip().protocol_version() == 1 && scheduler.is_sealing_new_uploads();
+        if !is_grouping || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
             self.grouping_end_ms = None;
             self.submit_records(context, new_records);
         }
@@ -131,12 +135,23 @@ impl SealRecords {
 
     /// Builds the record of `version` if it is due, and otherwise schedules a search for the time when it is.
     fn build_record(&mut self, context: &mut Context, version: &SealedVersion) -> Option<SealRecord> {
-        let volume = context.tip().get_volume(version.volume_id).filter(|it| !self.records.contains_key(&it.id))?;
+        let volume = context.tip().get_volume(version.volume_id)?;
         let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
         let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
+        let is_upload =
+            context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
+        let completes_upload = is_upload && *chunk_count == volume.prefix.chunk_count;
+        if self
+            .records
+            .get(&volume.id)
+            .is_some_and(|signed| !completes_upload || signed.sealed_chunk_count == *chunk_count)
+        {
+            return None;
+        }
+        let is_same = |other: &SealRecord| *other == record || is_upload && other.to_version() == record.to_version();
         let has_ticket = version.ticket.is_some_and(|ticket| ticket.challenge == context.view.challenge);
         let due_ms = match self.submitted_records.get(&volume.id) {
-            Some((submitted, resubmit_ms)) if *submitted == record && !has_ticket => *resubmit_ms,
+            Some((submitted, resubmit_ms)) if is_same(submitted) && !has_ticket => *resubmit_ms,
             _ if *chunk_count >= volume.prefix.chunk_count => 0,
             _ if *chunk_count >= volume.saved_prefix.chunk_count => self.partial_record_ms,
             _ => self.partial_record_ms.max(self.repair_progress_ms),
@@ -148,15 +163,16 @@ impl SealRecords {
         is_due.then_some(record)
     }
 
-    /// Submits a batch with all records of the round, and a better ticket if there is one.
+    /// Hands on `new_records`. A better ticket is offered at once, with a batch of all records of the round.
     fn submit_records(&mut self, context: &mut Context, new_records: Vec<(SealRecord, Option<UploadTicket>)>) {
         let view = context.view.clone();
         let repeat_ms = context.add_delay(context.time_unit_ms() / 2);
-        let mut winner = None;
+        let (is_version1, mut winner) = (view.tip.state.protocol_version() == 1, None);
         for (record, ticket) in new_records {
             let Some(volume) = view.tip.state.get_volume(record.volume_id) else { continue };
             context.push_action(Action::RetainVersions { volume_id: volume.id, tip_height: view.tip.block.height });
             self.records.insert(volume.id, record);
+            self.unbatched_records.extend((!is_version1).then_some(record));
             self.submitted_records.insert(volume.id, (record, repeat_ms));
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
                 self.repair_progress_ms = repeat_ms;
@@ -168,10 +184,15 @@ impl SealRecords {
                 winner = Some((record, volume.prefix.deal_count, ticket.position));
             }
         }
+        if !is_version1 && winner.is_none() {
+            return;
+        }
         let (challenge, records) = (view.tip.state.latest_challenge(), self.records.values().copied().collect());
         let body = SealBatch { operator_id: context.operator_id, challenge, records, attestations: Vec::new() };
         let seal_batch = context.signer.trust_batch(Batch::Seals(context.sign_record(body)));
-        context.push_action(Action::SubmitBatch(seal_batch.clone()));
+        if is_version1 {
+            context.push_action(Action::SubmitBatch(seal_batch.clone()));
+        }
         if let Some((record, deal_count, position)) = winner {
             context.push_action(Action::OfferTicket(TicketOffer { view, record, deal_count, position, seal_batch }));
         }

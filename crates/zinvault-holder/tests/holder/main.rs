@@ -1,5 +1,6 @@
 //! Runs holders against the real ledger.
 
+mod attestations;
 mod audits;
 mod plans;
 mod sealing;

@@ -17,8 +17,8 @@ fn build_parameters() -> Parameters {
 }
 
 /// Records one file in each of two volumes of a holder that produces no block. Returns the chain before that too.
-fn start_two_uploads() -> ([ViewedChain; 2], TestHolder, Vec<SealingTask>) {
-    let mut viewed = ViewedChain::start(build_parameters(), 7);
+fn start_two_uploads(parameters: Parameters) -> ([ViewedChain; 2], TestHolder, Vec<SealingTask>) {
+    let mut viewed = ViewedChain::start(parameters, 7);
     let count_open_volumes = |id: &_| viewed.chain.state.list_operator_volumes(id).filter(|it| it.is_open()).count();
     let (operator_id, mut holder) =
         viewed.start_holders().into_iter().max_by_key(|(id, _)| count_open_volumes(id)).unwrap();
@@ -59,15 +59,15 @@ fn count_records(actions: &[Action]) -> Vec<usize> {
 }
 
 #[test]
-fn the_uploads_of_a_block_share_one_batch_that_waits_for_no_timer() {
-    let (_, mut holder, tasks) = start_two_uploads();
+fn the_uploads_of_a_block_share_one_batch_that_waits_for_no_timer_in_version_1() {
+    let (_, mut holder, tasks) = start_two_uploads(build_parameters().to_version1());
     assert!(count_records(&holder.give_events(finish_task(&tasks[0]))).is_empty());
     assert_eq!(count_records(&holder.give_events(finish_task(&tasks[1]))), [2]);
 }
 
 #[test]
-fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most() {
-    let ([_, viewed], mut holder, tasks) = start_two_uploads();
+fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most_in_version_1() {
+    let ([_, viewed], mut holder, tasks) = start_two_uploads(build_parameters().to_version1());
     holder.give_events(finish_task(&tasks[0]));
     let window_ms = get_sealing_window_ms(viewed.chain.state.parameters());
     assert_eq!(count_records(&holder.advance_time(window_ms / 6)), [1]);
@@ -75,8 +75,10 @@ fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most() {
 
 #[test]
 fn an_unrecorded_record_is_repeated_after_half_a_time_unit_and_not_at_every_block() {
-    let ([_, mut viewed], mut holder, tasks) = start_two_uploads();
+    let ([_, mut viewed], mut holder, tasks) = start_two_uploads(build_parameters());
     holder.give_events(tasks.iter().flat_map(finish_task));
+    // No co-holder announces a version, so the batch waits for its timeout.
+    assert_eq!(count_records(&holder.advance_time(1_000)), [2]);
     viewed.produce_block(Vec::new());
     let tasks = list_tasks(&holder.give_view(viewed.build_view()));
     assert!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))).is_empty());
@@ -85,7 +87,7 @@ fn an_unrecorded_record_is_repeated_after_half_a_time_unit_and_not_at_every_bloc
 
 #[test]
 fn a_failed_task_runs_again_after_a_doubling_delay() {
-    let (_, mut holder, tasks) = start_two_uploads();
+    let (_, mut holder, tasks) = start_two_uploads(build_parameters());
     for delay_ms in [1_000, 2_000, 4_000] {
         let failure = Event::SealingFinished { volume_id: tasks[0].volume_id, result: Err("no source".to_owned()) };
         assert_eq!(list_tasks(&[holder.give_events([failure]), holder.advance_time(delay_ms - 1)].concat()), []);
@@ -95,7 +97,7 @@ fn a_failed_task_runs_again_after_a_doubling_delay() {
 
 #[test]
 fn a_reorg_cancels_the_tasks_of_the_dropped_block() {
-    let ([mut fork, _], mut holder, _) = start_two_uploads();
+    let ([mut fork, _], mut holder, _) = start_two_uploads(build_parameters());
     fork.produce_block(Vec::new());
     let actions = holder.give_view(fork.build_view());
     assert_eq!(actions.iter().filter(|action| matches!(action, Action::CancelSealing { .. })).count(), 2);

@@ -106,9 +106,6 @@ fn is_busy(volume: &Volume) -> bool {
 
 fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
     let is_waiting_for_blocks = match parameters.protocol_version() {
-        _ if !crate::transition::ENFORCES_ATTESTATIONS => {
-            volume.appends.first().is_some_and(|append| append.seals.is_some())
-        }
         1 => volume.appends.first().is_some_and(|append| append.seals.is_some()),
         _ => volume.has_releasable_deals(),
     };

@@ -28,6 +28,8 @@ pub struct TestChain {
     pub holdings: Holdings,
     /// The operators that produce no blocks and send no records.
     pub offline_ids: BTreeSet<OperatorId>,
+    /// The operators whose seal records the test supplies. They attest, but send nothing else and produce no blocks.
+    pub non_sealer_ids: BTreeSet<OperatorId>,
     /// The operators that perform every duty except attesting.
     pub non_attester_ids: BTreeSet<OperatorId>,
     keyrings: BTreeMap<PublicKey, Keyring>,
@@ -49,6 +51,7 @@ impl TestChain {
             state: State::from_genesis(&genesis).expect("the genesis document is valid"),
             holdings: Holdings::new(&genesis),
             offline_ids: BTreeSet::new(),
+            non_sealer_ids: BTreeSet::new(),
             non_attester_ids: BTreeSet::new(),
             keyrings: keyrings.map(|keyring| (keyring.public_key(), keyring)).collect(),
             genesis,
@@ -147,7 +150,10 @@ impl TestChain {
         for operator_id in self.list_online_ids() {
             batches.extend(self.perform_duties(operator_id, template.ticket.proof.chunk.salt));
         }
-        for operator_id in self.list_online_ids().into_iter().filter(|id| !self.non_attester_ids.contains(id)) {
+        let operator_ids = self.state.list_operators().map(|operator| operator.id);
+        for operator_id in
+            operator_ids.filter(|id| !self.offline_ids.contains(id) && !self.non_attester_ids.contains(id))
+        {
             batches.extend(self.attest_versions(operator_id, &batches));
         }
         self.produce_block_from(template, batches)
@@ -183,6 +189,7 @@ impl TestChain {
     }
 
     fn list_online_ids(&self) -> Vec<OperatorId> {
-        self.state.list_operators().map(|operator| operator.id).filter(|id| !self.offline_ids.contains(id)).collect()
+        let operator_ids = self.state.list_operators().map(|operator| operator.id);
+        operator_ids.filter(|id| !self.offline_ids.contains(id) && !self.non_sealer_ids.contains(id)).collect()
     }
 }

@@ -49,9 +49,6 @@ use crate::records::OperatorAction;
 use crate::saved::SavedProof;
 use crate::state::State;
 
-/// Whether version 2 counts only attested copies. It is set once holders attest.
-pub(crate) const ENFORCES_ATTESTATIONS: bool = false;
-
 /// The result of applying a block.
 #[derive(Debug, Clone)]
 pub struct AppliedBlock {

@@ -44,7 +44,7 @@ impl Transition<'_> {
     }
 
     fn reconcile_volume(&mut self, volume: &mut Volume) {
-        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+        if self.is_version1() {
             self.void_unsealed_deals(volume);
             self.fail_overdue_obligations(volume);
             self.update_seal_deadlines(volume);
@@ -57,7 +57,7 @@ impl Transition<'_> {
             self.update_holder_status(volume.id, holder);
         }
         self.advance_repairs(volume);
-        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+        if self.is_version1() {
             self.save_sealed_deals(volume);
         } else {
             self.save_attested_deals(volume);

@@ -3,7 +3,7 @@
 use super::Transition;
 use crate::attestation::RecordedVersion;
 use crate::error::{BatchError, ensure};
-use crate::ids::{Height, OperatorId, REPLICA_COUNT};
+use crate::ids::{Height, OperatorId};
 use crate::outcome::Outcome;
 use crate::records::{SealBatch, SealRecord, Signed};
 use crate::volume::{Replica, SuspensionReason};
@@ -53,13 +53,7 @@ impl Transition<'_> {
         // A copy that this block emptied stays empty until its suspension has withdrawn its seals from receipts.
         let is_after_reset = signing_height >= seal_height.max(assigned_height) && seal_height < self.height();
         ensure!(old.sealed_chunk_count > 0 || is_after_reset, BatchError::Stale);
-        // Only a repair, a refresh or a loss can make an older record of the same length or longer outdated.
-        let unsaved_start = old.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
-        let is_upload = super::ENFORCES_ATTESTATIONS
-            && !self.is_version1()
-            && index < REPLICA_COUNT
-            && fault.is_none()
-            && sealed_chunk_count > unsaved_start;
+        let is_upload = !self.is_version1() && volume.is_upload_record(&operator_id, sealed_chunk_count);
         let expected = old.replica_root;
         ensure!(
             is_upload || previous_root == expected,
@@ -67,11 +61,13 @@ impl Transition<'_> {
         );
         // This block's own deals are sealed under the next challenge.
         let is_new = self.appended.get(&volume_id).is_some_and(|deals| prefix.deal_count > deals.first_deal_index);
-        let is_known = volume.has_prefix(&prefix) || prefix == old.prefix;
+        // The saved version of a copy may name released deals, into which it cannot grow.
+        let max_chunk_count = volume.prefix.chunk_count.max(old.sealed_chunk_count);
+        let is_known = volume.has_prefix(&prefix) || prefix == old.prefix && sealed_chunk_count <= max_chunk_count;
         ensure!(is_known && !is_new, BatchError::UnknownPrefix { volume_id });
 
         let version = record.to_version();
-        if self.is_version1() || !super::ENFORCES_ATTESTATIONS {
+        if self.is_version1() {
             self.record_version1_seal(&mut volume, index, version);
         } else {
             let replica = &mut volume.replicas[index];

@@ -8,12 +8,21 @@ use crate::error::{BatchError, ensure};
 use crate::ids::{OperatorId, VolumeId};
 use crate::operator::SlotFreeze;
 use crate::outcome::Outcome;
-use crate::state::compute_queue_distance;
+use crate::state::{State, compute_queue_distance};
 use crate::volume::Volume;
 
 /// The time units for which slots are frozen at first.
 const FREEZE_UNITS: u64 = 12;
 const MAX_FREEZE_DOUBLINGS: u8 = 9;
+
+impl State {
+    /// Counts the slots of the operator's last freeze, until as much time again has passed after it.
+    pub fn count_recent_stalls(&self, operator_id: &OperatorId) -> u64 {
+        let freeze = self.get_operator(operator_id).map(|operator| operator.freeze).unwrap_or_default();
+        let duration_ms = (FREEZE_UNITS * self.parameters().time_unit_ms) << freeze.doubling_count;
+        freeze.count_slots(self.ledger_time_ms().saturating_sub(duration_ms))
+    }
+}
 
 impl Transition<'_> {
     /// Charges for each record and attestation that the oldest unsaved deal lacks.
@@ -75,12 +84,12 @@ impl Transition<'_> {
         blamed_ids.iter().for_each(|operator_id| self.freeze_slot(operator_id));
     }
 
-    /// Slots that are frozen together thaw together. The duration doubles if the previous one has not passed again.
+    /// Slots that are frozen together thaw together. The duration doubles after a recent freeze.
     fn freeze_slot(&mut self, operator_id: &OperatorId) {
         let (now_ms, base_ms) = (self.now_ms(), FREEZE_UNITS * self.parameters.time_unit_ms);
+        let is_repeated = self.state.count_recent_stalls(operator_id) > 0;
         let freeze = &mut self.get_operator_mut(operator_id).freeze;
         if freeze.end_ms <= now_ms {
-            let is_repeated = freeze.slot_count > 0 && now_ms < freeze.end_ms + (base_ms << freeze.doubling_count);
             let doubling_count = if is_repeated { MAX_FREEZE_DOUBLINGS.min(freeze.doubling_count + 1) } else { 0 };
             *freeze = SlotFreeze { slot_count: 0, end_ms: now_ms + (base_ms << doubling_count), doubling_count };
         }

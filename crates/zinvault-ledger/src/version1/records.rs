@@ -47,7 +47,6 @@ impl Batch {
             Self::Deals(batch) => batch.acknowledgements.iter().any(|holder| holder.clock_ms.is_none()),
             Self::Operator(signed) => {
                 matches!(signed.body.action, OperatorAction::ReportBadChunk(_))
-                    && crate::transition::ENFORCES_ATTESTATIONS
             }
             _ => false,
         }

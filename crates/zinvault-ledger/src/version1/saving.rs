@@ -77,11 +77,8 @@ impl Transition<'_> {
             volume.void_deadline_ms = None;
             return;
         };
-        let deadline_ms = self.now_ms()
-            + self
-                .parameters
-                .version1
-                .map_or(3 * self.parameters.deadline_ms, |old| old.void_intervals * old.block_interval_ms());
+        let deadline_ms =
+            self.now_ms() + self.parameters.version1.map_or(0, |old| old.void_intervals * old.block_interval_ms());
         if *volume.void_deadline_ms.get_or_insert(deadline_ms) <= self.now_ms() {
             self.void_appends(volume, index);
         }
@@ -114,9 +111,7 @@ impl State {
     /// Migrates the seal records that no receipt or promotion has relied on yet, which now need attestations.
     pub(crate) fn require_attestations(&mut self) {
         self.recount_sealed_bytes();
-        for mut volume in
-            Vec::from_iter(self.list_busy_volumes().filter(|_| crate::transition::ENFORCES_ATTESTATIONS).cloned())
-        {
+        for mut volume in Vec::from_iter(self.list_busy_volumes().cloned()) {
             for replica in &mut volume.replicas {
                 let prefix = if replica.is_holder() { volume.saved_prefix } else { Default::default() };
                 if replica.version.sealed_chunk_count > prefix.chunk_count {

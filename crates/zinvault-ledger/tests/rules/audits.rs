@@ -23,8 +23,8 @@ fn assert_saved_without(chain: &mut TestChain, volume_id: VolumeId, cheater_id: 
 }
 
 #[test]
-fn demand_in_the_second_block_keeps_a_faked_seal_out_of_receipts() {
-    let mut chain = start_chain();
+fn demand_in_the_second_block_keeps_a_faked_seal_out_of_receipts_in_version_1() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
     let (volume_id, [cheater_id, demander_id, _]) = record_faked_seal(&mut chain);
     let bond = get_operator(&chain, demander_id).bond;
     chain.run_block(Vec::new());
@@ -99,8 +99,8 @@ fn only_a_really_bad_chunk_costs_the_bond() {
 }
 
 #[test]
-fn answer_releases_held_receipts_and_the_demand_cannot_be_replayed() {
-    let mut chain = start_chain();
+fn answer_releases_held_receipts_and_the_demand_cannot_be_replayed_in_version_1() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
     let (volume_id, [holder_id, demander_id, _]) = record_upload(&mut chain, 5_000);
     chain.run_block(Vec::new());
     chain.offline_ids.insert(holder_id);

@@ -54,7 +54,11 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
             let record = chain.holdings.store_copy(&holder_id, &volume, chunks);
             chain.sign_seals(holder_id, vec![record])
         }
-        _ => chain.sign_operator_action(operator.id, OperatorAction::ReportBadChunk(Box::new(find_bad_chunk(chain)?))),
+        _ => {
+            let report = Box::new(find_bad_chunk(chain)?);
+            let version = get_replica(chain, report.volume_id, report.holder_id).version;
+            chain.sign_operator_action(operator.id, OperatorAction::ReportFraud { version, report })
+        }
     })
 }
 
@@ -78,7 +82,10 @@ fn find_bad_chunk(chain: &TestChain) -> Option<BadChunkReport> {
 fn assert_consistent(state: &State) {
     for operator in state.list_operators() {
         let copies: Vec<_> = state.list_volumes().filter_map(|volume| volume.find_replica(&operator.id)).collect();
-        let sealed_counts = copies.iter().filter(|copy| copy.is_holder()).map(|copy| copy.version.sealed_chunk_count);
+        let sealed_counts = state.list_volumes().filter_map(|volume| {
+            let holder = volume.find_replica(&operator.id).filter(|copy| copy.is_holder())?;
+            Some(holder.attested_chunk_count().min(volume.saved_prefix.chunk_count))
+        });
         let sealed_bytes: u64 = sealed_counts.map(|count| state.parameters().compute_counted_bytes(count)).sum();
         assert_eq!(operator.usage.sealed_bytes, sealed_bytes);
         assert_eq!(state.list_operator_volumes(&operator.id).count(), copies.len());
@@ -88,7 +95,7 @@ fn assert_consistent(state: &State) {
         for (index, replica) in volume.replicas.iter().enumerate() {
             assert_eq!(replica.status == ReplicaStatus::Repairing, index >= 3);
             assert!(volume.replicas[..index].iter().all(|earlier| earlier.operator_id != replica.operator_id));
-            let is_complete = replica.version.sealed_chunk_count == volume.prefix.chunk_count;
+            let is_complete = volume.is_fully_attested(replica) || volume.has_releasable_deals();
             assert!(is_complete || replica.seal_deadline_ms.is_some() || replica.fault.is_some(), "{volume:?}");
         }
     }

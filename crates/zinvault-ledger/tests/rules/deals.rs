@@ -145,7 +145,7 @@ fn deal_that_nobody_seals_is_refunded_and_saved_deals_remain() {
     let (_, holder_ids) = record_upload(&mut chain, 3_000);
     chain.offline_ids.extend(holder_ids);
     let blocks: Vec<_> = (0..62).map(|_| chain.produce_block(Vec::new())).collect();
-    let expected = Outcome::DealsVoided { volume_id, prefix: saved_prefix, deal_count: 1 };
+    let expected = Outcome::DealsReleased { volume_id, prefix: saved_prefix, deal_count: 1 };
     assert!(list_outcomes(&blocks).any(|outcome| *outcome == expected));
     assert_eq!(get_balance(&chain, derive_account_id(0)), balance);
 

@@ -1,6 +1,7 @@
 //! Tests of the ledger's rules through its public interface, on chains with really sealed tickets.
 
 mod assignment;
+mod attestations;
 mod audits;
 mod blocks;
 mod conservation;
@@ -10,6 +11,7 @@ mod formats;
 mod membership;
 mod optional_rules;
 mod refresh;
+mod release;
 mod repair;
 mod repair_windows;
 mod seals;

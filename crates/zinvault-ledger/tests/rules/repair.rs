@@ -76,8 +76,8 @@ fn holder_that_returns_within_the_grace_period_keeps_its_copy() {
 }
 
 #[test]
-fn upload_whose_holder_withholds_its_seal_is_saved_without_a_grace_period() {
-    let mut chain = start_chain();
+fn upload_whose_holder_withholds_its_seal_is_saved_without_a_grace_period_in_version_1() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
     let (volume_id, [holder_id, ..]) = record_upload(&mut chain, 3_000);
     let deal_ms = chain.state.ledger_time_ms();
     chain.offline_ids.insert(holder_id);

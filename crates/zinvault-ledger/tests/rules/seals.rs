@@ -20,7 +20,7 @@ fn lone_upload_is_saved_and_buried_and_then_the_chain_idles() {
     let blocks = chain.run_until(State::is_idle);
     assert_eq!((blocks.len(), chain.state.min_delay_ms()), (1 + 6, 3_000));
 
-    let (header, outcomes) = (blocks[2].block.header(), &blocks[2].applied.outcomes);
+    let (header, outcomes) = (blocks[0].block.header(), &blocks[0].applied.outcomes);
     let [proof] = &build_saved_proofs(header.height, outcomes)[..] else { panic!("outcomes are {outcomes:?}") };
     let (saved, leaf_count) = (proof.saved, header.outcome_count.into());
     assert!(verify_path(
@@ -38,7 +38,7 @@ fn lone_upload_is_saved_and_buried_and_then_the_chain_idles() {
 fn file_is_not_saved_until_the_third_copy_passes_its_end() {
     let mut chain = start_chain();
     let (volume_id, [slow_id, ..]) = record_upload(&mut chain, 5_000);
-    chain.offline_ids.insert(slow_id);
+    chain.non_sealer_ids.insert(slow_id);
     let volume = get_volume(&chain, volume_id).clone();
     let chunks = chain.holdings.extend_copy(&slow_id, &volume, Hash::ZERO);
     let partial_record = chain.holdings.store_copy(&slow_id, &volume, chunks[..4].to_vec());
@@ -51,7 +51,7 @@ fn file_is_not_saved_until_the_third_copy_passes_its_end() {
 fn late_record_may_name_an_earlier_accumulator() {
     let mut chain = start_chain();
     let (volume_id, [slow_id, ..]) = record_upload(&mut chain, 100);
-    chain.offline_ids.insert(slow_id);
+    chain.non_sealer_ids.insert(slow_id);
     let records = chain.seal_volumes(&slow_id, Hash::ZERO);
     let late_batch = chain.sign_seals(slow_id, records);
     let upload = chain.build_upload(derive_account_id(0), volume_id, b"second file");
@@ -74,7 +74,9 @@ fn record_must_match_the_holder_the_accumulator_and_the_previous_root() {
     assert_matches!(check(outsider_id, record), Err(BatchError::NotHolder { .. }));
     assert_matches!(check(holder_id, SealRecord { volume_id: 999, ..record }), Err(BatchError::UnknownVolume { .. }));
     assert_matches!(check(holder_id, SealRecord { prefix, ..record }), Err(BatchError::UnknownPrefix { .. }));
-    assert_matches!(check(holder_id, SealRecord { previous_root, ..record }), Err(BatchError::WrongReplicaRoot { .. }));
+    let founder_id = get_volume(&chain, 0).holder_ids()[0];
+    let refresh = SealRecord { volume_id: 0, prefix, sealed_chunk_count: prefix.chunk_count, previous_root, ..record };
+    assert_matches!(check(founder_id, refresh), Err(BatchError::WrongReplicaRoot { .. }));
 }
 
 #[test]

@@ -49,16 +49,30 @@ pub(super) async fn serve_co_holders(context: Arc<NodeContext>, holder: Arc<Hold
 }
 
 /// Returns `None` if `peer` is no holder of the request's volume.
-async fn answer_request(context: &NodeContext, holder: &HolderHandle, peer: PublicKey, request: AttestationRequest) -> Option<Vec<u8>> {
+async fn answer_request(
+    context: &NodeContext,
+    holder: &HolderHandle,
+    peer: PublicKey,
+    request: AttestationRequest,
+) -> Option<Vec<u8>> {
     match request {
         AttestationRequest::Announce { volume_id, version } => {
-            holder.send_event(Event::VersionAnnounced { volume_id, holder_id: find_holder(context, volume_id, peer)?, version });
+            holder.send_event(Event::VersionAnnounced {
+                volume_id,
+                holder_id: find_holder(context, volume_id, peer)?,
+                version,
+            });
             Some(codec::encode(&Ok::<_, Refusal>(())))
         }
         AttestationRequest::Prove(request) => {
             find_holder(context, request.volume_id, peer)?;
             let replicas = context.replicas.clone();
-            Some(run_blocking(move || codec::encode(&build_limited_proofs(&replicas, request, MAX_ATTESTATION_POSITIONS))).await)
+            Some(
+                run_blocking(move || {
+                    codec::encode(&build_limited_proofs(&replicas, request, MAX_ATTESTATION_POSITIONS))
+                })
+                .await,
+            )
         }
     }
 }
@@ -70,10 +84,19 @@ fn find_holder(context: &NodeContext, volume_id: VolumeId, peer: PublicKey) -> O
 }
 
 /// Tells `holder_id` of a new version. If that fails, it learns of the version from the seal record.
-pub(crate) async fn announce_version(context: Arc<NodeContext>, volume_id: VolumeId, holder_id: OperatorId, version: ReplicaVersion) {
-    let Some(keys) = context.chain.get_view().tip.state.get_operator(&holder_id).map(|holder| holder.keys) else { return };
+pub(crate) async fn announce_version(
+    context: Arc<NodeContext>,
+    volume_id: VolumeId,
+    holder_id: OperatorId,
+    version: ReplicaVersion,
+) {
+    let Some(keys) = context.chain.get_view().tip.state.get_operator(&holder_id).map(|holder| holder.keys) else {
+        return;
+    };
     let (request, timeout) = (AttestationRequest::Announce { volume_id, version }, context.time_unit());
-    if let Err(error) = send_request::<()>(&context.network, keys.transport_key, Protocol::Attestation, &request, timeout).await {
+    if let Err(error) =
+        send_request::<()>(&context.network, keys.transport_key, Protocol::Attestation, &request, timeout).await
+    {
         tracing::debug!(%error, volume_id, %holder_id, "cannot announce a version");
     }
 }

@@ -4,6 +4,7 @@
 
 mod actions;
 mod answers;
+mod attestation;
 mod healing;
 mod scrubber;
 mod spot_check;
@@ -13,16 +14,20 @@ use std::sync::Arc;
 use zinvault_net::Protocol;
 
 pub(crate) use self::actions::Auditor;
+pub use self::attestation::AttestationRequest;
+pub(crate) use self::attestation::announce_version;
 pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
+use crate::holder_handle::HolderHandle;
 use crate::transfer::{serve_protocol, serve_volumes};
 
 /// Starts the scrubber and the servers that answer other holders.
-pub(crate) fn start(context: &Arc<NodeContext>) -> Arc<Auditor> {
+pub(crate) fn start(context: &Arc<NodeContext>, holder: &Arc<HolderHandle>) -> Arc<Auditor> {
     let (network, replicas) = (&context.network, &context.replicas);
     context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone()));
     let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), spot_check::build_proofs);
     context.spawn_service("proof server", proof_server);
+    context.spawn_service("attestation server", attestation::serve_co_holders(context.clone(), holder.clone()));
     context.spawn_service("scrubber", scrubber::run_scrubber(context.clone()));
     Auditor::new(context)
 }

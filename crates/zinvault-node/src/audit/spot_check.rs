@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinvault_holder::audit::{CheckFailure, SpotCheck};
+use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::records::BadChunkReport;
@@ -11,6 +11,7 @@ use zinvault_seal::content::Subtree;
 use zinvault_store::replica::ReplicaStore;
 use zinvault_wire::ChunkProofRequest;
 
+use super::AttestationRequest;
 use crate::transfer::{PeerError, Refusal, send_request};
 use crate::{NodeContext, run_blocking};
 
@@ -22,7 +23,15 @@ impl From<PeerError> for CheckFailure {
 
 /// Answers `request` from the replica store.
 pub(crate) fn build_proofs(replicas: &ReplicaStore, request: ChunkProofRequest) -> Result<Vec<ChunkProof>, Refusal> {
-    if request.positions.len() > MAX_DEMAND_POSITIONS {
+    build_limited_proofs(replicas, request, MAX_DEMAND_POSITIONS)
+}
+
+pub(super) fn build_limited_proofs(
+    replicas: &ReplicaStore,
+    request: ChunkProofRequest,
+    max_position_count: usize,
+) -> Result<Vec<ChunkProof>, Refusal> {
+    if request.positions.len() > max_position_count {
         return Err(Refusal::TooLarge);
     }
     let version = replicas.find_version(request.volume_id, &request.version)?.ok_or(Refusal::NotStored)?;
@@ -35,9 +44,18 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
         ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
     let holder = context.chain.get_view().tip.state.get_operator(&check.holder_id).map(|holder| holder.keys);
     let peer = holder.ok_or_else(|| PeerError::invalid("the holder is no longer an operator"))?.transport_key;
-    let proofs: Vec<ChunkProof> = send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?;
+    let proofs: Vec<ChunkProof> = match check.kind {
+        SpotCheckKind::Attestation { .. } => {
+            send_request(&context.network, peer, Protocol::Attestation, &AttestationRequest::Prove(request), timeout)
+                .await?
+        }
+        _ => send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?,
+    };
     if !check.matches_proofs(&proofs) {
-        return Err(PeerError::invalid("the proofs are not for the requested positions").into());
+        return Err(PeerError::invalid(
+            "the proofs are not for the requested positions, or do not extend the checked root",
+        )
+        .into());
     }
     let (network_id, seal_rounds) = (context.network_id, context.parameters().seal_rounds());
     let replicas = context.replicas.clone();

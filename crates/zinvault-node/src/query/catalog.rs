@@ -195,9 +195,7 @@ pub(super) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec
     let locate_volume = |entries: &[IndexEntry]| {
         let IndexEntry { volume_id, deal_index, .. } = entries[0];
         let volume = final_state.get_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;
-        let mut replicas: Vec<_> = volume.replicas.iter().collect();
-        replicas.sort_by_key(|replica| !replica.is_in_good_standing());
-        Some(VolumeLocation { volume_id, operator_ids: replicas.iter().map(|replica| replica.operator_id).collect() })
+        Some(VolumeLocation { volume_id, operator_ids: volume.list_source_ids() })
     };
     let entries_by_volume = entries.chunk_by(|left, right| left.volume_id == right.volume_id);
     // The newest volumes last longest, and the oldest have the deal that proves the filing date.

@@ -166,7 +166,7 @@ fn maintain_volume(
     }
     // Without the recorded version, the others are what a rebuild starts from.
     let Some(final_version) = stored.find_version(&replica.version) else { return Ok(true) };
-    release_staged_files(&sealer.context, final_version, watched);
+    release_staged_files(&sealer.context, final_version, saved_chunk_count, watched);
     let is_complete = replica.version.sealed_chunk_count >= volume.prefix.chunk_count;
     // A settled version that is longer than a complete copy belongs to a dead fork or to voided deals.
     let max_chunk_count = if is_complete && retention.is_settled() { final_version.chunk_count() } else { u64::MAX };
@@ -185,14 +185,21 @@ fn maintain_volume(
     Ok(has_open_work || has_refresh || !retention.is_settled() || stored.versions().len() > 1)
 }
 
-/// Removes the plaintext of the files that `final_version` covers.
-fn release_staged_files(context: &NodeContext, final_version: &StoredVersion, watched: &mut WatchedVolume) {
-    let entries = list_sealed_deals(final_version).map(|(_, entry)| entry);
+/// Removes the plaintext of the saved files that `final_version` covers. Others may still move to another volume.
+fn release_staged_files(
+    context: &NodeContext,
+    final_version: &StoredVersion,
+    saved_chunk_count: u64,
+    watched: &mut WatchedVolume,
+) {
+    let entries = list_sealed_deals(final_version)
+        .map(|(_, entry)| entry)
+        .skip_while(|entry| entry.end_chunk() > saved_chunk_count);
     let deal_ids: Vec<DealId> = (entries.take_while(|entry| entry.end_chunk() > watched.released_chunk_count))
         .map(|entry| entry.compute_deal_id())
         .collect();
     context.staging.remove_files(&deal_ids);
-    watched.released_chunk_count = final_version.chunk_count();
+    watched.released_chunk_count = final_version.chunk_count().min(saved_chunk_count);
 }
 
 /// Discards the windows of a refresh job that ended unfinished, and returns whether any remain.

@@ -125,20 +125,33 @@ impl StoredVersion {
 
     /// Builds the path from the plaintext at `position` to its file id. It holds under every salt.
     pub fn build_content_path(&self, position: u64) -> StoreResult<Vec<Hash>> {
+        self.build_cached_content_path(position, &mut None)
+    }
+
+    /// Decodes the group of `position` unless `cached_group` has it, under the position of its first chunk.
+    fn build_cached_content_path(
+        &self,
+        position: u64,
+        cached_group: &mut Option<(u64, VerifiedContent)>,
+    ) -> StoreResult<Vec<Hash>> {
         let (deal_index, entry) = self.locate_position(position)?;
         let chunk_index = position - entry.first_chunk;
-        let group = self.read_group(deal_index, chunk_index / GROUP_CHUNK_COUNT)?;
+        let group_start = position - chunk_index % GROUP_CHUNK_COUNT;
+        let (_, group) = match cached_group.take().filter(|(start, _)| *start == group_start) {
+            Some(cached) => cached_group.insert(cached),
+            None => cached_group.insert((group_start, self.read_group(deal_index, chunk_index / GROUP_CHUNK_COUNT)?)),
+        };
         // The verified path of the group is exactly the sequence of outboard nodes that the chunk's path needs.
-        let mut group_path = group.path.into_iter();
+        let mut group_path = group.path.iter().copied();
         let read_node = |_| Ok::<_, StoreError>(group_path.next().unwrap_or_default());
         content::build_chunk_path(entry.size, chunk_index, &group.content, read_node)
     }
 
     /// Builds the proof of each of `positions`, with deal paths against the prefix of `deal_count` entries.
     ///
-    /// Neighbors in `positions` that lie in one stripe share its read and its hashing.
+    /// Neighbors in `positions` that lie in one stripe share its read and its hashing, and those in one group its decoding.
     pub fn build_chunk_proofs(&self, deal_count: u32, positions: &[u64]) -> StoreResult<Vec<ChunkProof>> {
-        let mut proofs = Vec::with_capacity(positions.len());
+        let (mut proofs, mut cached_group) = (Vec::with_capacity(positions.len()), None);
         for neighbors in positions.chunk_by(|left, right| left / STRIPE_CHUNK_COUNT == right / STRIPE_CHUNK_COUNT) {
             neighbors.iter().try_for_each(|&position| self.check_positions(&(position..position.saturating_add(1))))?;
             let stripe_positions = self.get_stripe_positions(neighbors[0]);
@@ -156,7 +169,7 @@ impl StoredVersion {
                 let chunk = SealedChunk {
                     sealed: Box::new(stripe.chunks[index as usize]),
                     salt: self.get_salt(position).unwrap_or_default(),
-                    content_path: self.build_content_path(position)?,
+                    content_path: self.build_cached_content_path(position, &mut cached_group)?,
                 };
                 proofs.push(ChunkProof { position, chunk, deal, replica_path });
             }

@@ -82,6 +82,8 @@ fn build_valid_body(channel: Channel, sequence: u64) -> Vec<u8> {
             let version = ReplicaVersion { replica_root: hash, sealed_chunk_count: 1, prefix: Default::default() };
             encode(&ChunkProofRequest { volume_id: 0, version, positions: vec![0] })
         }
+        // An announcement for volume 0.
+        Channel::Request(Protocol::Attestation) => encode(&(0u8, 0u32, ReplicaVersion::default())),
         // The whole index of volume 0.
         Channel::Request(Protocol::Index) => encode(&(0u8, vec![0u32], 0u32, 1u32)),
     }

@@ -108,7 +108,7 @@ fn released_deal_has_no_location() {
     holder.settle_deals();
     holder.chain.offline_ids.extend(holder.chain.state.get_volume(holder.volume_id).unwrap().holder_ids());
     let released = holder.record_deal(0, b"released");
-    for _ in 0..10 * holder.chain.state.parameters().release_blocks {
+    for _ in 0..2 * holder.chain.state.parameters().release_blocks {
         holder.chain.produce_block(Vec::new());
     }
     assert!(holder.chain.state.get_volume(holder.volume_id).unwrap().is_truncated);

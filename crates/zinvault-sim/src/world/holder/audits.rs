@@ -2,7 +2,8 @@
 
 use zinvault_holder::Event;
 use zinvault_holder::audit::{CheckFailure, SpotCheck};
-use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use zinvault_ledger::obligation::Obligation;
 use zinvault_ledger::records::AuditAnswer;
 
@@ -12,8 +13,24 @@ use crate::world::{NodeIndex, World};
 const SCAN_BYTES_PER_MS: u64 = 200_000;
 /// The time to read the chunk proofs of one check or answer.
 const PROOF_READ_MS: u64 = 3;
+const ANNOUNCEMENT_BYTES: u64 = 100;
 
 impl World {
+    pub(super) fn announce_version(
+        &mut self,
+        index: NodeIndex,
+        volume_id: VolumeId,
+        receiver_id: &OperatorId,
+        version: ReplicaVersion,
+    ) {
+        let receiver = self.get_operator_index(receiver_id);
+        if let Some((holder_id, delay_ms)) =
+            self.nodes[index].operator_id.zip(self.send_bytes(index, receiver, ANNOUNCEMENT_BYTES))
+        {
+            self.schedule_holder_event(receiver, delay_ms, Event::VersionAnnounced { volume_id, holder_id, version });
+        }
+    }
+
     pub(super) fn run_spot_check(&mut self, index: NodeIndex, check: SpotCheck, timeout_ms: u64) {
         let holder = self.get_operator_index(&check.holder_id);
         let round_trip_ms = 2 * self.network.get_delay_ms(index, holder) + PROOF_READ_MS;

@@ -151,6 +151,9 @@ impl World {
             Action::FinishRefresh { volume_id, recorded, salt } => {
                 self.finish_refresh(index, volume_id, recorded, salt);
             }
+            Action::AnnounceVersion { volume_id, holder_id, version } => {
+                self.announce_version(index, volume_id, &holder_id, version)
+            }
             Action::RunSpotCheck { check, timeout_ms } => self.run_spot_check(index, check, timeout_ms),
             Action::BuildAnswer { volume_id, obligation } => self.build_answer(index, volume_id, &obligation),
             Action::FindVersions(mut versions) => {

@@ -1,4 +1,4 @@
-//! Each kind of misbehaving holder is caught, earns nothing for its copy and is replaced.
+//! Each kind of misbehaving holder stays out of receipts or is replaced, and earns nothing. The client pays once.
 
 mod operator;
 
@@ -21,6 +21,8 @@ struct Scenario {
     volume_id: VolumeId,
     content: Vec<u8>,
     file_id: String,
+    /// The balance without this upload and the catalog.
+    initial_balance: u64,
     start: Instant,
 }
 
@@ -29,19 +31,41 @@ impl Scenario {
         let devnet = Devnet::start("--operators 5");
         let cheater_id = devnet.cluster.nodes[CHEATER_INDEX].operator_id.unwrap();
         let cheater = CheatingOperator::start(&devnet, CHEATER_INDEX, misbehavior);
+        let mut initial_balance = devnet.get_balance();
         for seed in 0..30 {
             let content = generate_content(seed, 100_000);
             let file_id = devnet.start_upload(&content);
             wait_for_record(&devnet, CHEATER_INDEX, |record| record["file_id"] == file_id);
             if let Some(volume_id) = cheater.find_uploaded_volume() {
-                return Self { cheater, devnet, cheater_id, volume_id, content, file_id, start: Instant::now() };
+                return Self {
+                    cheater,
+                    devnet,
+                    cheater_id,
+                    volume_id,
+                    content,
+                    file_id,
+                    initial_balance,
+                    start: Instant::now(),
+                };
             }
+            initial_balance -= cheater.get_final_state().parameters().compute_price(content.len() as u64);
         }
         panic!("the cheater is given no upload");
     }
 
     fn is_cheater_in_receipt(&self) -> bool {
         self.devnet.list_holders(&self.devnet.wait_for_receipt(&self.file_id)).contains(&CHEATER_INDEX)
+    }
+
+    /// Returns the cheater's entry in the final state.
+    fn assert_released_and_saved_elsewhere(&self) -> Operator {
+        let receipt = self.devnet.wait_for_receipt(&self.file_id);
+        println!("the receipt came {:.1} s after the first deal", self.start.elapsed().as_secs_f64());
+        assert!(!self.is_cheater_in_receipt() && receipt["volume_id"] != self.volume_id);
+        self.devnet.assert_charged(self.initial_balance, receipt["price"].as_u64().unwrap());
+        let cheater = self.assert_only_cheater_is_penalized();
+        assert!(cheater.freeze.slot_count > 0);
+        cheater
     }
 
     /// Returns the cheater's entry in the final state.
@@ -52,6 +76,10 @@ impl Scenario {
             })
         });
         println!("the replacement was final {:.1} s after the deal", self.start.elapsed().as_secs_f64());
+        self.assert_only_cheater_is_penalized()
+    }
+
+    fn assert_only_cheater_is_penalized(&self) -> Operator {
         self.devnet.assert_readable(&self.content);
         let state = self.cheater.get_final_state();
         for operator in state.list_operators().filter(|operator| operator.id != self.cheater_id) {
@@ -65,16 +93,12 @@ impl Scenario {
 
 #[test]
 fn a_holder_that_records_a_seal_without_sealing_is_expelled() {
-    let scenario = Scenario::start(Misbehavior::SealsNothing);
-    assert!(!scenario.is_cheater_in_receipt());
-    assert!(scenario.assert_replaced_without_pay().is_expelled);
+    assert!(Scenario::start(Misbehavior::SealsNothing).assert_released_and_saved_elsewhere().is_expelled);
 }
 
 #[test]
-fn a_holder_that_seals_four_fifths_fails_its_audit() {
-    let scenario = Scenario::start(Misbehavior::SealsFourFifths);
-    assert!(!scenario.is_cheater_in_receipt());
-    assert!(scenario.assert_replaced_without_pay().failed_audit_count > 0);
+fn a_holder_that_seals_four_fifths_is_in_no_receipt() {
+    Scenario::start(Misbehavior::SealsFourFifths).assert_released_and_saved_elsewhere();
 }
 
 #[test]
@@ -86,10 +110,10 @@ fn a_holder_that_deletes_its_copy_later_fails_its_audit() {
 }
 
 #[test]
-fn a_holder_that_acknowledges_and_withholds_is_replaced() {
-    let scenario = Scenario::start(Misbehavior::Withholds);
-    assert!(!scenario.is_cheater_in_receipt());
-    scenario.assert_replaced_without_pay();
+fn a_holder_that_withholds_its_seals_or_its_attestations_loses_the_upload() {
+    for misbehavior in [Misbehavior::Withholds, Misbehavior::NeverAttests] {
+        Scenario::start(misbehavior).assert_released_and_saved_elsewhere();
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! A misbehaving operator: an observer node in the test's process, with an operator's key and its own services.
 //!
-//! It proves the copies that the honest node left on its disk, so only its misbehavior can get it caught.
+//! It proves the copies that the honest node left on its disk, and attests without checking, so only its misbehavior
+//! can get it caught.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::codec;
@@ -20,7 +22,7 @@ use zinvault_ledger::volume::Volume;
 use zinvault_net::Protocol;
 use zinvault_node::config::{NodeConfig, Role};
 use zinvault_node::transfer::Refusal;
-use zinvault_node::{Node, NodeContext};
+use zinvault_node::{AttestationRequest, Node, NodeContext};
 
 use crate::harness::{Devnet, wait_until};
 
@@ -34,6 +36,8 @@ pub enum Misbehavior {
     DeletesLater,
     /// Acknowledges uploads and records no seal.
     Withholds,
+    /// Seals and proves its own copies, and attests no other.
+    NeverAttests,
     /// Leaves every request for an acknowledgement pending.
     NeverAcknowledges,
 }
@@ -65,6 +69,7 @@ impl CheatingOperator {
         let services = Arc::new(Services { context, operator_id, misbehavior, contents, copies });
         runtime.spawn(services.clone().serve_acknowledgements());
         runtime.spawn(services.clone().serve_spot_checks());
+        runtime.spawn(services.clone().serve_attesters());
         runtime.spawn(services.clone().follow_chain());
         wait_until("the cheater is synced", devnet.get_intervals(60), || node.context().require_synced().is_ok());
         Self { services, node, runtime }
@@ -129,6 +134,16 @@ impl Services {
         }
     }
 
+    async fn serve_attesters(self: Arc<Self>) {
+        loop {
+            let inbound = self.context.network.next_request(Protocol::Attestation).await;
+            if let AttestationRequest::Prove(request) = codec::decode(&inbound.body, usize::MAX).unwrap() {
+                let proofs = self.build_proofs(request.volume_id, &request.version, &request.positions);
+                inbound.responder.respond(codec::encode(&proofs.ok_or(Refusal::Unreadable)));
+            }
+        }
+    }
+
     async fn follow_chain(self: Arc<Self>) {
         let mut views = self.context.chain.subscribe();
         let (mut tip_hash, mut deals_by_height) = (None, BTreeMap::new());
@@ -147,13 +162,20 @@ impl Services {
         let NodeContext { network_id, keyring, chain, .. } = &*self.context;
         let (operator_id, challenge) = (self.operator_id, state.latest_challenge());
         let volumes = state.list_unsealed_volumes(&operator_id).filter(|_| self.misbehavior != Misbehavior::Withholds);
-        for volume in volumes.filter(|volume| volume.holder_ids().contains(&operator_id)) {
-            let batch = SealBatch {
-                operator_id,
-                challenge,
-                records: vec![self.seal_volume(volume, deals)],
-                attestations: Vec::new(),
-            };
+        let held_volumes = volumes.filter(|volume| volume.holder_ids().contains(&operator_id));
+        let records = Vec::from_iter(held_volumes.map(|volume| self.seal_volume(volume, deals)));
+        let mut attestations = Vec::new();
+        for volume in
+            state.list_operator_volumes(&operator_id).filter(|_| self.misbehavior != Misbehavior::NeverAttests)
+        {
+            for replica in volume.replicas.iter().filter(|replica| replica.operator_id != operator_id) {
+                let version_ids = replica.unattested().iter().map(|it| it.version.compute_id(&replica.operator_id));
+                attestations.extend(version_ids.map(|version_id| Attestation { volume_id: volume.id, version_id }));
+            }
+        }
+        attestations.sort_unstable();
+        if !(records.is_empty() && attestations.is_empty()) {
+            let batch = SealBatch { operator_id, challenge, records, attestations };
             chain.queue_batch(VerifiedBatch::assume_verified(Batch::Seals(batch.sign(network_id, keyring))));
         }
         for (volume_id, obligation) in state.list_obligations(&operator_id) {

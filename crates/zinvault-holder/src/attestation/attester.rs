@@ -1,0 +1,223 @@
+//! Decides which versions of co-holders' replicas to check, and which attestations the ledger still lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use zinvault_ledger::attestation::Attestation;
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::codec::hash_value;
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::records::{BadChunkReport, OperatorAction};
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::{Replica, Volume};
+use zinvault_seal::Hash;
+
+use super::SealBatcher;
+use super::samples::{sample_new_chunks, sample_older_chunks};
+use crate::Action;
+use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
+use crate::context::Context;
+use crate::outbox::Outbox;
+
+/// Announcements are ignored while this many versions of the replica have not passed. Records are still checked.
+const MAX_UNPASSED_VERSIONS: usize = 16;
+/// The first delay before a failed check runs again, as a divisor of the time unit.
+const RETRY_DIVISOR: u64 = 20;
+const MAX_RETRY_DOUBLINGS: u32 = 12;
+
+type ReplicaKey = (VolumeId, OperatorId);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckStatus {
+    Waiting {
+        start_ms: u64,
+    },
+    Running,
+    /// `submission` has the challenge under which the attestation was sent, and the time to send it again.
+    Passed {
+        submission: Option<(Hash, u64)>,
+    },
+}
+
+/// A version that a co-holder has announced or recorded.
+struct Candidate {
+    version: ReplicaVersion,
+    /// It is remembered up to this height even if the tip does not need it, since a reorg may.
+    last_height: Height,
+    status: CheckStatus,
+    /// The checked version that this one should extend, and the samples after it. A retry draws no new ones, or a
+    /// holder could refuse requests until one misses its gaps.
+    plan: Option<(ReplicaVersion, Vec<u64>)>,
+    failure_count: u32,
+    /// A fraud proof, which applies once the version is recorded.
+    report: Option<Box<BadChunkReport>>,
+}
+
+impl Candidate {
+    fn has_passed(&self) -> bool {
+        matches!(self.status, CheckStatus::Passed { .. })
+    }
+}
+
+pub(crate) struct Attester {
+    rng: ChaCha20Rng,
+    candidates: BTreeMap<ReplicaKey, Vec<Candidate>>,
+}
+
+/// Finds another operator's replica in a volume that `own_id` holds.
+fn find_replica<'a>(state: &'a State, own_id: &OperatorId, key: ReplicaKey) -> Option<(&'a Volume, &'a Replica)> {
+    let (volume_id, holder_id) = key;
+    let volume = state.get_volume(volume_id).filter(|it| holder_id != *own_id && it.holder_ids().contains(own_id))?;
+    Some((volume, volume.find_replica(&holder_id)?))
+}
+
+fn is_recorded(replica: &Replica, version: &ReplicaVersion) -> bool {
+    replica.unattested().iter().any(|record| record.version == *version)
+}
+
+/// Returns whether an attestation of `version` can count. That of an unfinished repair would serve nothing.
+fn needs_attestation(volume: &Volume, replica: &Replica, version: &ReplicaVersion) -> bool {
+    let is_recordable =
+        version.sealed_chunk_count > replica.version.sealed_chunk_count && volume.has_prefix(&version.prefix);
+    version.sealed_chunk_count >= volume.saved_prefix.chunk_count && (is_recordable || is_recorded(replica, version))
+}
+
+impl Attester {
+    pub fn new(secret_seed: [u8; 32]) -> Self {
+        Self { rng: ChaCha20Rng::from_seed(hash_value("attester-seed", &secret_seed).0), candidates: BTreeMap::new() }
+    }
+
+    /// Returns whether a version of the replica with at least `chunk_count` chunks has passed its check.
+    pub fn has_checked(&self, key: ReplicaKey, chunk_count: u64) -> bool {
+        let mut candidates = self.candidates.get(&key).into_iter().flatten();
+        candidates.any(|candidate| candidate.has_passed() && candidate.version.sealed_chunk_count >= chunk_count)
+    }
+
+    pub fn handle_announcement(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
+        let unpassed_count = self.candidates.get(&key).into_iter().flatten().filter(|it| !it.has_passed()).count();
+        let is_plausible =
+            version.sealed_chunk_count <= version.prefix.chunk_count && unpassed_count < MAX_UNPASSED_VERSIONS;
+        if is_plausible && find_replica(context.tip(), &context.operator_id, key).is_some() {
+            self.add_candidate(context, key, version);
+        }
+    }
+
+    /// Finds the records that no announcement has named: those of repairs and refreshes, and of lost messages.
+    pub fn handle_tip(&mut self, context: &Context, changed_ids: &BTreeSet<VolumeId>) {
+        for volume in changed_ids.iter().filter_map(|volume_id| context.tip().get_volume(*volume_id)) {
+            for replica in volume.replicas.iter().filter(|replica| replica.operator_id != context.operator_id) {
+                for record in replica.unattested().iter().filter(|it| needs_attestation(volume, replica, &it.version)) {
+                    self.add_candidate(context, (volume.id, replica.operator_id), record.version);
+                }
+            }
+        }
+    }
+
+    fn add_candidate(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
+        let candidates = self.candidates.entry(key).or_default();
+        if candidates.iter().all(|candidate| candidate.version != version) {
+            let last_height = context.tip().height().saturating_add(context.parameters().release_blocks);
+            let status = CheckStatus::Waiting { start_ms: 0 };
+            candidates.push(Candidate { version, last_height, status, plan: None, failure_count: 0, report: None });
+        }
+    }
+
+    pub fn handle_result(&mut self, context: &Context, check: &SpotCheck, result: Result<(), CheckFailure>) {
+        let SpotCheck { volume_id, holder_id, version, .. } = *check;
+        let mut candidates = self.candidates.get_mut(&(volume_id, holder_id)).into_iter().flatten();
+        let Some(candidate) = candidates.find(|candidate| candidate.version == version) else { return };
+        let Err(CheckFailure { cause, report }) = result else {
+            candidate.status = CheckStatus::Passed { submission: None };
+            return;
+        };
+        // The usual cause of a first failure is a reorg, after which the root does not extend the checked one.
+        let factor = 2u64.pow(candidate.failure_count.min(MAX_RETRY_DOUBLINGS)) / 2;
+        let start_ms = context.now_ms.saturating_add((context.time_unit_ms() / RETRY_DIVISOR).saturating_mul(factor));
+        candidate.status = CheckStatus::Waiting { start_ms };
+        (candidate.failure_count, candidate.report) = (candidate.failure_count.saturating_add(1), report);
+        if candidate.failure_count == 2 {
+            tracing::info!(volume_id, %holder_id, %cause, "not attesting a version that fails its checks");
+        }
+    }
+
+    /// Starts the checks that are due, and hands on the resulting attestations and fraud proofs.
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox, batcher: &mut SealBatcher) {
+        let (view, own_id) = (context.view.clone(), context.operator_id);
+        let state = &view.tip.state;
+        self.candidates.retain(|&key, candidates| {
+            let found = find_replica(state, &own_id, key).filter(|_| state.protocol_version() > 1);
+            let Some((volume, replica)) = found else { return false };
+            let is_needed = |candidate: &Candidate| needs_attestation(volume, replica, &candidate.version);
+            candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));
+            while let Some(index) = candidates.iter().position(|it| it.plan.is_none() && is_needed(it)) {
+                plan_check(&mut self.rng, volume, replica, candidates, index);
+            }
+            for candidate in candidates.iter_mut().filter(|candidate| is_needed(candidate)) {
+                let version = candidate.version;
+                if let Some(report) = candidate.report.take_if(|_| is_recorded(replica, &version)) {
+                    outbox.push_record(OperatorAction::ReportFraud { version, report });
+                }
+                match candidate.status {
+                    CheckStatus::Waiting { start_ms } if context.is_due(start_ms) => {
+                        start_check(&mut self.rng, context, volume, replica, candidate);
+                    }
+                    CheckStatus::Passed { submission } if submission.is_none_or(|it| is_lost(context, it)) => {
+                        let version_id = version.compute_id(&replica.operator_id);
+                        if !volume.find_replica(&own_id).is_some_and(|own| own.has_attested(&version_id)) {
+                            batcher.push_attestation(
+                                context,
+                                Attestation { volume_id: volume.id, version_id },
+                                &version,
+                            );
+                        }
+                        let submission = (state.latest_challenge(), context.schedule_after(context.time_unit_ms() / 2));
+                        candidate.status = CheckStatus::Passed { submission: Some(submission) };
+                    }
+                    _ => {}
+                }
+            }
+            !candidates.is_empty()
+        });
+    }
+}
+
+/// Returns whether the batch of an attestation can no longer apply, or is overdue.
+fn is_lost(context: &mut Context, (challenge, repeat_ms): (Hash, u64)) -> bool {
+    context.is_due(repeat_ms) || context.tip().find_challenge_height(&challenge).is_none()
+}
+
+/// Draws the samples of the candidate at `index`, after the longest shorter version that has been checked.
+///
+/// The prefixes of both are on the tip's chain, so the positions that they share belong to the same files.
+fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candidates: &mut [Candidate], index: usize) {
+    let chunk_count = candidates.get(index).map_or(0, |candidate| candidate.version.sealed_chunk_count);
+    let passed = candidates.iter().filter(|it| it.has_passed() && volume.has_prefix(&it.version.prefix));
+    let base = (passed.map(|candidate| candidate.version).chain([replica.attested().version]))
+        .filter(|version| version.sealed_chunk_count < chunk_count)
+        .max_by_key(|version| version.sealed_chunk_count)
+        .unwrap_or_default();
+    let unpassed_count = candidates.iter().filter(|it| it.plan.is_some() && !it.has_passed()).count();
+    if let Some(candidate) = candidates.get_mut(index) {
+        candidate.plan = Some((base, sample_new_chunks(rng, base.sealed_chunk_count..chunk_count, unpassed_count)));
+    }
+}
+
+/// Runs the planned check. A retry also samples the older chunks, and so does not rely on the base.
+fn start_check(
+    rng: &mut ChaCha20Rng,
+    context: &mut Context,
+    volume: &Volume,
+    replica: &Replica,
+    candidate: &mut Candidate,
+) {
+    let Some((mut base, mut positions)) = candidate.plan.clone() else { return };
+    if candidate.failure_count > 0 {
+        let older_end = std::mem::take(&mut base).sealed_chunk_count;
+        positions.splice(..0, sample_older_chunks(rng, volume.saved_prefix.chunk_count, older_end));
+    }
+    let (kind, version) = (SpotCheckKind::Attestation { base }, candidate.version);
+    let check = SpotCheck { kind, volume_id: volume.id, holder_id: replica.operator_id, version, positions };
+    context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
+    candidate.status = CheckStatus::Running;
+}

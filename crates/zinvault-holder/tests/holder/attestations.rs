@@ -1,0 +1,142 @@
+//! Three holders that seal real chunks, check each other and batch the results.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
+use zinvault_holder::sealing::SealedVersion;
+use zinvault_holder::{Action, Event};
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_seal::SealedChunk;
+
+use crate::support::{TestHolder, ViewedChain};
+
+struct Triple {
+    viewed: ViewedChain,
+    volume_id: VolumeId,
+    holder_ids: [OperatorId; 3],
+    holders: BTreeMap<OperatorId, TestHolder>,
+    /// Edits the chunks of each version that the first holder seals.
+    cheat: fn(&mut [SealedChunk]),
+    loses_announcements: bool,
+    /// The checks of the first holder's versions.
+    checks: Vec<SpotCheck>,
+}
+
+impl Triple {
+    fn start() -> Self {
+        let mut viewed = ViewedChain::start(Parameters { time_unit_ms: 10_000, ..Parameters::dev() }, 7);
+        let volume_id = viewed.chain.find_writable_volume().unwrap();
+        let holder_ids = viewed.chain.state.get_volume(volume_id).unwrap().holder_ids();
+        viewed.chain.non_sealer_ids.extend(holder_ids);
+        let holders = viewed.start_holders();
+        Self { viewed, volume_id, holder_ids, holders, cheat: |_| {}, loses_announcements: false, checks: Vec::new() }
+    }
+
+    /// Shows the tip to the holders, and performs their actions without letting time pass. Returns their batches.
+    fn run_holders(&mut self) -> Vec<VerifiedBatch> {
+        let (view, mut actions, mut batches) = (self.viewed.build_view(), VecDeque::new(), Vec::new());
+        for id in self.holder_ids {
+            actions.extend(self.holders.get_mut(&id).unwrap().give_view(view.clone()).into_iter().map(|it| (id, it)));
+        }
+        while let Some((id, action)) = actions.pop_front() {
+            let (receiver_id, events) = match action {
+                Action::StartSealing { .. } => (id, self.seal_volume(id)),
+                Action::AnnounceVersion { volume_id, holder_id, version } if !self.loses_announcements => {
+                    (holder_id, vec![Event::VersionAnnounced { volume_id, holder_id: id, version }])
+                }
+                Action::RunSpotCheck { check, .. } if check.kind != SpotCheckKind::Routine => {
+                    (id, vec![self.run_check(check)])
+                }
+                Action::SubmitBatch(batch) => {
+                    batches.push(batch);
+                    continue;
+                }
+                _ => continue,
+            };
+            actions.extend(
+                self.holders.get_mut(&receiver_id).unwrap().give_events(events).into_iter().map(|it| (receiver_id, it)),
+            );
+        }
+        batches
+    }
+
+    fn seal_volume(&mut self, operator_id: OperatorId) -> Vec<Event> {
+        let (chain, volume_id) = (&mut self.viewed.chain, self.volume_id);
+        let volume = chain.state.get_volume(volume_id).unwrap();
+        let mut chunks = chain.holdings.extend_copy(&operator_id, volume, Default::default());
+        if operator_id == self.holder_ids[0] {
+            (self.cheat)(&mut chunks);
+        }
+        let record = chain.holdings.store_copy(&operator_id, volume, chunks);
+        let (replica_root, chunk_count) = (record.replica_root, record.sealed_chunk_count);
+        let has_deals = Arc::new(move |prefix: &_| *prefix == record.prefix);
+        let version = SealedVersion { volume_id, replica_root, chunk_count, has_deals, ticket: None };
+        vec![Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(0) }]
+    }
+
+    fn run_check(&mut self, check: SpotCheck) -> Event {
+        let (chain, SpotCheck { volume_id, holder_id, version, positions, .. }) = (&self.viewed.chain, &check);
+        let proofs = Vec::from_iter(positions.iter().map(|it| chain.holdings.prove_chunk(*volume_id, version, *it)));
+        let are_valid =
+            proofs.iter().all(|proof| proof.verify(chain.state.network_id(), holder_id, version, 1).is_ok());
+        let failure = CheckFailure { cause: String::new(), report: None };
+        self.checks.extend((*holder_id == self.holder_ids[0]).then(|| check.clone()));
+        Event::SpotCheckFinished {
+            result: (are_valid && check.matches_proofs(&proofs)).then_some(()).ok_or(failure),
+            check,
+        }
+    }
+
+    /// Returns the numbers of batches in the blocks after the deal's, until it is saved or released.
+    fn upload_file(&mut self, size: usize) -> Vec<usize> {
+        self.viewed.record_upload(size);
+        let mut batch_counts = Vec::new();
+        while self.viewed.chain.state.get_volume(self.volume_id).is_some_and(|volume| volume.has_waiting_receipts()) {
+            let batches = self.run_holders();
+            batch_counts.push(batches.len());
+            self.viewed.produce_block(batches);
+        }
+        batch_counts
+    }
+
+    fn count_saved_deals(&self) -> u32 {
+        self.viewed.chain.state.get_volume(self.volume_id).map_or(0, |volume| volume.saved_prefix.deal_count)
+    }
+}
+
+#[test]
+fn an_upload_is_saved_in_the_next_block_by_one_batch_of_each_holder() {
+    let mut triple = Triple::start();
+    assert_eq!([triple.upload_file(200 << 10), triple.upload_file(3 << 10)], [[3], [3]]);
+    assert_eq!(triple.count_saved_deals(), 2);
+    assert_eq!(Vec::from_iter(triple.checks.iter().map(|check| check.positions.len())), [65, 65, 3, 3]);
+}
+
+#[test]
+fn lost_announcements_cost_only_blocks() {
+    let mut triple = Triple { loses_announcements: true, ..Triple::start() };
+    triple.upload_file(3 << 10);
+    assert_eq!(triple.count_saved_deals(), 1);
+}
+
+#[test]
+fn a_holder_that_omits_a_fifth_is_asked_for_the_same_chunks_until_the_release() {
+    let cheat = |chunks: &mut [SealedChunk]| chunks.iter_mut().skip(4).step_by(5).for_each(|it| it.sealed.fill(0));
+    let mut triple = Triple { cheat, ..Triple::start() };
+    triple.upload_file(200 << 10);
+    assert_eq!(triple.count_saved_deals(), 0);
+    let samples = std::collections::BTreeSet::from_iter(triple.checks.iter().map(|check| &check.positions));
+    assert!(triple.checks.len() > 4 && samples.len() == 2);
+}
+
+#[test]
+fn a_root_that_drops_one_saved_chunk_is_not_taken_for_an_extension() {
+    let mut triple = Triple::start();
+    triple.upload_file(50 << 10);
+    triple.cheat = |chunks| chunks[17].sealed.fill(0);
+    triple.upload_file(3 << 10);
+    assert_eq!(triple.count_saved_deals(), 1);
+}

@@ -1,0 +1,195 @@
+//! Holders that claim copies which they never sealed. Most cheats are run under version 1 too, where they succeed.
+
+use zinvault_ledger::Hash;
+use zinvault_ledger::attestation::Attestation;
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, OperatorAction, SealRecord};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::BuiltBlock;
+
+use crate::support::*;
+
+/// Runs `scenario` under version 1 and under the current version.
+fn run_under_both_versions<T>(scenario: impl Fn(&mut TestChain) -> T) -> [T; 2] {
+    let parameters = Parameters { volume_bytes: 1 << 20, ..build_parameters() };
+    [parameters.clone().to_version1(), parameters].map(|parameters| scenario(&mut start_chain_with(parameters, 7)))
+}
+
+fn is_root_in_a_receipt(blocks: &[BuiltBlock], replica_root: Hash) -> bool {
+    list_outcomes(blocks).any(|outcome| {
+        matches!(outcome, Outcome::Saved(saved) if saved.seals.iter().any(|seal| seal.replica_root == replica_root))
+    })
+}
+
+fn sign_attestation(
+    chain: &TestChain,
+    attester_id: OperatorId,
+    holder_id: OperatorId,
+    record: SealRecord,
+) -> VerifiedBatch {
+    let attestation =
+        Attestation { volume_id: record.volume_id, version_id: record.to_version().compute_id(&holder_id) };
+    chain.sign_seal_batch(attester_id, Vec::new(), vec![attestation])
+}
+
+/// Lets a holder of a saved volume fail, and returns the volume, that holder and its replacement, which is offline.
+fn assign_replacement(chain: &mut TestChain) -> (VolumeId, OperatorId, OperatorId) {
+    let (volume_id, [failed_id, demander_id, _]) = save_upload(chain, 5 << 10);
+    chain.offline_ids.insert(failed_id);
+    chain.run_block(vec![sign_demand(chain, demander_id, volume_id, failed_id)]);
+    chain.run_until(|state| !state.get_volume(volume_id).unwrap().repairers().is_empty());
+    let replacement_id = get_volume(chain, volume_id).repairers()[0].operator_id;
+    chain.offline_ids.insert(replacement_id);
+    (volume_id, failed_id, replacement_id)
+}
+
+#[test]
+fn answer_to_the_owners_demand_does_not_shield_a_faked_root() {
+    let results = run_under_both_versions(|chain| {
+        save_upload(chain, 900 << 10);
+        let (volume_id, [cheater_id, co_holder_ids @ ..]) = record_upload(chain, 1 << 10);
+        let record = fake_seal(chain, volume_id, cheater_id);
+        let demand = AuditDemand { volume_id, holder_id: cheater_id, positions: Vec::new() };
+        let demand =
+            chain.sign_account_action(get_operator(chain, cheater_id).owner_id, AccountAction::DemandAudit(demand));
+        chain.offline_ids.insert(cheater_id);
+        let mut blocks = vec![chain.run_block(vec![chain.sign_seals(cheater_id, vec![record]), demand])];
+        chain.offline_ids.clear();
+        blocks.push(chain.run_block(co_holder_ids.map(|id| sign_demand(chain, id, volume_id, cheater_id)).into()));
+        blocks.extend(run_for_intervals(chain, 20));
+        is_root_in_a_receipt(&blocks, record.replica_root)
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn censoring_the_co_holders_produces_no_receipt() {
+    let results = run_under_both_versions(|chain| {
+        let (volume_id, [cheater_id, ..]) = record_faked_seal(chain);
+        let replica_root = get_replica(chain, volume_id, cheater_id).version.replica_root;
+        is_root_in_a_receipt(&Vec::from_iter((0..40).map(|_| chain.produce_block(Vec::new()))), replica_root)
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn only_both_co_holders_can_attest_a_record() {
+    let mut chain = start_chain();
+    let (volume_id, holder_ids @ [cheater_id, accomplice_id, honest_id]) = record_upload(&mut chain, 5 << 10);
+    let record = fake_seal(&mut chain, volume_id, cheater_id);
+    let outsider_id = (0..7).map(derive_operator_id).find(|id| !holder_ids.contains(id)).unwrap();
+    let mut batches = vec![chain.sign_seals(cheater_id, vec![record])];
+    batches.extend([cheater_id, accomplice_id, outsider_id].map(|id| sign_attestation(&chain, id, cheater_id, record)));
+    batches.push(sign_attestation(&chain, honest_id, accomplice_id, record));
+    chain.non_sealer_ids.insert(cheater_id);
+    chain.run_block(batches);
+    chain.run_block(vec![sign_attestation(&chain, accomplice_id, cheater_id, record)]);
+    assert_eq!(get_replica(&chain, volume_id, cheater_id).attested_chunk_count(), 0);
+
+    let block = chain.run_block(vec![sign_attestation(&chain, honest_id, cheater_id, record)]);
+    assert!(is_root_in_a_receipt(&[block], record.replica_root));
+}
+
+#[test]
+fn attestations_count_before_their_record_and_after_the_copy_has_grown() {
+    let mut chain = start_chain();
+    let (volume_id, [slow_id, early_id, late_id]) = record_upload(&mut chain, 100);
+    chain.non_sealer_ids.insert(slow_id);
+    let first = chain.seal_volumes(&slow_id, Hash::ZERO)[0];
+    let upload = chain.build_upload(derive_account_id(0), volume_id, b"second file");
+    chain.run_block(vec![upload, sign_attestation(&chain, early_id, slow_id, first)]);
+    chain.non_attester_ids.insert(late_id);
+    // Both records name the empty copy as their predecessor.
+    let second = chain.seal_volumes(&slow_id, Hash::ZERO)[0];
+    for batch in [first, second].map(|record| chain.sign_seals(slow_id, vec![record])) {
+        chain.run_block(vec![batch]);
+    }
+    assert_eq!(get_replica(&chain, volume_id, slow_id).version, second.to_version());
+
+    let block = chain.run_block(vec![sign_attestation(&chain, late_id, slow_id, first)]);
+    assert!(is_root_in_a_receipt(&[block], first.replica_root));
+    assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 1);
+}
+
+#[test]
+fn replaced_root_stays_open_to_a_fraud_proof() {
+    let results = run_under_both_versions(|chain| {
+        let plaintext = generate_file(chain.state.height(), 1_024);
+        let (volume_id, [holder_id, reporter_id, _]) = record_faked_seal(chain);
+        let (volume, version) =
+            (get_volume(chain, volume_id).clone(), get_replica(chain, volume_id, holder_id).version);
+        let chunks = (0..5).map(|position| chain.holdings.seal_chunk(&holder_id, volume_id, position, Hash::ZERO));
+        let record = chain.holdings.store_copy(&holder_id, &volume, chunks.collect());
+        chain.run_block(vec![chain.sign_seals(holder_id, vec![record])]);
+        chain.run_until(State::is_idle);
+
+        let proof = chain.holdings.prove_chunk(volume_id, &version, 4);
+        let report = BadChunkReport { volume_id, holder_id, replica_root: version.replica_root, proof, plaintext };
+        let action = OperatorAction::from_fraud(chain.state.protocol_version(), version, report.into());
+        chain.run_block(vec![chain.sign_operator_action(reporter_id, action)]);
+        get_operator(chain, holder_id).is_expelled
+    });
+    assert_eq!(results, [false, true]);
+}
+
+#[test]
+fn replacement_with_a_faked_root_evicts_no_holder() {
+    let results = run_under_both_versions(|chain| {
+        let (volume_id, _, cheater_id) = assign_replacement(chain);
+        let record = fake_seal(chain, volume_id, cheater_id);
+        chain.run_block(vec![chain.sign_seals(cheater_id, vec![record])]);
+        chain.offline_ids.remove(&cheater_id);
+        chain.run_until(|state| state.get_volume(volume_id).unwrap().count_good_copies() == 3);
+        get_volume(chain, volume_id).holder_ids().contains(&cheater_id)
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn replacement_without_two_attesters_takes_over_after_a_scan_audit() {
+    let mut chain = start_chain();
+    let (volume_id, failed_id, replacement_id) = assign_replacement(&mut chain);
+    chain.non_attester_ids.insert(get_volume(&chain, volume_id).holder_ids()[1]);
+    chain.offline_ids.remove(&replacement_id);
+    let blocks = chain.run_until(|state| state.get_volume(volume_id).unwrap().find_replica(&failed_id).is_none());
+    let outcomes = Vec::from_iter(list_outcomes(&blocks).filter(|outcome| outcome.volume_id() == Some(volume_id)));
+    assert_matches!(
+        &outcomes[..],
+        [.., Outcome::AuditPassed { operator_id, .. }, Outcome::RepairCompleted { .. }] if *operator_id == replacement_id
+    );
+}
+
+#[test]
+fn replaced_holder_stays_a_source_while_the_volume_lacks_copies() {
+    let mut chain = start_chain_with(build_parameters(), 4);
+    let (volume_id, [survivor_id, failed_ids @ ..]) = save_upload(&mut chain, 5 << 10);
+    chain.offline_ids.extend(failed_ids);
+    chain.run_block(failed_ids.map(|id| sign_demand(&chain, survivor_id, volume_id, id)).into());
+    let find_replaced = |state: &State| {
+        failed_ids.into_iter().find(|id| state.get_volume(volume_id).unwrap().find_replica(id).is_none())
+    };
+    chain.run_until(|state| find_replaced(state).is_some());
+    let replaced_id = find_replaced(&chain.state).unwrap();
+    assert!(get_volume(&chain, volume_id).list_source_ids().contains(&replaced_id));
+
+    chain.offline_ids.retain(|id| *id == replaced_id);
+    chain.run_until(|state| state.get_volume(volume_id).unwrap().count_good_copies() == 3);
+    assert!(!get_volume(&chain, volume_id).list_source_ids().contains(&replaced_id));
+}
+
+#[test]
+fn unsaved_records_of_version_1_need_attestations_after_the_migration() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
+    save_upload(&mut chain, 2 << 10);
+    let (volume_id, [cheater_id, honest_id, _]) = record_faked_seal(&mut chain);
+    chain.state = chain.state.migrate();
+    assert_eq!(get_volume(&chain, volume_id).count_good_copies(), 3);
+    run_for_intervals(&mut chain, 4);
+    assert_eq!([cheater_id, honest_id].map(|id| get_replica(&chain, volume_id, id).attested_chunk_count()), [2, 7]);
+    chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
+    assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 1);
+}

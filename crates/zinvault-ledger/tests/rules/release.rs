@@ -1,0 +1,223 @@
+//! The release of stalled deals, what a stall costs, and the clocks that limit backdating.
+
+use std::collections::BTreeSet;
+
+use zinvault_ledger::Hash;
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::error::{BatchError, DealError};
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{Acknowledgement, DealBatch, OperatorAction};
+use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::BuiltBlock;
+use zinvault_ledger::volume::Volume;
+
+use crate::support::*;
+
+fn run_until_resolved(chain: &mut TestChain, volume_id: VolumeId) -> Vec<BuiltBlock> {
+    chain.run_until(|state| !state.get_volume(volume_id).is_some_and(Volume::has_waiting_receipts))
+}
+
+fn has_release(blocks: &[BuiltBlock]) -> bool {
+    list_outcomes(blocks).any(|outcome| matches!(outcome, Outcome::DealsReleased { .. }))
+}
+
+#[test]
+fn upload_with_a_dead_holder_waits_for_no_penalty() {
+    let [old_wait_ms, wait_ms] = [build_parameters().to_version1(), build_parameters()].map(|parameters| {
+        let mut chain = start_chain_with(parameters, 7);
+        let (volume_id, [dead_id, ..]) = record_upload(&mut chain, 3_000);
+        chain.offline_ids.insert(dead_id);
+        let start_ms = chain.state.timestamp_ms();
+        run_until_resolved(&mut chain, volume_id);
+        chain.state.timestamp_ms() - start_ms
+    });
+    assert!(wait_ms < build_parameters().deadline_ms && old_wait_ms > build_parameters().deadline_ms);
+}
+
+#[test]
+fn release_restores_the_saved_volume_and_the_same_deal_is_paid_once_elsewhere() {
+    let parameters = Parameters { min_delay_ms: 200, lottery_mean_ms: 100, ..build_parameters() };
+    let (mut chain, account_id) = (start_chain_with(parameters, 7), derive_account_id(0));
+    let (volume_id, holder_ids @ [staller_id, audited_id, demander_id]) = save_upload(&mut chain, 2_000);
+    let describe = |chain: &TestChain| {
+        let copies = holder_ids
+            .map(|id| (get_replica(chain, volume_id, id).version, get_operator(chain, id).usage.sealed_bytes));
+        (get_volume(chain, volume_id).prefix, copies, get_balance(chain, account_id))
+    };
+    let before @ (_, copies, balance) = describe(&chain);
+    let deal = chain.build_deal(account_id, b"filing");
+    let send_to = |chain: &TestChain, id| {
+        chain.verify_batch(Batch::Deals(chain.acknowledge_deals(id, vec![chain.sign_deal(deal)])))
+    };
+    chain.non_attester_ids.insert(staller_id);
+    let first = chain.run_block(vec![send_to(&chain, volume_id)]).applied.appended[0].entries[0];
+    chain.run_block(Vec::new());
+    chain.offline_ids.insert(audited_id);
+    chain.run_block(vec![sign_demand(&chain, demander_id, volume_id, audited_id)]);
+    assert_eq!(describe(&chain).1.map(|(_, sealed_bytes)| sealed_bytes), copies.map(|(_, sealed_bytes)| sealed_bytes));
+
+    let blocks = run_until_resolved(&mut chain, volume_id);
+    assert!(has_release(&blocks));
+    assert_eq!((describe(&chain), chain.state.height()), (before, first.height + 12));
+    assert_eq!(get_replica(&chain, volume_id, audited_id).obligations.len(), 1);
+    let expected = BatchError::NoDealApplies(DealError::VolumeClosed { volume_id });
+    assert_eq!(chain.state.check_batch(&send_to(&chain, volume_id)), Err(expected));
+
+    // Every open volume has an acknowledged batch for the deal. Some stall again.
+    chain.offline_ids.clear();
+    let mut entries = Vec::new();
+    while entries.is_empty() || !chain.state.is_idle() {
+        let batches = chain.state.list_open_volumes().map(|volume| send_to(&chain, volume.id)).collect();
+        entries.extend(chain.run_block(batches).applied.appended.into_iter().flat_map(|deals| deals.entries));
+    }
+    assert!(
+        entries
+            .iter()
+            .all(|entry| entry.recorded_at_ms == first.recorded_at_ms && entry.expires_at_ms > first.expires_at_ms)
+    );
+    assert_eq!(get_balance(&chain, account_id), balance - first.price);
+    assert_eq!(get_volume(&chain, volume_id).count_good_copies(), 3);
+}
+
+#[test]
+fn large_file_is_released_only_below_the_minimum_rate() {
+    let results = [1, 16].map(|chunks_per_block| {
+        let parameters = Parameters { volume_bytes: 1 << 20, ..build_parameters() };
+        let min_sealing_rate = 4_096_000 / parameters.block_interval_ms();
+        let mut chain = start_chain_with(Parameters { min_sealing_rate, ..parameters }, 7);
+        let (volume_id, [slow_id, ..]) = record_upload(&mut chain, 400 << 10);
+        chain.non_sealer_ids.insert(slow_id);
+        let chunks = chain.holdings.extend_copy(&slow_id, get_volume(&chain, volume_id), Hash::ZERO);
+        let mut blocks = Vec::new();
+        while let Some(volume) = chain.state.get_volume(volume_id).filter(|it| it.has_waiting_receipts()).cloned() {
+            let record =
+                chain.holdings.store_copy(&slow_id, &volume, chunks[..(blocks.len() + 1) * chunks_per_block].to_vec());
+            blocks.push(chain.run_block(vec![chain.sign_seals(slow_id, vec![record])]));
+        }
+        has_release(&blocks)
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn jump_in_time_releases_nothing() {
+    let mut chain = start_chain();
+    let (volume_id, _) = record_upload(&mut chain, 100);
+    for _ in 0..=chain.state.parameters().confirmation_depth {
+        let mut template = chain.run_lottery();
+        template.timestamp_ms += 3_600_000;
+        chain.produce_block_from(template, Vec::new());
+    }
+    assert!(!has_release(&run_until_resolved(&mut chain, volume_id)));
+    assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 1);
+}
+
+#[test]
+fn two_holders_close_a_volume_whose_third_is_silent() {
+    let mut chain = start_chain();
+    let (volume_id, [silent_id, first_id, second_id]) = save_upload(&mut chain, 100);
+    let mut report = |reporter_id, holder_id| {
+        chain.run_block(vec![
+            chain.sign_operator_action(reporter_id, OperatorAction::ReportSilentHolder { volume_id, holder_id }),
+        ]);
+        get_volume(&chain, volume_id).is_open()
+    };
+    assert!(report(first_id, silent_id) && report(first_id, silent_id) && report(silent_id, first_id));
+    assert!(!report(second_id, silent_id));
+    assert_eq!([silent_id, first_id, second_id].map(|id| get_operator(&chain, id).freeze.slot_count), [2, 1, 1]);
+}
+
+#[test]
+fn stall_of_every_volume_leaves_the_network_with_open_volumes() {
+    let mut chain = start_chain_with(build_parameters(), 4);
+    chain.non_attester_ids.extend((0..4).map(derive_operator_id));
+    for round in 0..4 {
+        let volume_ids = Vec::from_iter(chain.state.list_open_volumes().map(|volume| volume.id));
+        assert!(volume_ids.len() >= 4, "round {round} has the open volumes {volume_ids:?}");
+        let uploads =
+            volume_ids.iter().map(|id| chain.build_upload(derive_account_id(0), *id, &id.to_le_bytes())).collect();
+        chain.run_block(uploads);
+        assert!(has_release(&run_until_resolved(&mut chain, volume_ids[0])));
+    }
+}
+
+/// Each upload fills a volume. A quarter of the operators attests only in volumes that it holds alone.
+#[test]
+fn stalling_mixed_volumes_gains_a_coalition_no_whole_volumes() {
+    const OPERATOR_COUNT: usize = 40;
+    let parameters = Parameters {
+        volume_bytes: 1 << 10,
+        release_ms: 1,
+        release_blocks: 3,
+        refresh_window_chunks: 1,
+        ..build_parameters()
+    };
+    let mut chain = start_chain_with(parameters, OPERATOR_COUNT);
+    let coalition_ids: BTreeSet<OperatorId> = (0..OPERATOR_COUNT / 4).map(derive_operator_id).collect();
+    let count_members = |holder_ids: [OperatorId; 3]| holder_ids.iter().filter(|id| coalition_ids.contains(id)).count();
+    let mut saved_counts = [0; 4];
+    while saved_counts[0] < 1_000 {
+        assert!(chain.state.height() < 1_000, "volumes with 0 to 3 members were saved {saved_counts:?} times");
+        let open_ids = Vec::from_iter(chain.state.list_open_volumes().map(|volume| volume.id));
+        let template = chain.run_lottery();
+        let mut batches = Vec::new();
+        for operator_id in (0..OPERATOR_COUNT).map(derive_operator_id) {
+            let mut records = chain.seal_volumes(&operator_id, template.ticket.proof.chunk.salt);
+            let is_served = |volume_id| count_members(get_volume(&chain, volume_id).holder_ids()) == 3;
+            // A missing record costs the coalition fewer frozen slots than a missing attestation does.
+            records.retain(|record| !coalition_ids.contains(&operator_id) || is_served(record.volume_id));
+            batches.extend((!records.is_empty()).then(|| chain.sign_seals(operator_id, records)));
+        }
+        let attestations =
+            Vec::from_iter(chain.state.list_operators().filter_map(|it| chain.attest_versions(it.id, &batches)));
+        batches.extend(attestations);
+        batches.extend(open_ids.iter().map(|id| chain.build_upload(derive_account_id(0), *id, &id.to_le_bytes())));
+        for outcome in chain.produce_block_from(template, batches).applied.outcomes {
+            if let Outcome::Saved(saved) = outcome {
+                saved_counts[count_members(saved.seals.map(|seal| seal.operator_id))] += 1;
+            }
+        }
+    }
+    println!("after {} blocks, volumes with 0 to 3 members were saved {saved_counts:?} times", chain.state.height());
+    assert!(saved_counts[3] * 20 <= saved_counts.iter().sum());
+}
+
+/// The network stalls for ten minutes, after which a file is uploaded. The next block claims the stall's start.
+fn record_backdated_upload(chain: &mut TestChain, dishonest_holder_count: usize) -> (u64, BuiltBlock) {
+    let upload_ms = chain.state.timestamp_ms() + 600_000;
+    let deal = chain.build_deal(derive_account_id(0), b"late filing");
+    let mut batch = chain.acknowledge_deals(chain.find_writable_volume().unwrap(), vec![chain.sign_deal(deal)]);
+    let deals_hash = DealBatch::hash_deals(batch.volume_id, &batch.deals);
+    for honest in &mut batch.acknowledgements[dishonest_holder_count..] {
+        let keyring = chain.get_operator_keyring(&honest.operator_id);
+        *honest = Acknowledgement::new(&chain.state, keyring, honest.operator_id, &deals_hash, &[true], upload_ms);
+    }
+    let batch = chain.verify_batch(Batch::Deals(batch));
+    assert_eq!(chain.state.check_batch(&batch), Ok(()));
+    (upload_ms, chain.produce_block(vec![batch]))
+}
+
+#[test]
+fn two_honest_holders_keep_a_deal_out_of_a_backdated_block() {
+    let (_, built) = record_backdated_upload(&mut start_chain_with(build_parameters().to_version1(), 7), 1);
+    assert_eq!(built.skipped, []);
+    let (_, built) = record_backdated_upload(&mut start_chain(), 1);
+    assert_matches!(&built.skipped[..], [(_, BatchError::Backdated { .. })]);
+}
+
+#[test]
+fn release_carries_no_backdated_time_to_honest_holders() {
+    let mut chain = start_chain();
+    let (upload_ms, built) = record_backdated_upload(&mut chain, 2);
+    let volume_id = built.applied.appended[0].volume_id;
+    chain.offline_ids.insert(get_volume(&chain, volume_id).holder_ids()[0]);
+    let mut template = chain.run_lottery();
+    template.timestamp_ms = upload_ms;
+    chain.produce_block_from(template, Vec::new());
+    assert!(has_release(&run_until_resolved(&mut chain, volume_id)));
+    let retry = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"late filing");
+    let entry = chain.produce_block(vec![retry]).applied.appended[0].entries[0];
+    assert!(entry.recorded_at_ms + 3 * chain.state.parameters().time_unit_ms >= upload_ms);
+}
