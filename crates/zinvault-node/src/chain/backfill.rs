@@ -120,13 +120,15 @@ async fn heal_history(context: Arc<NodeContext>) -> Result<()> {
     }
 }
 
-/// Fetches what reads have missed in the part of the history that once had no gap.
+/// Fetches what reads have missed, except in a long gap that a pass is about to fill.
 async fn refetch_missing_values(context: &Arc<NodeContext>) -> Result<()> {
     let (store, progress) = (&context.chain_store, update_progress(context, |_| {}).await?);
+    let last_height =
+        context.chain.get_view().finalized.block.height.min(progress.header_height + PASS_INTERVAL_BLOCKS);
     for height in store.missing_headers.take_keys().into_iter().rev() {
         // A header is checked by its child, so the walk starts at the next one that is stored.
         let find_stored = move |_: &NodeContext, store: &ChainStore| {
-            Ok((height.max(1)..=progress.header_height + 1).find(|&key| matches!(store.read_header(key), Ok(Some(_)))))
+            Ok((height.max(1)..=last_height).find(|&key| matches!(store.read_header(key), Ok(Some(_)))))
         };
         if let Some(stored_height) = use_store(context, find_stored).await? {
             fill_headers(context, height.max(1), stored_height).await?;

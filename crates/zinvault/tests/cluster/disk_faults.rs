@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use zinvault_client::wire::{HeaderProofRequest, Request};
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 
 use crate::harness::{Devnet, generate_content, list_files, wait_until};
@@ -82,6 +83,14 @@ fn flipped_bytes_and_deleted_files_of_a_running_node_are_healed() {
     fs::rename(&node.replica_dir, devnet.get_path("deleted")).unwrap();
     assert_mended(&devnet, &files, "a deleted replica directory", true);
     assert!(devnet.get_holders(&files[0].file_id).contains(&node.index), "the holder was replaced");
+
+    // These bytes hold the first few headers, which old receipts need.
+    let headers = fs::File::options().write(true).open(node.data_dir.join("chain/headers")).unwrap();
+    headers.write_all_at(&[0; 2048], 0).unwrap();
+    let url = format!("{}{}", node.process.url, HeaderProofRequest::PATH);
+    let body = zinvault_ledger::codec::encode(&HeaderProofRequest { heights: vec![1, 2, 3] });
+    let is_provable = || devnet.http.post(&url).body(body.clone()).send().unwrap().status().is_success();
+    wait_until("the damaged headers are fetched again", devnet.get_intervals(60), is_provable);
 }
 
 #[test]
