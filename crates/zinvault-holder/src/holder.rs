@@ -172,8 +172,8 @@ impl Holder {
         self.attester.advance(context, outbox, &mut self.seal_batcher);
         self.seal_batcher.advance(context, &self.attester);
         // It first drops the answers that no longer apply, so that they are built again.
+        self.spot_checks.advance(context, outbox);
         outbox.advance(context);
-        self.spot_checks.advance(context);
         self.answers.advance(context, outbox);
         self.inventory.advance(context);
     }

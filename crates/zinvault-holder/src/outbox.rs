@@ -46,12 +46,12 @@ impl Outbox {
         )
     }
 
-    /// Submits each record at most once per tip, with a `Resume` if the operator is suspended.
+    /// Submits each record at most once per tip, with a `Resume` if the ledger waits for one.
     ///
     /// A record is signed again only when its challenge has left the chain, so that no chain can apply it twice.
     pub fn advance(&mut self, context: &mut Context) {
         let (operator_id, tip_hash) = (context.operator_id, context.tip().tip_hash());
-        if context.tip().get_operator(&operator_id).is_some_and(|it| it.is_suspended && !it.is_expelled) {
+        if context.tip().get_operator(&operator_id).is_some_and(|it| it.must_resume()) {
             self.push_record(OperatorAction::Resume);
         }
         let is_polled = |record: &PendingRecord| record.polled.is_some_and(|(hash, _)| hash == tip_hash);
@@ -89,7 +89,7 @@ impl Outbox {
             if result.is_ok() {
                 context.push_action(Action::SubmitBatch(batch.clone()));
             }
-            matches!(result, Ok(()) | Err(BatchError::TooManyDemands { .. }))
+            matches!(result, Ok(()) | Err(BatchError::TooManyDemands { .. } | BatchError::DemandBudgetExhausted))
         });
     }
 }

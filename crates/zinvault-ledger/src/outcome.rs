@@ -119,6 +119,11 @@ pub enum Outcome {
         prefix: VolumePrefix,
         deal_count: u32,
     },
+    /// The operator failed a spot check of `requester_id`.
+    HeartbeatRequested {
+        operator_id: OperatorId,
+        requester_id: OperatorId,
+    },
 }
 
 impl Outcome {
@@ -153,6 +158,7 @@ impl Outcome {
             Self::OperatorRegistered { .. }
             | Self::OperatorSuspended { .. }
             | Self::OperatorResumed { .. }
+            | Self::HeartbeatRequested { .. }
             | Self::OperatorRemoved { .. }
             | Self::Deposited { .. }
             | Self::Withdrawn { .. } => None,

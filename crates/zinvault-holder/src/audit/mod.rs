@@ -3,8 +3,10 @@
 //! `docs/audits.md` gives the timing and the odds.
 
 mod answers;
+mod escalation;
 mod inventory;
 mod spot_checks;
+mod version1;
 
 pub(crate) use self::answers::Answers;
 pub(crate) use self::inventory::Inventory;

@@ -8,13 +8,15 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
-use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditDemand, BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::{Replica, ReplicaStatus, Volume};
+use zinvault_ledger::volume::{Replica, ReplicaStatus};
 use zinvault_seal::merkle::compute_root_before;
 
+use super::escalation::Escalation;
+use super::version1::{RoutineDemands, find_new_chunks};
 use crate::Action;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -29,12 +31,6 @@ const ROUTINE_PERIOD_UNITS: u64 = 6;
 const MIN_ROUTINE_SPACING_MS: u64 = 50;
 /// The time units between checks of a random operator. They find a volume whose holders have all died.
 const OUTSIDE_PERIOD_UNITS: u64 = 3;
-/// The consecutive failures of one replica that other operators' demands may excuse. An accomplice could otherwise keep
-/// a demand open to shield the holder.
-const MAX_EXCUSED_FAILURE_COUNT: u32 = 4;
-/// The most demands at one tip after excusable failures. A partition would otherwise cause one for every replica checked
-/// on the other side, although a few for each operator suffice.
-const MAX_ROUTINE_DEMANDS_PER_TIP: u32 = 2;
 /// Above this many unfinished checks, routine ones are skipped until their next period.
 const MAX_RUNNING_COUNT: usize = 1_024;
 /// Routine checks start in this many groups in each time unit.
@@ -119,8 +115,8 @@ pub(crate) struct SpotChecks {
     next_step_ms: u64,
     next_outside_check_ms: u64,
     running_count: usize,
-    /// The tip height of the last demand after a routine check, and the number of such demands at that height.
-    routine_demands: (Height, u32),
+    escalation: Escalation,
+    version1_demands: RoutineDemands,
 }
 
 impl SpotChecks {
@@ -132,7 +128,8 @@ impl SpotChecks {
             next_step_ms: 0,
             next_outside_check_ms: 0,
             running_count: 0,
-            routine_demands: (0, 0),
+            escalation: Escalation::default(),
+            version1_demands: RoutineDemands::default(),
         }
     }
 
@@ -167,11 +164,12 @@ impl SpotChecks {
     }
 
     /// Starts the routine checks that are due.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
         if !context.is_due(self.next_step_ms) {
             return;
         }
         self.next_step_ms = context.schedule_after(context.time_unit_ms() / STEPS_PER_TIME_UNIT);
+        self.escalation.advance(context, outbox, &mut self.rng);
         let view = context.view.clone();
         let state = &view.tip.state;
         while let Some(&(time_ms, key)) = self.schedule.first().filter(|(time_ms, _)| *time_ms <= context.now_ms) {
@@ -203,6 +201,7 @@ impl SpotChecks {
         let SpotCheck { volume_id, holder_id, kind, .. } = *check;
         let Err(CheckFailure { cause, report }) = result else {
             self.replicas.entry((volume_id, holder_id)).and_modify(|watched| watched.failure_count = 0);
+            self.escalation.handle_success(check);
             return;
         };
         if let Some(report) = report {
@@ -223,14 +222,17 @@ impl SpotChecks {
                 watched.failure_count = watched.failure_count.saturating_add(1);
                 watched.failure_count
             });
-            let demand_count = if self.routine_demands.0 == state.height() { self.routine_demands.1 } else { 0 };
-            // One missed deadline suspends all replicas of a silent operator. More demands would only load it on return.
-            let is_excused = failure_count <= MAX_EXCUSED_FAILURE_COUNT
-                && (demand_count >= MAX_ROUTINE_DEMANDS_PER_TIP || is_silent_under_obligation(state, &holder_id));
-            if is_excused || replica.version != check.version || !is_checkable(replica) {
+            let deserves_demand = is_checkable(replica)
+                && match state.protocol_version() {
+                    1 => {
+                        replica.version == check.version
+                            && self.version1_demands.handle_failure(state, &holder_id, failure_count)
+                    }
+                    _ => self.escalation.handle_failure(state, check),
+                };
+            if !deserves_demand {
                 return None;
             }
-            self.routine_demands = (state.height(), demand_count.saturating_add(1));
         }
         let is_sealed = |position: &u64| *position < replica.version.sealed_chunk_count;
         Some(AuditDemand {
@@ -256,13 +258,14 @@ impl SpotChecks {
     }
 
     fn start_check(&mut self, context: &mut Context, volume_id: VolumeId, replica: &Replica, new_start: Option<u64>) {
-        let chunk_count = replica.version.sealed_chunk_count;
+        let version = replica.attested().version;
+        let chunk_count = version.sealed_chunk_count;
         let boundary = new_start.unwrap_or(chunk_count);
         // A new root may also alter chunks that an earlier record covered.
         let mut positions = sample_positions(&mut self.rng, 0..boundary, ROUTINE_SAMPLE_COUNT);
         positions.extend(sample_positions(&mut self.rng, boundary..chunk_count, NEW_CHUNK_SAMPLE_COUNT));
         let kind = if new_start.is_some() { SpotCheckKind::NewRecord } else { SpotCheckKind::Routine };
-        let check = SpotCheck { kind, volume_id, holder_id: replica.operator_id, version: replica.version, positions };
+        let check = SpotCheck { kind, volume_id, holder_id: replica.operator_id, version, positions };
         self.running_count = self.running_count.saturating_add(1);
         context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
     }
@@ -282,29 +285,8 @@ pub(crate) fn sample_positions(rng: &mut impl Rng, positions: Range<u64>, sample
         .collect()
 }
 
-/// If `replica` has an unchecked record, returns the first position that no checked record covers.
-fn find_new_chunks(volume: &Volume, replica: &Replica, checked: Option<&ReplicaVersion>) -> Option<u64> {
-    let (chunk_count, saved_count) = (replica.version.sealed_chunk_count, volume.saved_prefix.chunk_count);
-    let unsaved_start = (saved_count < chunk_count).then_some(saved_count);
-    let Some(checked) = checked else { return unsaved_start };
-    if *checked == replica.version || chunk_count == 0 {
-        return None;
-    }
-    let is_on_chain = checked.sealed_chunk_count <= saved_count || volume.has_prefix(&checked.prefix);
-    let is_extension = is_on_chain && checked.sealed_chunk_count < chunk_count;
-    // Any other change is a reorg, which affects only unsaved chunks, or a refresh, which replaces all.
-    Some(if is_extension { checked.sealed_chunk_count } else { unsaved_start.unwrap_or(0) })
-}
-
 fn is_checkable(replica: &Replica) -> bool {
-    replica.version.sealed_chunk_count > 0 && !matches!(replica.status, ReplicaStatus::Suspended { .. })
-}
-
-/// Returns whether the operator has sent nothing since an obligation of its was opened.
-fn is_silent_under_obligation(state: &State, operator_id: &OperatorId) -> bool {
-    let last_active_ms = state.get_operator(operator_id).map_or(0, |operator| operator.last_active_ms);
-    let earliest_deadline_ms = last_active_ms.saturating_add(state.parameters().deadline_ms());
-    state.list_obligations(operator_id).any(|(_, obligation)| obligation.deadline_ms >= earliest_deadline_ms)
+    replica.attested_chunk_count() > 0 && !matches!(replica.status, ReplicaStatus::Suspended { .. })
 }
 
 #[cfg(test)]

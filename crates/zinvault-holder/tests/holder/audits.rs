@@ -31,8 +31,12 @@ fn finish_check(check: SpotCheck, has_passed: bool) -> Event {
 }
 
 impl AuditedChain {
-    fn start(operator_count: usize) -> Self {
-        let viewed = ViewedChain::start(Parameters::dev().to_version1(), operator_count);
+    fn start_in_version_1(operator_count: usize) -> Self {
+        Self::start_with(Parameters::dev().to_version1(), operator_count)
+    }
+
+    fn start_with(parameters: Parameters, operator_count: usize) -> Self {
+        let viewed = ViewedChain::start(parameters, operator_count);
         Self { holders: viewed.start_holders(), viewed }
     }
 
@@ -91,7 +95,7 @@ impl AuditedChain {
 
 #[test]
 fn both_co_holders_demand_the_missing_fifth_of_a_new_record_for_the_next_block() {
-    let mut audited = AuditedChain::start(7);
+    let mut audited = AuditedChain::start_in_version_1(7);
     let (volume_id, [cheater_id, ..]) = audited.viewed.record_upload(100 << 10);
     audited.run_block();
     let batches = audited.collect_batches(|check, position| check.holder_id != cheater_id || position < 80);
@@ -103,12 +107,16 @@ fn both_co_holders_demand_the_missing_fifth_of_a_new_record_for_the_next_block()
 
 #[test]
 fn a_volume_whose_holders_all_die_on_an_idle_network_is_detected_and_they_can_resume() {
-    let mut audited = AuditedChain::start(12);
+    detect_dead_holders(AuditedChain::start_in_version_1(12), 3 * 4);
+    detect_dead_holders(AuditedChain::start_with(Parameters::dev(), 12), 0);
+}
+
+fn detect_dead_holders(mut audited: AuditedChain, max_demand_count: usize) {
     let holder_ids = audited.state().get_volume(0).unwrap().holder_ids();
     audited.viewed.chain.offline_ids.extend(holder_ids);
     audited.run_for_time_units(45);
     assert!(holder_ids.iter().all(|id| audited.is_suspended(id)));
-    assert!(audited.count_demands() <= 3 * 4, "{} demands were recorded", audited.count_demands());
+    assert!(audited.count_demands() <= max_demand_count, "{} demands were recorded", audited.count_demands());
 
     audited.viewed.chain.offline_ids.clear();
     let batches = audited.collect_batches(|_, _| true);
@@ -118,7 +126,7 @@ fn a_volume_whose_holders_all_die_on_an_idle_network_is_detected_and_they_can_re
 
 #[test]
 fn a_reboot_of_twelve_time_units_draws_demands_but_fails_no_audit() {
-    let mut audited = AuditedChain::start(7);
+    let mut audited = AuditedChain::start_in_version_1(7);
     let (_, [holder_id, ..]) = audited.viewed.record_upload(5_000);
     audited.run_for_time_units(20);
     assert_eq!(audited.count_demands(), 0);
@@ -131,8 +139,40 @@ fn a_reboot_of_twelve_time_units_draws_demands_but_fails_no_audit() {
 }
 
 #[test]
+fn repeated_reboots_draw_only_requests_for_heartbeats() {
+    let mut audited = AuditedChain::start_with(Parameters::dev(), 7);
+    let [holder_id, ..] = audited.state().get_volume(0).unwrap().holder_ids();
+    for _ in 0..3 {
+        audited.viewed.chain.offline_ids.insert(holder_id);
+        audited.run_for_time_units(12);
+        assert!(audited.state().get_operator(&holder_id).unwrap().must_resume());
+        audited.viewed.chain.offline_ids.clear();
+        let batches = audited.collect_batches(|_, _| true);
+        audited.viewed.produce_block(batches);
+        assert!(!audited.state().get_operator(&holder_id).unwrap().must_resume());
+        audited.run_for_time_units(10);
+    }
+    assert_eq!(audited.count_demands(), 0);
+}
+
+#[test]
+fn a_holder_that_sends_heartbeats_but_fails_its_checks_gets_ever_fewer_demands() {
+    let mut audited = AuditedChain::start_with(Parameters::dev(), 7);
+    let [cheater_id, ..] = audited.state().get_volume(0).unwrap().holder_ids();
+    let start_ms = audited.state().timestamp_ms();
+    let demand_counts = [35_000, 150_000].map(|elapsed_ms| {
+        while audited.state().timestamp_ms() < start_ms + elapsed_ms {
+            let batches = audited.collect_batches(|check, _| (check.volume_id, check.holder_id) != (0, cheater_id));
+            audited.viewed.run_block(batches);
+        }
+        audited.count_demands()
+    });
+    assert!(matches!(demand_counts, [2..=4, 5..=8]), "{demand_counts:?}");
+}
+
+#[test]
 fn a_demand_is_submitted_again_after_a_reorg_but_not_once_it_is_recorded() {
-    let mut audited = AuditedChain::start(7);
+    let mut audited = AuditedChain::start_in_version_1(7);
     let mut fork = audited.viewed.clone();
     audited.viewed.record_upload(9);
     audited.run_block();
@@ -150,7 +190,7 @@ fn a_demand_is_submitted_again_after_a_reorg_but_not_once_it_is_recorded() {
 
 #[test]
 fn failed_routine_checks_yield_two_demands_per_tip_until_they_fail_five_times() {
-    let mut audited = AuditedChain::start(7);
+    let mut audited = AuditedChain::start_in_version_1(7);
     let (holder, checks) = audited.start_routine_checks();
     // Equal demands are sent once, so the last failures name no position.
     let demand_counts = [2, 2, 2, 2, 0].map(|position_count| {

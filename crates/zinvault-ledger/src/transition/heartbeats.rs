@@ -52,6 +52,7 @@ impl Transition<'_> {
         let request = HeartbeatRequest { height: self.height(), time_ms: self.now_ms(), is_answered: false };
         for operator_id in requested_ids {
             self.get_operator_mut(operator_id).last_heartbeat_request = Some(request);
+            self.outcomes.push(Outcome::HeartbeatRequested { operator_id: *operator_id, requester_id: *sender_id });
         }
         self.require_burial();
         Ok(())

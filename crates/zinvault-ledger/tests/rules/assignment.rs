@@ -78,7 +78,7 @@ fn one_handover_moves_a_bounded_part_of_the_weight() {
     chain.state = build_state_with_full_volumes(&chain.genesis, 1_000);
     let old_weight = chain.state.voters().compute_total_weight();
     chain.run_until(|state| state.next_voters().is_some());
-    assert_eq!(chain.state.height(), 24 - 6);
+    assert!(chain.state.ledger_time_ms() >= chain.state.parameters().epoch_ms);
     let blocks = chain.run_until(|state| state.voters().set_id == 1);
     assert_eq!(blocks[5].block.header().next_voter_set_hash, blocks[6].block.header().voter_set_hash);
     assert!(chain.state.voters().compute_total_weight().abs_diff(old_weight * 11 / 10) <= 7);

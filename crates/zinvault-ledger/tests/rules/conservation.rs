@@ -107,7 +107,7 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
     let parameters = Parameters {
         volume_bytes: 4_096,
         refresh_window_chunks: 1,
-        epoch_length: 8,
+        epoch_ms: 8_000,
         deadline_ms: 4_000,
         grace_ms: 2_000,
         release_blocks: 4,

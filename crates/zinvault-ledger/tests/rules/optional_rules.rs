@@ -76,7 +76,7 @@ fn return_from_a_short_outage_cancels_early_repairs_and_restores_the_queue() {
 
 /// Has `silent_count` of 31 founders replaced, and runs until the voter set after that is fixed.
 fn replace_founders(parameters: Parameters, silent_count: u32) -> TestChain {
-    let mut chain = start_chain_with(Parameters { epoch_length: 8, ..parameters }, 31);
+    let mut chain = start_chain_with(Parameters { epoch_ms: 8_000, ..parameters }, 31);
     let silent_ids = silence_founders(&mut chain, silent_count);
     chain.run_until(|state| silent_ids.iter().all(|&id| !has_copies(state, id)));
     run_blocks(&mut chain, 16);

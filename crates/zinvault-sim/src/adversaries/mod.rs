@@ -6,6 +6,7 @@ mod grinder;
 mod junk_uploader;
 mod old_keys;
 mod private_chain;
+mod saboteurs;
 mod ticket_forger;
 
 pub use self::coalition::{Coalition, ShareMeter};
@@ -14,4 +15,5 @@ pub use self::grinder::Grinder;
 pub use self::junk_uploader::JunkUploader;
 pub use self::old_keys::OldKeyFork;
 pub use self::private_chain::PrivateChain;
+pub use self::saboteurs::Saboteurs;
 pub use self::ticket_forger::TicketForger;

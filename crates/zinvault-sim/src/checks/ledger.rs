@@ -39,12 +39,23 @@ fn check_ticket(world: &mut World, block: &ChainBlock) {
     let (header, ticket) = (block.header(), &block.block.ticket);
     let expected_tickets =
         world.content.seal_tickets(&world.final_state, header.compute_challenge(), [header.producer_id]);
-    let is_expected = expected_tickets.iter().any(|(_, expected)| {
+    let founding_ticket = world.final_state.seal_founding_ticket(&header.producer_id, header.compute_challenge());
+    let is_expected = expected_tickets.iter().map(|(_, it)| it).chain(&founding_ticket).any(|expected| {
         expected.proof.chunk == ticket.proof.chunk && expected.proof.deal.entry == ticket.proof.deal.entry
     });
     if !is_expected || ticket.proof.deal.entry.price == 0 {
         let description = format!("the ticket at height {} is not a sealed chunk of a paid file", header.height);
         world.report_violation(Property::UsefulWork, description);
+    }
+    if (ticket.volume_id as usize) < world.config.operator_count {
+        let mut volumes = world.final_state.list_operator_volumes(&header.producer_id);
+        let has_client_file = volumes.any(|volume| {
+            let mut holders = volume.list_good_copies(volume.saved_prefix.chunk_count);
+            !volume.is_founding()
+                && volume.saved_prefix.deal_count > 0
+                && holders.any(|it| it.operator_id == header.producer_id)
+        });
+        *world.metrics.extra_figures.entry("avoidable_founding_tickets").or_default() += f64::from(has_client_file);
     }
 }
 
@@ -80,6 +91,12 @@ impl Actor for LedgerCheck {
                 Outcome::Saved(ref saved) => self.check_saved(world, saved),
                 Outcome::Deposited { amount, .. } => expected_credits += amount,
                 Outcome::Withdrawn { amount, .. } => expected_credits -= amount,
+                Outcome::AuditOpened { demander: Some(_), .. } => {
+                    *world.metrics.extra_figures.entry("demands").or_default() += 1.0
+                }
+                Outcome::HeartbeatRequested { .. } => {
+                    *world.metrics.extra_figures.entry("heartbeat_requests").or_default() += 1.0
+                }
                 Outcome::DealsAppended { .. } => {}
                 _ => tracing::debug!("{} final at height {}: {outcome:?}", world.format_time(), header.height),
             }

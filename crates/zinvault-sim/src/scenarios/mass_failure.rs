@@ -9,6 +9,7 @@ use zinvault_ledger::state::State;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::actors::ForcedReorgs;
+use crate::adversaries::Saboteurs;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
 use crate::report::{Metrics, Property, to_seconds};
@@ -21,17 +22,18 @@ const FAILURE_TIME_MS: u64 = 180_000;
 const BASELINE_REPAIR_RATE: u64 = 40_000_000;
 
 /// Stops a tenth of the operators, and measures the time until the last repair is final.
-#[derive(Default)]
 struct MassFailure {
-    /// The volumes that have lost a holder and have one left.
+    /// The first founders, which survive and count as no source.
+    saboteur_count: usize,
+    /// The volumes that have lost a holder and have an honest one left.
     short_volume_ids: Vec<VolumeId>,
 }
 
 impl MassFailure {
-    /// Records when half of the repairs are assigned and when all suspensions are final, and the greatest backlog.
+    /// Records when the first repairs are assigned and when all suspensions are final, and the greatest backlog.
     fn record_phases(&self, world: &mut World, state: &State) {
-        let volumes = self.short_volume_ids.iter().filter_map(|&volume_id| state.get_volume(volume_id));
-        let is_assigned = 2 * volumes.filter(|it| !it.repairers().is_empty()).count() > self.short_volume_ids.len();
+        let mut volumes = self.short_volume_ids.iter().filter_map(|&volume_id| state.get_volume(volume_id));
+        let is_assigned = volumes.any(|volume| !volume.repairers().is_empty());
         let is_suspended = (state.list_operators())
             .all(|operator| operator.is_suspended || world.nodes[world.get_operator_index(&operator.id)].is_running());
         let elapsed_s = to_seconds(world.now_ms() - FAILURE_TIME_MS);
@@ -50,16 +52,20 @@ impl MassFailure {
 impl Actor for MassFailure {
     fn handle_timer(&mut self, world: &mut World, _: u64) {
         let operator_count = world.config.operator_count;
-        for index in sample(&mut world.random, operator_count, operator_count.div_ceil(10)) {
+        for offset in sample(&mut world.random, operator_count - self.saboteur_count, operator_count.div_ceil(10)) {
+            let index = self.saboteur_count + offset;
             world.stop_node(index);
             world.nodes[index].is_destroyed = true;
         }
         let (mut repair_bytes, mut lost_volume_count) = (0, 0);
         for volume in world.final_state.list_volumes() {
             let is_dead = |holder_id: &_| !world.nodes[world.get_operator_index(holder_id)].is_running();
+            let is_source =
+                |holder_id: &_| !is_dead(holder_id) && world.get_operator_index(holder_id) >= self.saboteur_count;
             match volume.holder_ids().into_iter().filter(is_dead).count() {
                 0 => {}
                 REPLICA_COUNT => lost_volume_count += 1,
+                _ if !volume.holder_ids().iter().any(is_source) => {}
                 dead_count => {
                     repair_bytes += dead_count as u64 * volume.prefix.chunk_count * CHUNK_BYTES;
                     self.short_volume_ids.push(volume.id);
@@ -103,21 +109,33 @@ impl Actor for MassFailure {
     }
 }
 
-pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, reorgs: Option<ForcedReorgs>) -> Metrics {
+/// What else works against the repair.
+pub(super) enum Hindrance {
+    None,
+    Reorgs,
+    Sabotage,
+}
+
+pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: Hindrance) -> Metrics {
     let mut config = options.build_config(seed, 1_000, 600);
     config.full_volume_count = 40_000 * config.operator_count / 600;
-    // The full volumes have no deals to make tickets from, so refresh jobs stay on the founding volumes.
-    config.parameters.refresh_min_ms = 1 << 38;
     let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
     if options.baseline {
         let repair = (FAILURE_TIME_MS..FAILURE_TIME_MS + 540_000, BASELINE_REPAIR_RATE * config.operator_count as u64);
         return run_baseline(&config, &load, &Conditions { repair, ..Conditions::default() });
     }
     let mut simulation = start_under_load(config, &load);
+    let mut saboteur_count = 0;
+    if let Hindrance::Sabotage = hindrance {
+        let share = options.attacker_weight.unwrap_or(0.25).min(0.5);
+        saboteur_count = (simulation.world.config.operator_count as f64 * share) as usize;
+        let saboteurs = Saboteurs::new(&mut simulation.world, 0..saboteur_count);
+        simulation.add_actor(saboteurs);
+    }
     simulation.run_for(FAILURE_TIME_MS);
-    simulation.add_actor(MassFailure::default());
-    if let Some(reorgs) = reorgs {
-        simulation.add_actor(reorgs);
+    simulation.add_actor(MassFailure { saboteur_count, short_volume_ids: Vec::new() });
+    if let Hindrance::Reorgs = hindrance {
+        simulation.add_actor(ForcedReorgs::default());
     }
     simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {
         world.metrics.pending_upload_count == 0 && world.metrics.extra_figures.contains_key("repair_s")

@@ -10,7 +10,8 @@ mod old_keys;
 use clap::{Args, ValueEnum};
 use zinvault_ledger::parameters::Parameters;
 
-use crate::actors::{Clients, ForcedReorgs, Load};
+use self::mass_failure::Hindrance;
+use crate::actors::{Clients, Load};
 use crate::config::{WorldConfig, convert_to_version1};
 use crate::report::Metrics;
 use crate::simulation::Simulation;
@@ -37,6 +38,8 @@ pub enum Scenario {
     MassFailure,
     /// The same, and short even partitions force reorgs throughout the repair
     MassFailureReorgs,
+    /// A tenth vanishes while a quarter lies about its rates, stalls repairs, floods demands and keeps 80% of its chunks
+    MassFailureSabotage,
     /// 20% of the weight uploads, steers, withholds and replays its own paid junk, on 30 nodes
     JunkMining,
     /// 20% of the weight, with unlimited CPU, abuses its turns as witness, on 30 nodes
@@ -183,8 +186,9 @@ impl Scenario {
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
             Self::LargePartition => large_partition::run_large_partition(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
-            Self::MassFailure => mass_failure::run_mass_failure(seed, options, None),
-            Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Some(ForcedReorgs::default())),
+            Self::MassFailure => mass_failure::run_mass_failure(seed, options, Hindrance::None),
+            Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Hindrance::Reorgs),
+            Self::MassFailureSabotage => mass_failure::run_mass_failure(seed, options, Hindrance::Sabotage),
             Self::JunkMining => attacks::run_junk_mining(seed, options),
             Self::Grinding => attacks::run_grinding(seed, options),
             Self::DoubleSigning => attacks::run_double_signing(seed, options),

@@ -46,11 +46,11 @@ pub fn trust_batch(batch: impl Into<Arc<Batch>>) -> VerifiedBatch {
 
 /// Returns the length of the chunk proofs that the simulated `batch` omits.
 pub(super) fn count_padding_bytes(batch: &Batch) -> usize {
-    /// The length of the longest real answer, that to a demand on a new seal record.
-    const ANSWER_PROOFS_LENGTH: usize = 95_000;
+    const CHUNK_PROOF_BYTES: usize = 1_700;
 
-    let is_answer = matches!(batch, Batch::Operator(it) if matches!(it.body.action, OperatorAction::AnswerAudit(_)));
-    if is_answer { ANSWER_PROOFS_LENGTH } else { 0 }
+    let Batch::Operator(signed) = batch else { return 0 };
+    let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return 0 };
+    answer.hits.first().map_or(0, |stand_in| stand_in.deal.deal_index as usize * CHUNK_PROOF_BYTES)
 }
 
 /// Returns the CPU time of verifying `signature_count` signatures together.

@@ -36,6 +36,7 @@ struct File {
 
 /// All that any holder could know about files and deals.
 pub struct Content {
+    pub(super) founding_entry: DealEntry,
     files: BTreeMap<FileId, File>,
     file_ids_by_size: BTreeMap<u64, FileId>,
     /// By the deal root after the append.
@@ -47,16 +48,15 @@ impl Content {
     pub(super) fn new(genesis: &Genesis) -> Self {
         let leading_bytes = genesis.founding_file.content.clone().into_bytes();
         let founding_file = File { digest: hash_content(&leading_bytes), leading_bytes };
+        let founding_deals = genesis.list_founding_deals();
         let mut content = Self {
+            founding_entry: founding_deals[0].entries[0],
             files: BTreeMap::from([(genesis.founding_file.file_id, founding_file)]),
             file_ids_by_size: BTreeMap::new(),
             appends: BTreeMap::new(),
             recorded_blocks: BTreeSet::new(),
         };
-        genesis
-            .list_founding_deals()
-            .iter()
-            .for_each(|deals| content.record_append(Accumulator::default(), &deals.entries));
+        founding_deals.iter().for_each(|deals| content.record_append(Accumulator::default(), &deals.entries));
         content
     }
 

@@ -58,6 +58,10 @@ pub struct Node {
     pub checkpoint: Option<TrustedVoters>,
     /// The bytes a second that the machine seals, whatever its operator declares.
     pub sealing_rate: u64,
+    /// The part of its sealed chunks that the machine keeps. It seals the others again when they are sampled.
+    pub stored_percent: u64,
+    /// Whether replacements can fetch files from it.
+    pub serves_repairs: bool,
     /// The repairs that fetch from this node, by fetching node and volume, each with the time at which it lapses.
     pub(super) served_fetches: BTreeMap<(NodeIndex, VolumeId), u64>,
     clock_offset_ms: i64,
@@ -81,6 +85,8 @@ impl Node {
             mark: Some(SigningMark::default()),
             checkpoint: None,
             sealing_rate: build_profile(index).sealing_rate,
+            stored_percent: 100,
+            serves_repairs: true,
             served_fetches: BTreeMap::new(),
             clock_offset_ms: 0,
             process: None,

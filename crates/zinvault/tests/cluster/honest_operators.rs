@@ -26,7 +26,7 @@ fn a_rolling_restart_a_long_reboot_and_a_stall_under_load_penalize_nobody() {
     }
     println!("{}", parse_success(bench.wait_with_output().unwrap())[0]);
 
-    // Two of five operators are over a third of the weight, so the chain stalls with their demands open.
+    // Two of five operators are over a third of the weight, so the chain stalls with their heartbeats due.
     let file_id = devnet.start_upload(&generate_content(0, 10_000));
     for signal in [Signal::STOP, Signal::CONT] {
         (3..5).for_each(|index| devnet.signal_node(index, signal));
@@ -38,7 +38,7 @@ fn a_rolling_restart_a_long_reboot_and_a_stall_under_load_penalize_nobody() {
     let records: Vec<_> = blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone()).collect();
     let demand_count = records.iter().filter(|record| !record["demander"].is_null()).count();
     println!("{demand_count} demands were recorded");
-    assert!(demand_count > 0, "nobody noticed the reboot");
+    assert!(records.iter().any(|record| record["type"] == "heartbeat_requested"), "nobody noticed the reboot");
     let penalties: Vec<_> =
         records.iter().filter(|record| PENALTY_TYPES.iter().any(|name| record["type"] == *name)).collect();
     assert!(penalties.is_empty(), "{penalties:#?}");

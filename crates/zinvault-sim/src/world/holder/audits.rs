@@ -1,11 +1,15 @@
 //! The results and durations of spot checks and audit answers.
 
+use rand::Rng;
+use rand_distr::Beta;
 use zinvault_holder::Event;
 use zinvault_holder::audit::{CheckFailure, SpotCheck};
-use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::deal::DealProof;
 use zinvault_ledger::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use zinvault_ledger::obligation::Obligation;
 use zinvault_ledger::records::AuditAnswer;
+use zinvault_seal::{CHUNK_LENGTH, Hash, SealedChunk};
 
 use crate::world::{NodeIndex, World};
 
@@ -46,11 +50,33 @@ impl World {
 
     pub(super) fn build_answer(&mut self, index: NodeIndex, volume_id: VolumeId, obligation: &Obligation) {
         let obligation_id = obligation.id;
-        let answer = AuditAnswer { volume_id, obligation_id, samples: Vec::new(), hits: Vec::new() };
+        let answer = AuditAnswer {
+            volume_id,
+            obligation_id,
+            samples: Vec::new(),
+            hits: vec![self.build_stand_in_proof(index, obligation)],
+        };
         let is_stored = self.nodes[index].disk.files.has_version(&obligation.version);
         let result = is_stored.then_some(answer).ok_or_else(|| "the version is not stored".to_owned());
-        let scanned_count = obligation.scan.as_ref().map_or(0, |scan| scan.positions.end - scan.positions.start);
+        let scanned_count = obligation.scan.as_ref().map_or(0, |scan| scan.chunk_count());
         let delay_ms = PROOF_READ_MS + scanned_count * CHUNK_BYTES / SCAN_BYTES_PER_MS;
         self.schedule_holder_event(index, delay_ms, Event::AnswerBuilt { obligation_id, result });
+    }
+
+    /// Builds the only proof of a simulated answer. Its `deal_index` is the real number of proofs, and its `position` the
+    /// highest keyed hash among the hits, drawn from its exact distribution.
+    fn build_stand_in_proof(&mut self, index: NodeIndex, obligation: &Obligation) -> ChunkProof {
+        let (hit_count, chunk_count) =
+            obligation.scan.as_ref().map_or((0, 0), |it| (it.required_hit_count, it.chunk_count()));
+        let miss_count = (chunk_count * self.nodes[index].stored_percent / 100).saturating_sub(hit_count.into());
+        let highest_hash =
+            Beta::new(f64::from(hit_count), miss_count as f64 + 1.0).map_or(0.0, |it| self.random.sample(it));
+        let deal_index = hit_count + obligation.positions.len() as u32;
+        ChunkProof {
+            position: (highest_hash * u64::MAX as f64) as u64,
+            chunk: SealedChunk { sealed: Box::new([0; CHUNK_LENGTH]), salt: Hash::ZERO, content_path: Vec::new() },
+            deal: DealProof { entry: self.content.founding_entry, deal_index, path: Vec::new() },
+            replica_path: Vec::new(),
+        }
     }
 }

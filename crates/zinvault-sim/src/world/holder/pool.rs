@@ -124,7 +124,7 @@ impl World {
         }
         let has_files =
             |peer| self.can_exchange(index, peer) && self.find_missing_part(peer, &job.template.target).is_staged;
-        let sources = job.sources.iter().copied().filter(|&peer| has_files(peer));
+        let sources = job.sources.iter().copied().filter(|&peer| self.nodes[peer].serves_repairs && has_files(peer));
         let Some(source) = sources.min_by_key(|&peer| self.nodes[peer].served_fetches.len()) else {
             job.result = Some(Err("no reachable peer has the files"));
             return 0;

@@ -61,11 +61,16 @@ impl World {
     }
 
     pub(super) fn seal_refresh_window(&mut self, index: NodeIndex, view: &ChainView) {
-        let (node, challenge) = (&self.nodes[index], view.challenge);
-        let job = node.operator_id.and_then(|operator_id| view.tip.state.get_operator(&operator_id)?.refresh);
-        if job.is_some_and(|job| !node.disk.files.sealed_prefixes.contains(&job.prefix.deal_root)) {
+        let (node, state, challenge) = (&self.nodes[index], &view.tip.state, view.challenge);
+        let Some(operator) = node.operator_id.and_then(|operator_id| state.get_operator(&operator_id)) else { return };
+        let replica = operator.refresh.and_then(|job| state.get_volume(job.volume_id)?.find_replica(&operator.id));
+        let proof = if replica.is_some_and(|replica| !node.disk.files.has_version(&replica.version)) {
             self.deliver_holder_event(index, Event::RefreshWindowFailed { challenge });
-        } else if let Some(proof) = self.find_ticket(index, view, |it| it.kind != TicketKind::Upload).cloned() {
+            state.seal_founding_ticket(&operator.id, challenge)
+        } else {
+            self.find_ticket(index, view, |ticket| ticket.kind != TicketKind::Upload).cloned()
+        };
+        if let Some(proof) = proof {
             let ticket = LocalTicket { parent_hash: view.tip.block.hash, challenge, proof, seal_batch: None };
             self.call_engine(index, |engine, now_ms| engine.submit_ticket(now_ms, ticket));
         }
