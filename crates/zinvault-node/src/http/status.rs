@@ -24,6 +24,7 @@ pub(super) struct NodeStatus {
     tip_tick: u64,
     /// That of the last final block.
     protocol_version: u8,
+    upgrade: Option<zinvault_consensus::UpgradeStatus>,
     finalized_height: Height,
     finalized_hash: Hash,
     peer_count: usize,
@@ -50,6 +51,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         tip_hash: view.tip.block.hash,
         tip_tick: view.tip.state.tick(),
         protocol_version: view.finalized.state.protocol_version(),
+        upgrade: view.upgrade,
         finalized_height: view.finalized.block.height,
         finalized_hash: view.finalized.block.hash,
         peer_count: context.network.list_peers().len(),

@@ -24,4 +24,5 @@ mod records_office;
 mod repair;
 mod restart;
 mod round_trip;
+mod upgrade;
 mod upload_path;

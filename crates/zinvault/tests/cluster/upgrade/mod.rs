@@ -1,0 +1,168 @@
+//! A running network changes its parameters and its protocol version.
+
+mod load;
+mod office;
+
+use std::ffi::OsStr;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use serde_json::Value;
+
+use self::load::{Load, Upload};
+use self::office::Office;
+use crate::harness::{
+    Devnet, build_command, compute_file_id, generate_content, parse_success, run_command, run_failing_command,
+    wait_until,
+};
+
+const NEW_BINARY: &str = env!("CARGO_BIN_EXE_zinvault");
+/// A minute in the production profile.
+const MAX_PAUSE_UNITS: u32 = 6;
+/// Is dead when the upgrade starts, and is the last to be ready.
+const DEAD_NODE: usize = 8;
+/// Keeps the old binary until after the activation.
+const LAGGARD: usize = 9;
+/// An observer that starts with an empty disk after the activation.
+const NEWCOMER: usize = 10;
+
+fn wait_for_status(devnet: &Devnet, index: usize, description: &str, predicate: impl Fn(&Value) -> bool) {
+    wait_until(&format!("node {index} {description}"), devnet.get_intervals(120), || {
+        devnet.get_node_json(index, "/v1/status").is_some_and(|status| status["synced"] == true && predicate(&status))
+    });
+}
+
+fn start_new_binary(devnet: &mut Devnet, index: usize) {
+    NEW_BINARY.clone_into(&mut devnet.cluster.nodes[index].process.command[0]);
+    devnet.restart_nodes(&[index]);
+    wait_for_status(devnet, index, "catches up", |_| true);
+}
+
+#[test]
+#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+fn released_network_is_upgraded_one_process_at_a_time_under_load() {
+    let old_binary = PathBuf::from(std::env::var_os("ZINVAULT_OLD_BINARY").expect("ZINVAULT_OLD_BINARY is not set"));
+    let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 10 --observers 1");
+    devnet.kill_nodes(&[NEWCOMER]);
+    std::fs::remove_dir_all(&devnet.cluster.nodes[NEWCOMER].data_dir).unwrap();
+    let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
+    let office = Office::store_files(&devnet, &old_binary);
+    devnet.kill_nodes(&[DEAD_NODE]);
+    devnet.crash_and_restart_gateway();
+    crate::repair::wait_for_record(&devnet, LAGGARD, |record| record["type"] == "repair_assigned");
+
+    let start_time = Instant::now();
+    for index in 0..DEAD_NODE {
+        match index {
+            3 => devnet.partition_nodes(&[1], &[0, 2, 3, 4, 5, 6, 7, 8, 9, 10]),
+            5 => devnet.heal_partition(),
+            6 => devnet.kill_nodes(&[2]),
+            7 => start_new_binary(&mut devnet, 2),
+            _ => {}
+        }
+        devnet.kill_nodes(&[index]);
+        start_new_binary(&mut devnet, index);
+        std::thread::sleep(devnet.get_intervals(3));
+    }
+    let height = devnet.get_tip_height(0);
+    wait_for_status(&devnet, LAGGARD, "follows the mixed network", |it| {
+        it["finalized_height"].as_u64() >= Some(height)
+    });
+    let log = std::fs::read_to_string(&devnet.cluster.nodes[LAGGARD].process.log).unwrap();
+    assert!(!log.contains("rejected a message"), "the old binary rejected a message of the new one");
+    start_new_binary(&mut devnet, DEAD_NODE);
+    let ready_time = Instant::now();
+    (0..LAGGARD).for_each(|index| wait_for_status(&devnet, index, "runs version 2", |it| it["protocol_version"] == 2));
+    println!("version 2 was final {:.1?} after the last node was ready", ready_time.elapsed());
+    std::thread::sleep(devnet.get_intervals(20));
+
+    let height = devnet.get_tip_height(0);
+    devnet.kill_nodes(&[LAGGARD]);
+    for index in [LAGGARD, NEWCOMER] {
+        start_new_binary(&mut devnet, index);
+        wait_for_status(&devnet, index, "follows version 2", |it| it["finalized_height"].as_u64() >= Some(height));
+    }
+    let end_time = Instant::now();
+    let uploads = load.wait_for_receipts();
+    assert_saved_and_paid_once(&devnet, &uploads, initial_balance);
+    office.assert_intact(&devnet);
+    assert_same_chain(&devnet);
+
+    let receipt_times = uploads.iter().map(|upload| upload.receipt_time.clamp(start_time, end_time));
+    let times: Vec<_> = [start_time].into_iter().chain(receipt_times).chain([end_time]).collect();
+    let (pause, pause_time) = times.windows(2).map(|pair| (pair[1] - pair[0], pair[0])).max().unwrap();
+    let [pause_start, ready, end] = [pause_time, ready_time, end_time].map(|time| time - start_time);
+    println!(
+        "{} receipts; longest pause {pause:.1?} at {pause_start:.0?}; ready at {ready:.0?} of {end:.0?}",
+        uploads.len()
+    );
+    assert!(pause <= devnet.get_intervals(MAX_PAUSE_UNITS));
+}
+
+fn assert_saved_and_paid_once(devnet: &Devnet, uploads: &[Upload], initial_balance: u64) {
+    let verifier = zinvault_client::Network::read_genesis_file(&devnet.cluster.genesis).unwrap().create_verifier();
+    let mut total_price = 0;
+    for Upload { content, receipt, .. } in uploads {
+        let (entry, file_id) =
+            (*verifier.verify_json(receipt.to_string().as_bytes()).unwrap().entry(), compute_file_id(content));
+        assert_eq!(entry.file_id.to_string(), file_id);
+        total_price += entry.price;
+        devnet.assert_readable(content);
+        wait_until("the file has three copies", devnet.get_intervals(90), || devnet.get_holders(&file_id).len() == 3);
+    }
+    assert_eq!(initial_balance - devnet.get_balance(), total_price);
+}
+
+fn assert_same_chain(devnet: &Devnet) {
+    let height = devnet.get_tip_height(0);
+    let get_hash = |index| {
+        wait_for_status(devnet, index, "finalizes the tip", |it| it["finalized_height"].as_u64() >= Some(height));
+        devnet.get_node_json(index, &format!("/v1/blocks/{height}")).unwrap()["hash"].clone()
+    };
+    (1..=NEWCOMER).for_each(|index| assert_eq!(get_hash(index), get_hash(0)));
+}
+
+#[test]
+fn price_changes_when_two_thirds_of_the_weight_approve() {
+    let devnet = Devnet::start("--operators 4");
+    let owner_configs: Vec<_> =
+        devnet.cluster.nodes.iter().map(|node| node.config.with_file_name("owner.toml")).collect();
+    let client_config = &devnet.cluster.clients[0].config;
+    let start_as_owner = |index: usize, verb: &str, argument: &str| {
+        let operator_id = devnet.cluster.nodes[index].operator_id.unwrap().to_string();
+        let mut command = build_command(&[&"parameters", &verb, &argument, &"--operator", &operator_id]);
+        command.arg("--config").arg(&owner_configs[index]).stdout(std::process::Stdio::piped()).spawn().unwrap()
+    };
+    let show_parameters = || run_command(&[&"parameters", &"show", &"--config", client_config]).remove(0);
+    let old_content = generate_content(1, 1_000);
+    let old_file_id = devnet.start_upload(&old_content);
+
+    let minority = [0, 1].map(|index| start_as_owner(index, "propose", "price_per_byte=5"));
+    let [proposal, _] = minority.map(|child| parse_success(child.wait_with_output().unwrap()).remove(0));
+    let old_receipt = devnet.wait_for_receipt(&old_file_id);
+    std::thread::sleep(devnet.get_intervals(4));
+    let report = show_parameters();
+    assert_eq!(
+        (&report["parameters"]["price_per_byte"], &report["proposals"][0]["state"]),
+        (&1.into(), &"open".into())
+    );
+    let operator_id = devnet.cluster.nodes[2].operator_id.unwrap().to_string();
+    for (change, cause) in [("price_per_byte=5", "does not own"), ("confirmation_depth=2", "cannot change")] {
+        let arguments: [&dyn AsRef<OsStr>; 7] =
+            [&"parameters", &"propose", &change, &"--operator", &operator_id, &"--config", client_config];
+        let stderr = run_failing_command(&arguments);
+        assert!(stderr.contains(cause), "{stderr}");
+    }
+
+    parse_success(start_as_owner(2, "approve", proposal["proposal_id"].as_str().unwrap()).wait_with_output().unwrap());
+    wait_until("the price changes", devnet.get_intervals(30), || {
+        show_parameters()["parameters"]["price_per_byte"] == 5
+    });
+    let path = devnet.get_path("new-file");
+    std::fs::write(&path, generate_content(2, 1_000)).unwrap();
+    let quote = run_command(&[&"put", &path, &"--dry-run", &"--config", client_config]);
+    assert!(quote.iter().any(|line| line["price"] == 15_000), "{quote:?}");
+    assert_eq!(devnet.save_file(&generate_content(2, 1_000))["price"], 15_000);
+    let receipt = devnet.save_file(&old_content);
+    assert_eq!((&receipt["price"], &receipt["expires_at"]), (&11_000.into(), &old_receipt["expires_at"]));
+}
