@@ -3,7 +3,9 @@
 //! [`Node::start`] builds one [`NodeContext`] and hands it to each service in `services.rs`.
 
 mod audit;
+mod catalog;
 pub mod chain;
+mod chain_handle;
 pub mod config;
 mod context;
 mod data_directory;

@@ -20,7 +20,7 @@ use crate::config::{NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
 use crate::http::serve_http;
 use crate::metrics::Metrics;
-use crate::query::Catalog;
+use crate::catalog::Catalog;
 use crate::tasks::Supervisor;
 use crate::{NodeContext, chain, services};
 

@@ -15,7 +15,7 @@ use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 use super::clock::EngineClock;
 use super::executor::{EngineOutput, get_topic};
 use super::gossip_groups::stream_groups;
-use super::handle::LocalInput;
+use crate::chain_handle::LocalInput;
 use super::verifier::GossipedBatch;
 use crate::NodeContext;
 use crate::metrics::Histogram;

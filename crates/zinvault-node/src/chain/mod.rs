@@ -11,7 +11,6 @@ mod clock;
 mod driver;
 mod executor;
 mod gossip_groups;
-mod handle;
 mod messages;
 mod monitor;
 mod peers;
@@ -29,7 +28,7 @@ use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::state::State;
 use zinvault_store::chain::ValueFile;
 
-pub use handle::{ChainHandle, SubmitError};
+use crate::chain_handle::{ChainHandle, LocalInput};
 pub use zinvault_consensus::ChainView;
 
 use crate::NodeContext;
@@ -38,7 +37,6 @@ use crate::keys::open_signing_mark;
 use clock::EngineClock;
 use driver::Driver;
 use executor::Executor;
-use handle::LocalInput;
 
 /// Local batches and tickets that wait for the engine.
 const LOCAL_INPUT_QUEUE_LENGTH: usize = 4096;

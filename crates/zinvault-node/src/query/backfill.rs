@@ -13,7 +13,7 @@ use zinvault_ledger::volume::Volume;
 use zinvault_seal::merkle::Accumulator;
 use zinvault_store::index::FileKey;
 
-use super::catalog::{IndexedState, list_keys};
+use crate::catalog::{IndexedState, list_keys};
 use super::{Catalog, index_copy, wait_for_state};
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};

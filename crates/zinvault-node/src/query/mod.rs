@@ -1,11 +1,9 @@
 //! Answers clients' queries about files and the chain, and keeps the file index that they need.
 //!
-//! `routes` is the HTTP side. The answers come from [`catalog`] (files) and [`proofs`] (the chain). `indexer` feeds
+//! `routes` is the HTTP side. The answers come from the [`Catalog`] (files) and [`proofs`] (the chain). `indexer` feeds
 //! the catalog with final blocks, and `backfill` fills what no retained block covers.
 
 mod backfill;
-mod catalog;
-mod deals;
 mod events;
 mod history_sync;
 mod index_copy;
@@ -14,7 +12,6 @@ mod messages;
 mod peer_protocol;
 mod proof_recovery;
 mod proofs;
-mod recent_saves;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -26,8 +23,7 @@ use tokio::sync::{Semaphore, watch};
 use zinvault_ledger::ids::Height;
 use zinvault_wire::{ErrorCode, WireError};
 
-pub use self::catalog::Catalog;
-use self::catalog::IndexedState;
+use crate::catalog::{Catalog, IndexedState};
 pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
 use crate::{NodeContext, run_blocking};

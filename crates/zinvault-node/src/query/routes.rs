@@ -12,7 +12,7 @@ use zinvault_store::StoreResult;
 use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
 
-use super::catalog::list_locations;
+use crate::catalog::list_locations;
 use super::history_sync::take_page;
 use super::indexer::KeptVolumes;
 use super::proofs::Prover;

@@ -13,8 +13,8 @@ use zinvault_store::replica::DEFAULT_CACHE_BYTES;
 use zinvault_store::replica::test_utils::{SealedFile, open_store};
 use zinvault_wire::{DealQuery, DealsResponse, StoredDeal};
 
-use crate::query::Catalog;
-use crate::query::catalog::list_locations;
+use crate::catalog::Catalog;
+use crate::catalog::list_locations;
 
 /// One holder of one volume. Tests decide which of the chain's results reach its catalog.
 struct Holder {

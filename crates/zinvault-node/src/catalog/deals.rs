@@ -48,7 +48,7 @@ fn is_match(query: &DealQuery, entry: &DealEntry) -> bool {
 
 impl Catalog {
     /// Answers `queries` as of `final_state`. It reports a deal absent only if it has seen all deals of the volume.
-    pub(super) fn find_deals(
+    pub(crate) fn find_deals(
         &self,
         final_state: &State,
         queries: &[DealQuery],

@@ -1,5 +1,8 @@
 //! Finds files: in any volume through the file index, and in this node's own copies. Every call may block.
 
+mod deals;
+mod recent_saves;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,11 +21,11 @@ use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 
-use super::recent_saves::RecentSaves;
+use self::recent_saves::RecentSaves;
 
 /// A final state up to which the indexer has processed every block that the node has.
 #[derive(Debug)]
-pub(super) struct IndexedState {
+pub(crate) struct IndexedState {
     pub state: State,
     /// The volumes of `state` with deals that the index lacks.
     pub incomplete_volume_ids: Vec<VolumeId>,
@@ -32,12 +35,12 @@ pub(super) struct IndexedState {
 
 /// The file index together with the copies that it points into and their histories.
 pub struct Catalog {
-    pub(super) index: FileIndex,
-    pub(super) history: HistoryStore,
-    pub(super) replicas: Arc<ReplicaStore>,
-    pub(super) recent_saves: RecentSaves,
+    pub(crate) index: FileIndex,
+    pub(crate) history: HistoryStore,
+    pub(crate) replicas: Arc<ReplicaStore>,
+    pub(crate) recent_saves: RecentSaves,
     /// Every block up to this height was processed without an error. The index's cursor follows it after a sync.
-    pub(super) processed_height: AtomicU64,
+    pub(crate) processed_height: AtomicU64,
     indexed: watch::Sender<Option<Arc<IndexedState>>>,
 }
 
@@ -62,7 +65,7 @@ impl Catalog {
     }
 
     /// Makes the stored proofs durable, and then the index with its cursor.
-    pub(super) fn flush(&self) -> StoreResult<()> {
+    pub(crate) fn flush(&self) -> StoreResult<()> {
         let height = self.processed_height.load(Ordering::SeqCst);
         self.replicas.sync()?;
         self.history.sync()?;
@@ -76,16 +79,16 @@ impl Catalog {
     }
 
     /// Returns whether all look-ups since `indexed` was published have seen every deal of its state.
-    pub(super) fn is_complete_for(&self, indexed: &IndexedState) -> bool {
+    pub(crate) fn is_complete_for(&self, indexed: &IndexedState) -> bool {
         indexed.incomplete_volume_ids.is_empty() && indexed.reset_count == self.index.get_reset_count()
     }
 
-    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Arc<IndexedState>>> {
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<IndexedState>>> {
         self.indexed.subscribe()
     }
 
     /// Compares the index with the final `state`, and hands the result to queries and to the backfill.
-    pub(super) fn publish_state(&self, state: &State) -> Arc<IndexedState> {
+    pub(crate) fn publish_state(&self, state: &State) -> Arc<IndexedState> {
         let reset_count = self.index.get_reset_count();
         let incomplete_volume_ids =
             state.list_volumes().filter(|volume| self.has_gaps(volume)).map(|volume| volume.id).collect();
@@ -94,12 +97,12 @@ impl Catalog {
         indexed
     }
 
-    pub(super) fn has_gaps(&self, volume: &Volume) -> bool {
+    pub(crate) fn has_gaps(&self, volume: &Volume) -> bool {
         !self.index.list_gaps(volume.id, volume.prefix.deal_count).is_empty()
     }
 
     /// Indexes consecutive final deals.
-    pub(super) fn insert_entries(
+    pub(crate) fn insert_entries(
         &self,
         volume_id: VolumeId,
         first_deal_index: u32,
@@ -109,13 +112,13 @@ impl Catalog {
     }
 
     /// Indexes those of a volume's first deals, whose keys are `keys`, that the index lacks.
-    pub(super) fn fill_gaps(&self, volume_id: VolumeId, keys: &[FileKey]) -> StoreResult<()> {
+    pub(crate) fn fill_gaps(&self, volume_id: VolumeId, keys: &[FileKey]) -> StoreResult<()> {
         let mut gaps = self.index.list_gaps(volume_id, keys.len() as u32).into_iter();
         gaps.try_for_each(|gap| self.index.insert(volume_id, gap.start, &keys[gap.start as usize..gap.end as usize]))
     }
 
     /// Finds `file_id` among those of the first `deal_count` deals of `version` that the index lacks.
-    pub(super) fn search_gaps(
+    pub(crate) fn search_gaps(
         &self,
         version: &StoredVersion,
         deal_count: u32,
@@ -128,7 +131,7 @@ impl Catalog {
     }
 
     /// Finds sealed deals that are not indexed. A holder that is cut off has sealed files whose finality it never saw.
-    pub(super) fn search_unindexed_deals(&self, final_state: &State, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
+    pub(crate) fn search_unindexed_deals(&self, final_state: &State, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
         let parameters = final_state.parameters();
         let may_have_unindexed_deals = |volume: &Volume| {
             volume.can_append(parameters.max_file_bytes, final_state.tick(), parameters) || self.has_gaps(volume)
@@ -149,7 +152,7 @@ impl Catalog {
     /// Reads a segment from the newest of `candidates` that this node has sealed and can read.
     ///
     /// The replica store verifies the bytes, and queues a damaged copy for healing.
-    pub(super) fn read_segment(
+    pub(crate) fn read_segment(
         &self,
         candidates: &[IndexEntry],
         file_id: &FileId,
@@ -186,12 +189,12 @@ impl Catalog {
     }
 }
 
-pub(super) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) -> Vec<FileKey> {
+pub(crate) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) -> Vec<FileKey> {
     entries.into_iter().map(|entry| (&entry.file_id).into()).collect()
 }
 
 /// Lists the volumes of `entries`, newest first, without expired volumes and voided deals.
-pub(super) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec<VolumeLocation> {
+pub(crate) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec<VolumeLocation> {
     let locate_volume = |entries: &[IndexEntry]| {
         let IndexEntry { volume_id, deal_index, .. } = entries[0];
         let volume = final_state.get_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;

@@ -19,7 +19,7 @@ const REMEMBERED_BLOCK_COUNT: u64 = 64;
 const MAX_IDLE_BLOCKS: u64 = 8_192;
 
 /// Reads the deals and outcomes of a final block, unless the node lacks it or the request has read enough.
-pub(super) type BlockReader<'a> = dyn FnMut(Height) -> Option<(Vec<AppendedDeals>, Vec<Outcome>)> + 'a;
+pub(crate) type BlockReader<'a> = dyn FnMut(Height) -> Option<(Vec<AppendedDeals>, Vec<Outcome>)> + 'a;
 
 #[derive(Clone, Default)]
 struct VolumeBlocks {
@@ -30,12 +30,12 @@ struct VolumeBlocks {
 }
 
 #[derive(Default)]
-pub(super) struct RecentSaves {
+pub(crate) struct RecentSaves {
     volumes: Mutex<BTreeMap<VolumeId, VolumeBlocks>>,
 }
 
 /// Proves deals of one volume, and reads each block once.
-pub(super) struct VolumeProver {
+pub(crate) struct VolumeProver {
     volume_id: VolumeId,
     blocks: VolumeBlocks,
     contents: BTreeMap<Height, (Vec<DealEntry>, Option<SavedProof>)>,
@@ -43,7 +43,7 @@ pub(super) struct VolumeProver {
 
 impl RecentSaves {
     /// Notes the next final block.
-    pub(super) fn add_block(&self, applied: &AppliedBlock) {
+    pub(crate) fn add_block(&self, applied: &AppliedBlock) {
         let (height, mut volumes) = (applied.state.height(), self.volumes.lock());
         for volume in applied.appended.iter().filter_map(|deals| applied.state.get_volume(deals.volume_id)) {
             let VolumeBlocks { appends, saves } = volumes.entry(volume.id).or_default();
@@ -61,7 +61,7 @@ impl RecentSaves {
         volumes.retain(|_, blocks| blocks.appends.back().is_some_and(|(last, _)| last + MAX_IDLE_BLOCKS > height));
     }
 
-    pub(super) fn find_prover(&self, volume_id: VolumeId) -> Option<VolumeProver> {
+    pub(crate) fn find_prover(&self, volume_id: VolumeId) -> Option<VolumeProver> {
         Some(VolumeProver {
             volume_id,
             blocks: self.volumes.lock().get(&volume_id)?.clone(),
@@ -72,7 +72,7 @@ impl RecentSaves {
 
 impl VolumeProver {
     /// Builds the proofs of a saved deal.
-    pub(super) fn prove_deal(
+    pub(crate) fn prove_deal(
         &mut self,
         deal_index: u32,
         read_block: &mut BlockReader<'_>,

@@ -9,7 +9,7 @@ use zinvault_ledger::error::BatchError;
 use zinvault_wire::{ErrorCode, WireError};
 
 /// What a service hands to the engine.
-pub(super) enum LocalInput {
+pub(crate) enum LocalInput {
     Batch(VerifiedBatch, Option<oneshot::Sender<Result<(), BatchError>>>),
     Ticket(Box<LocalTicket>),
 }
@@ -35,8 +35,8 @@ impl From<SubmitError> for WireError {
 /// The services' side of the engine thread.
 #[derive(Clone)]
 pub struct ChainHandle {
-    pub(super) views: watch::Sender<Arc<ChainView>>,
-    pub(super) inputs: mpsc::Sender<LocalInput>,
+    pub(crate) views: watch::Sender<Arc<ChainView>>,
+    pub(crate) inputs: mpsc::Sender<LocalInput>,
 }
 
 impl ChainHandle {
