@@ -22,7 +22,7 @@ pub fn parse_hex<const LENGTH: usize>(text: &str) -> Result<[u8; LENGTH], ParseH
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[repr(transparent)]
         pub struct $name(pub [u8; $length]);
 
@@ -33,6 +33,22 @@ macro_rules! define_byte_array {
             /// Returns the raw bytes.
             pub const fn as_bytes(&self) -> &[u8; $length] {
                 &self.0
+            }
+        }
+
+        /// The order is that of the bytes. The first eight almost always decide it, without a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let read_prefix = |value: &Self| value.0.first_chunk().map(|bytes| u64::from_be_bytes(*bytes));
+                read_prefix(self).cmp(&read_prefix(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
             }
         }
 
