@@ -16,10 +16,10 @@ use zinvault_store::replica::ReplicaStore;
 use zinvault_store::staging::StagingStore;
 use zinvault_wire::{ErrorCode, WireError};
 
+use crate::catalog::Catalog;
 use crate::chain_handle::ChainHandle;
 use crate::config::NodeConfig;
 use crate::metrics::Metrics;
-use crate::catalog::Catalog;
 use crate::tasks::Supervisor;
 
 /// Built once by [`crate::Node::start`].

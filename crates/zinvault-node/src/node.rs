@@ -16,11 +16,11 @@ use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
 use zinvault_wire::server::bind_listener;
 
+use crate::catalog::Catalog;
 use crate::config::{NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
 use crate::http::serve_http;
 use crate::metrics::Metrics;
-use crate::catalog::Catalog;
 use crate::tasks::Supervisor;
 use crate::{NodeContext, chain, services};
 

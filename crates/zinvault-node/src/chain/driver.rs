@@ -15,9 +15,9 @@ use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 use super::clock::EngineClock;
 use super::executor::{EngineOutput, get_topic};
 use super::gossip_groups::stream_groups;
-use crate::chain_handle::LocalInput;
 use super::verifier::GossipedBatch;
 use crate::NodeContext;
+use crate::chain_handle::LocalInput;
 use crate::metrics::Histogram;
 
 /// How often in a time unit the engine learns of changes among the responsive peers.

@@ -13,8 +13,8 @@ use zinvault_ledger::volume::Volume;
 use zinvault_seal::merkle::Accumulator;
 use zinvault_store::index::FileKey;
 
-use crate::catalog::{IndexedState, list_keys};
 use super::{Catalog, index_copy, wait_for_state};
+use crate::catalog::{IndexedState, list_keys};
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};
 

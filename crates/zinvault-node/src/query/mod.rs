@@ -23,9 +23,9 @@ use tokio::sync::{Semaphore, watch};
 use zinvault_ledger::ids::Height;
 use zinvault_wire::{ErrorCode, WireError};
 
-use crate::catalog::{Catalog, IndexedState};
 pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
+use crate::catalog::{Catalog, IndexedState};
 use crate::{NodeContext, run_blocking};
 
 /// Further queries wait for a permit, so clients cannot take the blocking threads that other services need.

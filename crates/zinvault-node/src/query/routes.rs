@@ -12,12 +12,12 @@ use zinvault_store::StoreResult;
 use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
 
-use crate::catalog::list_locations;
 use super::history_sync::take_page;
 use super::indexer::KeptVolumes;
 use super::proofs::Prover;
 use super::{QueryService, events};
 use crate::NodeContext;
+use crate::catalog::list_locations;
 use crate::context::report_store_error;
 use crate::transfer::Refusal;
 

@@ -5,13 +5,30 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{ScenarioOptions, start_under_load};
-use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, has_spare_weight};
+use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, RollingUpgrade, has_spare_weight};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_recovery};
 use crate::config::WorldConfig;
-use crate::report::Metrics;
+use crate::report::{Metrics, Property};
 use crate::simulation::Simulation;
+use crate::world::World;
+
+const ALL_FAULTS: &[Fault] = &[
+    Fault::Partition,
+    Fault::LossyLinks,
+    Fault::Heal,
+    Fault::Heal,
+    Fault::PowerLoss,
+    Fault::PowerLoss,
+    Fault::PowerLoss,
+    Fault::NetworkPowerLoss,
+    Fault::Pause,
+    Fault::ClockSkew,
+    Fault::OldDisk,
+    Fault::OldDisk,
+    Fault::EmptyDisk,
+];
 
 fn draw_small_network(seed: u64, options: &ScenarioOptions) -> (WorldConfig, Load) {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
@@ -59,25 +76,9 @@ pub(super) fn run_partitions(seed: u64, options: &ScenarioOptions) -> Metrics {
 }
 
 pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics {
-    const FAULTS: &[Fault] = &[
-        Fault::Partition,
-        Fault::LossyLinks,
-        Fault::Heal,
-        Fault::Heal,
-        Fault::PowerLoss,
-        Fault::PowerLoss,
-        Fault::PowerLoss,
-        Fault::NetworkPowerLoss,
-        Fault::Pause,
-        Fault::ClockSkew,
-        Fault::OldDisk,
-        Fault::OldDisk,
-        Fault::EmptyDisk,
-    ];
-
     let (mut simulation, duration_ms) = start_small_network(seed, options);
     let mean_gap_ms = simulation.world.random.random_range(3_000..40_000);
-    simulation.add_actor(RandomFaults::new(FAULTS, mean_gap_ms, duration_ms));
+    simulation.add_actor(RandomFaults::new(ALL_FAULTS, mean_gap_ms, duration_ms));
     simulation.run_for(duration_ms);
     check_recovery(&mut simulation);
 
@@ -91,6 +92,31 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
         world.stop_node(index);
         check_recovery(&mut simulation);
     }
+    simulation.into_metrics()
+}
+
+/// The load and the faults go on for long enough that most seeds activate version 2 among them.
+pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let options =
+        ScenarioOptions { protocol_version: Some(1), blocks: options.blocks.or(Some(180)), ..options.clone() };
+    let (config, load) = draw_small_network(seed, &options);
+    let duration_ms = load.compute_duration_ms();
+    let mut simulation = start_under_load(WorldConfig { upgrade_notice_ms: Some(60_000), ..config }, &load);
+    let upgrade = RollingUpgrade::new(&mut simulation.world, duration_ms);
+    simulation.add_actor(upgrade);
+    let mean_gap_ms = simulation.world.random.random_range(3_000..40_000);
+    simulation.add_actor(RandomFaults::new(ALL_FAULTS, mean_gap_ms, duration_ms));
+    simulation.run_for(duration_ms);
+
+    let is_upgraded = |world: &World| world.final_state.protocol_version() > 1;
+    let activated_share = f64::from(is_upgraded(&simulation.world));
+    simulation.world.metrics.set_figure("mean_activated_during_faults", activated_share);
+    check_recovery(&mut simulation);
+    simulation.run_until(REPAIR_DEADLINE_MS, is_upgraded);
+    if !is_upgraded(&simulation.world) {
+        simulation.world.report_violation(Property::Progress, "version 2 has not activated".to_owned());
+    }
+    check_recovery(&mut simulation);
     simulation.into_metrics()
 }
 

@@ -28,6 +28,8 @@ pub enum Scenario {
     RandomFaults,
     /// Operators join and founders leave during random faults
     Membership,
+    /// A network of protocol version 1 upgrades to version 2, one node at a time, during random faults
+    Upgrade,
     /// An operator offers blocks whose tickets it did not seal
     ForgedTickets,
     /// 20,000 uploads a minute, then none, and back, on 1,000 nodes
@@ -183,6 +185,7 @@ impl Scenario {
         match self {
             Self::Partition => faults::run_partitions(seed, options),
             Self::RandomFaults => faults::run_random_faults(seed, options),
+            Self::Upgrade => faults::run_upgrade(seed, options),
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
             Self::LargePartition => large_partition::run_large_partition(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),

@@ -1,0 +1,61 @@
+//! Operators that replace a binary of protocol version 1, each at a time of its own.
+
+use rand::Rng;
+use zinvault_consensus::{Action, Message, Response};
+
+use crate::simulation::Actor;
+use crate::world::{NodeIndex, World};
+
+/// Restarts each node with the new binary. Until then it neither sends nor decodes anything of version 2.
+pub struct RollingUpgrade {
+    /// By node index. `None` once the node is upgraded.
+    upgrade_times_ms: Vec<Option<u64>>,
+}
+
+fn is_known_in_version1(message: &Message) -> bool {
+    match message {
+        Message::Readiness(_) => false,
+        Message::Candidate { block, .. } | Message::Block { block, .. } => block.header().protocol_version == 1,
+        Message::Response { response, .. } => match response.as_ref() {
+            Response::FinalBlocks(blocks) => blocks.iter().all(|it| it.stored.block.header().protocol_version == 1),
+            Response::FinalityProof(proof) => proof.header.protocol_version == 1,
+            _ => true,
+        },
+        _ => true,
+    }
+}
+
+impl RollingUpgrade {
+    /// Upgrades the nodes in the first third of `duration_ms`, except for one, which may lag until its end.
+    pub fn new(world: &mut World, duration_ms: u64) -> Self {
+        let laggard = world.random.random_range(0..world.nodes.len());
+        let mut upgrade_times_ms = Vec::new();
+        for node in &mut world.nodes {
+            node.inbound_filter = is_known_in_version1;
+            let end_ms = if node.index == laggard { duration_ms } else { duration_ms / 3 };
+            upgrade_times_ms.push(Some(world.random.random_range(0..=end_ms)));
+        }
+        Self { upgrade_times_ms }
+    }
+}
+
+impl Actor for RollingUpgrade {
+    fn handle_timer(&mut self, world: &mut World, token: u64) {
+        let now_ms = world.now_ms();
+        for (index, time_ms) in self.upgrade_times_ms.iter_mut().enumerate() {
+            if time_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
+                world.stop_node(index);
+                world.nodes[index].inbound_filter = |_| true;
+                world.start_node(index);
+            }
+        }
+        if let Some(next_ms) = self.upgrade_times_ms.iter().flatten().min() {
+            world.set_timer(next_ms - now_ms, token);
+        }
+    }
+
+    fn filter_action(&mut self, _: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
+        let is_readiness = matches!(action, Action::Publish(Message::Readiness(_)));
+        (!is_readiness || self.upgrade_times_ms[index].is_none()).then_some(action)
+    }
+}
