@@ -134,6 +134,7 @@ impl Client {
     /// Returns what an upload would cost `account_id` now: nothing if it has a live deal for the file.
     pub async fn quote_price(&self, account_id: AccountId, digest: &FileDigest) -> Result<Credits, ClientError> {
         let live_deal = self.find_live_deal(account_id, digest.file_id).await?;
+        self.light_client.refresh_prices().await?;
         Ok(if live_deal.is_some() { 0 } else { self.network().compute_price(digest.size) })
     }
 

@@ -83,6 +83,7 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
         WrongDealProofs,
         WrongChainProofs,
         WrongTip,
+        NewerVersion,
         DeniesFiles,
         DropsUploads,
         RefusesUploads,

@@ -62,6 +62,11 @@ impl Poller {
                 && let Err(error) = self.follow_node(&node).await
             {
                 node.record_error(&error);
+                if let CallError::Version(cause) = error
+                    && self.light_client.unsupported_version.set(cause).is_ok()
+                {
+                    tracing::warn!(url = node.url, "cannot follow a node: {cause}");
+                }
             }
             self.reports.lock()[self.index] = None;
             tokio::time::sleep(self.light_client.network.time_unit() / 20).await;
@@ -133,7 +138,8 @@ impl LightClient {
     /// Returns the status. A client that has just started first waits briefly for a node's report.
     pub async fn get_status(&self) -> Result<ChainStatus, ClientError> {
         let status = tokio::time::timeout(FIRST_REPORT_TIMEOUT, self.wait_for_status(|_| true)).await;
-        status.map_err(|_| ClientError::Unavailable("no synced node has reported the tip".into()))
+        let cause = self.unsupported_version.get().map(ToString::to_string);
+        status.map_err(|_| ClientError::Unavailable(cause.unwrap_or("no synced node has reported the tip".into())))
     }
 
     /// Waits until some node has reported a tip and `condition` holds.

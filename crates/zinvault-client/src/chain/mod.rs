@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zinvault_ledger::ids::Tick;
 use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::version::UnsupportedVersion;
 
 pub use checkpoint::read_checkpoint;
 pub(crate) use follower::ChainStatus;
@@ -32,6 +33,8 @@ pub(crate) struct LightClient {
     /// The hedge delay of calls that a node answers from memory or its index.
     pub query_delay: HedgeDelay,
     pub status: watch::Sender<ChainStatus>,
+    /// Set once a node has sent a finality proof of a later protocol version. A hint.
+    unsupported_version: std::sync::OnceLock<UnsupportedVersion>,
     data_directory: Option<PathBuf>,
     checkpoint: Mutex<Arc<TrustedVoters>>,
     /// `None` until a header of at least the height of the stored checkpoint has been verified.
@@ -58,6 +61,7 @@ impl LightClient {
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),
+            unsupported_version: Default::default(),
             price_fetch_time: Default::default(),
             network,
         };

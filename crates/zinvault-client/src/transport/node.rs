@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
+use zinvault_ledger::version::UnsupportedVersion;
 use zinvault_upload::NodeHealth;
 
 use super::clock;
@@ -26,6 +27,8 @@ const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
 /// Why one call to one node failed.
 #[derive(Debug, Clone, thiserror::Error)]
 pub(crate) enum CallError {
+    #[error(transparent)]
+    Version(UnsupportedVersion),
     /// The request was not sent.
     #[error("cannot connect: {0}")]
     Connect(String),
@@ -52,7 +55,7 @@ impl CallError {
     /// Returns whether other requests should avoid the node too.
     fn is_node_failure(&self) -> bool {
         match self {
-            Self::Connect(_) | Self::Interrupted(_) | Self::Timeout | Self::Invalid(_) => true,
+            Self::Version(_) | Self::Connect(_) | Self::Interrupted(_) | Self::Timeout | Self::Invalid(_) => true,
             Self::Refused(error) => error.code == ErrorCode::Syncing,
         }
     }
@@ -187,7 +190,10 @@ impl Node {
 }
 
 async fn decode_response<T: BorshDeserialize>(response: reqwest::Response, max_length: usize) -> Result<T, CallError> {
-    codec::decode(&read_response(response, max_length).await?, max_length).map_err(CallError::from_invalid)
+    codec::decode(&read_response(response, max_length).await?, max_length).map_err(|error| match error {
+        codec::DecodeError::Protocol(cause) => CallError::Version(cause),
+        _ => CallError::from_invalid(error),
+    })
 }
 
 async fn read_response(response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {

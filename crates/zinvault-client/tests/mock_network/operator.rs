@@ -40,6 +40,8 @@ pub enum Behavior {
     WrongChainProofs,
     /// Reports a tip far above the real one.
     WrongTip,
+    /// Sends headers of a protocol version that the client lacks.
+    NewerVersion,
     /// Reports that the chain has halted.
     ReportsPause,
     /// Claims to know no file.
@@ -152,7 +154,9 @@ async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<Bl
 }
 
 async fn get_finality(operator: Operator, request: FinalityRequest) -> Result<FinalityProof, WireError> {
-    Ok(operator.network.chain.lock().prove_finality(request.set_id))
+    let mut proof = operator.network.chain.lock().prove_finality(request.set_id);
+    proof.header.protocol_version += u8::from(operator.get_behavior() == Behavior::NewerVersion);
+    Ok(proof)
 }
 
 async fn get_chain_proof(operator: Operator, request: ChainProofRequest) -> Result<ChainProof, WireError> {
