@@ -4,6 +4,7 @@ mod action;
 mod backend;
 mod chain_block;
 mod config;
+mod delay_probe;
 mod engine;
 pub mod finality;
 mod message;

@@ -59,6 +59,10 @@ pub enum Message {
     Response { request: Request, response: Arc<Response> },
     /// A voter is ready for the next protocol version.
     Readiness(Signed<Readiness>),
+    /// Measures a round trip.
+    Ping { nonce: u64 },
+    /// Answers [`Message::Ping`].
+    Pong { nonce: u64 },
 }
 
 impl Message {
@@ -75,6 +79,8 @@ impl Message {
             | Self::GetBlocks { .. }
             | Self::GetBatches { .. }
             | Self::Batches { .. }
+            | Self::Ping { .. }
+            | Self::Pong { .. }
             | Self::Request(_)
             | Self::Response { .. } => None,
         }

@@ -21,6 +21,7 @@ pub mod lottery;
 pub mod obligation;
 pub mod operator;
 pub mod outcome;
+pub mod pace;
 pub mod parameters;
 pub mod proposal;
 mod random;

@@ -73,14 +73,18 @@ impl State {
             true => (1, parameters.idle_delay_ms),
             false => (self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(), 0),
         };
-        let mean_delay_ms = u128::from(parameters.lottery_mean_ms * ticket_count)
+        let mean_delay_ms = u128::from(self.pace().lottery_mean_ms * ticket_count)
             * u128::from(voters.compute_total_weight())
             / u128::from(voter.weight);
         let delay_ms =
             compute_exponential_variate(&ticket.compute_ticket()).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
-        let fixed_delay_ms = self.min_delay_ms() + u64::from(witness_rank) * parameters.witness_timeout_ms;
-        let due_ms = u128::from(self.timestamp_ms()) + u128::from(fixed_delay_ms + fallback_delay_ms) + delay_ms;
+        let due_ms = u128::from(self.compute_lottery_start_ms(witness_rank)) + u128::from(fallback_delay_ms) + delay_ms;
         (ticket_count > 0).then(|| due_ms.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Computes the time from the start of the lottery until `ticket` is due.
+    pub fn compute_ticket_delay_ms(&self, operator_id: &OperatorId, ticket: &TicketProof) -> Option<u64> {
+        Some(self.compute_due_ms(operator_id, ticket, 0)? - self.compute_lottery_start_ms(0))
     }
 
     /// Checks that `proof` witnesses the tip.

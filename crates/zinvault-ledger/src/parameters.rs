@@ -105,20 +105,18 @@ define_parameters! {
     confirmation_depth: 6, 6, [2, 1_000];
     /// Unit of timeouts, retry periods and fixed durations; it does not depend on the block rate
     time_unit_ms: 10_000, 1_000, [1, 2 * DAY_MS];
-    /// Least time between a block and its child
-    min_delay_ms: 8_000, 800, [1, DAY_MS];
-    /// Mean time from the end of the minimum delay to the first due ticket
-    lottery_mean_ms: 2_000, 200, [1, DAY_MS];
-    /// Time after which the next witness rank may sign
-    witness_timeout_ms: 4_000, 400, [1, DAY_MS];
+    /// Least time between a block and its child on fast links; it scales with `lottery_mean_ms`
+    min_delay_ms: 500, 200, [1, DAY_MS];
+    /// Mean time from the end of the minimum delay to the first due ticket; it rises to the median link delay
+    lottery_mean_ms: 250, 100, [1, DAY_MS];
+    /// Time after which the next witness rank may sign on fast links; it scales with `lottery_mean_ms`
+    witness_timeout_ms: 500, 200, [1, DAY_MS];
     /// Assumed bound on the one-way delay of a link
     delay_bound_ms: 2_000, 200, [0, DAY_MS];
     /// Minimum delay while idle, and the most that ledger time advances in one block
     idle_delay_ms: 30_000, 3_000, [1, 100 * DAY_MS];
     /// Time for which one voter set is responsible
     epoch_ms: 240_000, 24_000, [1, MAX_DURATION_MS];
-    /// Replaced by epoch_ms
-    epoch_length: 24, 24, [3, 1_000_000];
     /// Time for which a record may name a challenge
     challenge_lifetime_ms: 320_000, 32_000, [1, MAX_DURATION_MS];
     /// Passes of the sealing permutation
@@ -228,11 +226,6 @@ impl Parameters {
         let unit_ms = self.time_unit_ms;
         check_range("challenge_lifetime_ms", self.challenge_lifetime_ms, 2 * unit_ms, 1_000 * unit_ms)?;
         check_range("deal_lifetime_ms", self.deal_lifetime_ms, 2 * unit_ms, 10_000 * unit_ms)
-    }
-
-    /// Returns the mean time between blocks while there is work.
-    pub fn block_interval_ms(&self) -> u64 {
-        self.min_delay_ms + self.lottery_mean_ms
     }
 
     /// Returns the unit of local timers and timeouts: 10 s in production.

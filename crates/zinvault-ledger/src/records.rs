@@ -259,6 +259,10 @@ pub enum OperatorAction {
         volume_id: VolumeId,
         holder_id: OperatorId,
     },
+    /// States the median one-way delay of the voter's links, from which the block rate follows.
+    ReportLinkDelay {
+        link_delay_ms: u32,
+    },
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -61,7 +61,7 @@ struct Baseline<'a> {
 
 impl Baseline<'_> {
     fn compute_difficulty(&self, parent: &Block) -> f64 {
-        let lag = parent.timestamp_ms as f64 / self.config.parameters.block_interval_ms() as f64 - parent.height as f64;
+        let lag = parent.timestamp_ms as f64 / self.config.parameters.time_unit_ms() as f64 - parent.height as f64;
         self.initial_difficulty * (-lag / HALF_LIFE_INTERVALS).exp2()
     }
 
@@ -165,7 +165,7 @@ pub fn run_baseline(config: &WorldConfig, load: &Load, conditions: &Conditions) 
         config,
         conditions,
         network,
-        initial_difficulty: (first_rate * config.parameters.block_interval_ms() / 1_000) as f64,
+        initial_difficulty: (first_rate * config.parameters.time_unit_ms() / 1_000) as f64,
         blocks: vec![Block::default()],
         tips: vec![0; config.node_count],
         deliveries: BinaryHeap::new(),

@@ -26,7 +26,7 @@ impl<B: Backend> Engine<B> {
 
     /// Pools and gossips one of the node's own batches, and repeats it while it applies and no block includes it.
     ///
-    /// A batch that does not apply yet is kept for `2 * confirmation_depth` blocks. One that is applied already or
+    /// A batch that does not apply yet is kept for `2 * confirmation_depth` ticks. One that is applied already or
     /// outdated is an error, and so is a full pool ([`BatchError::BlockFull`]).
     pub fn submit_batch(&mut self, now_ms: u64, batch: VerifiedBatch) -> Result<(), BatchError> {
         self.handle_input(now_ms, |engine| engine.admit_local_batch(&batch))
@@ -38,7 +38,9 @@ impl<B: Backend> Engine<B> {
             // Records of accounts come from outside the node, so they must apply now and stay within their quota.
             let state = self.tip_node().state();
             let is_external = matches!(batch.batch(), Batch::Account(_) | Batch::Deposit(_));
-            if let Err(error) = self.chain.backend.check_batch(state, batch)
+            let result = self.chain.backend.check_batch(state, batch);
+            let is_applicable = result.is_ok();
+            if let Err(error) = result
                 && (is_external || error.classify_rejection() != Rejection::NotYet)
             {
                 return Err(error);
@@ -46,6 +48,9 @@ impl<B: Backend> Engine<B> {
             let quota = Quota::find_for_batch(state, batch.batch()).filter(|_| is_external).unwrap_or(Quota::Local);
             if !self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota) {
                 return Err(BatchError::BlockFull);
+            }
+            if is_applicable {
+                self.record_applicable_batch();
             }
         }
         if self.pool.try_mark_sent(self.now_ms, &batch.hash(), u64::MAX) {
@@ -78,7 +83,9 @@ impl<B: Backend> Engine<B> {
         self.offer_batch(batch);
         let state = self.tip_node().state();
         let Some(quota) = Quota::find_for_batch(state, batch.batch()) else { return Ok(Verdict::Ignore) };
-        if let Err(error) = self.chain.backend.check_batch(state, batch) {
+        let result = self.chain.backend.check_batch(state, batch);
+        let is_applicable = result.is_ok();
+        if let Err(error) = result {
             match error.classify_rejection() {
                 Rejection::NeverValid => return Err(error.into()),
                 Rejection::Obsolete => return Ok(Verdict::Ignore),
@@ -86,7 +93,18 @@ impl<B: Backend> Engine<B> {
             }
         }
         let is_pooled = self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota);
+        if is_pooled && is_applicable {
+            self.record_applicable_batch();
+        }
         Ok(if is_pooled { Verdict::Accept } else { Verdict::Ignore })
+    }
+
+    /// Ends the tip's idle delay.
+    fn record_applicable_batch(&mut self) {
+        if let Some(tip) = self.chain.tree.get_mut(&self.tip).filter(|tip| tip.first_batch_ms.is_none()) {
+            tip.first_batch_ms = Some(self.now_ms);
+            self.wake_now();
+        }
     }
 
     /// Gives `batch` to the pending blocks that lack it, and returns whether any did.
@@ -115,9 +133,15 @@ impl<B: Backend> Engine<B> {
             self.pool.mark_included(self.now_ms, batch);
         }
         let state = self.tip_node().state().clone();
-        let min_height = self.tip.height.saturating_sub(2 * self.chain.parameters().confirmation_depth);
-        let backend = &self.chain.backend;
-        let applicable = self.pool.remove_inapplicable(min_height, |batch| backend.check_batch(&state, batch));
+        let min_tick = state.tick().saturating_sub(2 * self.chain.parameters().confirmation_depth);
+        let is_recent = |height| state.get_tick_at(height) >= min_tick;
+        let mut has_applicable_batch = false;
+        let applicable = self.pool.remove_inapplicable(is_recent, |batch| {
+            self.chain.backend.check_batch(&state, batch).inspect(|()| has_applicable_batch = true)
+        });
+        if has_applicable_batch {
+            self.record_applicable_batch();
+        }
         if self.chain.is_synced {
             self.resend_local_batches(applicable);
         }

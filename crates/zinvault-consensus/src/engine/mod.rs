@@ -6,6 +6,7 @@ mod chain;
 mod clock;
 mod finalize;
 mod import;
+mod pace;
 mod pending;
 mod pool;
 mod produce;
@@ -41,6 +42,7 @@ pub use self::upgrade::UpgradeStatus;
 use crate::action::{Action, PeerId};
 use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
+use crate::delay_probe::DelayProbe;
 use crate::finality::{Delivery, Finality, RoundSnapshot};
 use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
@@ -91,6 +93,7 @@ pub struct Engine<B: Backend = RealBackend> {
     pool: Pool,
     readiness: ReadinessTable,
     production: Option<Production>,
+    delay_probe: DelayProbe,
     mark: SigningMark,
     stored_rounds: Option<Arc<RoundSnapshot>>,
     peers: Peers,
@@ -201,6 +204,8 @@ impl<B: Backend> Engine<B> {
             Message::GetBlocks { hash, above_height } => self.serve_blocks(peer, *hash, *above_height),
             Message::GetBatches { block_hash, indices } => self.serve_batches(peer, *block_hash, indices),
             Message::Batches { block_hash, batches } => self.receive_pulled_batches(peer, block_hash, batches)?,
+            &Message::Ping { nonce } => self.send_message(peer, Message::Pong { nonce }),
+            &Message::Pong { nonce } => self.receive_pong(peer, nonce),
             Message::Request(request) => self.actions.push_back(Action::Serve { peer, request: *request }),
             Message::Response { request, response } => self.receive_response(peer, *request, response)?,
         }
@@ -230,6 +235,7 @@ impl<B: Backend> Engine<B> {
         self.update_tip();
         self.advance_sync();
         self.announce_readiness();
+        self.probe_link_delay();
         self.produce_candidate();
         self.witness_candidate();
         self.pull_witnessed_blocks();

@@ -211,17 +211,17 @@ impl Pool {
     }
 
     /// Removes the waiting batches that cannot apply any more, and those that do not apply yet and have waited since
-    /// before `min_height`. Returns the node's own batches that apply.
+    /// a height for which `is_recent` is false. Returns the node's own batches that apply.
     pub fn remove_inapplicable(
         &mut self,
-        min_height: Height,
-        check_batch: impl Fn(&VerifiedBatch) -> Result<(), BatchError>,
+        is_recent: impl Fn(Height) -> bool,
+        mut check_batch: impl FnMut(&VerifiedBatch) -> Result<(), BatchError>,
     ) -> Vec<VerifiedBatch> {
         let (mut local_batches, mut removed_hashes) = (Vec::new(), Vec::new());
         for entry in self.list_waiting() {
             match check_batch(&entry.batch).map_err(|error| error.classify_rejection()) {
                 Ok(()) => local_batches.extend(entry.last_sent_ms.map(|_| entry.batch.clone())),
-                Err(Rejection::NotYet) if entry.waiting_since_height >= min_height => {}
+                Err(Rejection::NotYet) if is_recent(entry.waiting_since_height) => {}
                 Err(_) => removed_hashes.push(entry.batch.hash()),
             }
         }

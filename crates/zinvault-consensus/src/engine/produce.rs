@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::error::BlockError;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::lottery::list_witnesses;
 use zinvault_ledger::transition::BlockTemplate;
@@ -30,9 +31,15 @@ pub(super) struct Production {
     parent: BlockRef,
     parent_witness: Option<WitnessProof>,
     producer: Voter,
-    /// A Unix time.
-    due_ms: u64,
+    /// From the start of the lottery until the ticket is due.
+    ticket_delay_ms: u64,
     last_issue_ms: Option<u64>,
+}
+
+impl Production {
+    fn get_parent_rank(&self) -> u16 {
+        self.parent_witness.map_or(0, |witness| witness.rank)
+    }
 }
 
 impl<B: Backend> Engine<B> {
@@ -40,9 +47,11 @@ impl<B: Backend> Engine<B> {
     pub fn submit_ticket(&mut self, now_ms: u64, ticket: LocalTicket) {
         self.handle_input(now_ms, |engine| {
             let Some(production) = engine.plan_production(ticket) else { return };
-            let is_better = |known: &Production| known.parent != production.parent || production.due_ms <= known.due_ms;
+            let get_order = |production: &Production| (production.get_parent_rank(), production.ticket_delay_ms);
+            let is_better =
+                |known: &Production| known.parent != production.parent || get_order(&production) <= get_order(known);
             if engine.production.as_ref().is_none_or(is_better) {
-                engine.dial_witnesses(production.due_ms);
+                engine.dial_witnesses(production.ticket_delay_ms);
                 let known = engine.production.take().filter(|known| known.parent == production.parent);
                 engine.production =
                     Some(Production { last_issue_ms: known.and_then(|known| known.last_issue_ms), ..production });
@@ -56,24 +65,31 @@ impl<B: Backend> Engine<B> {
         if (ticket.parent_hash, ticket.challenge) != (self.tip.hash, tip.compute_challenge()) {
             return None;
         }
-        let voters = &tip.state().child_voters().voters;
-        let producer = *voters.iter().find(|voter| self.chain.find_keyring(&voter.signing_key).is_some())?;
-        let due_ms = tip.state().compute_due_ms(&producer.operator_id, &ticket.proof, tip.witness_rank())?;
+        let producer = self.find_own_voter()?;
+        let ticket_delay_ms = tip.state().compute_ticket_delay_ms(&producer.operator_id, &ticket.proof)?;
         Some(Production {
             ticket,
             parent: self.tip,
             parent_witness: tip.witness,
             producer,
-            due_ms,
+            ticket_delay_ms,
             last_issue_ms: None,
         })
     }
 
-    fn dial_witnesses(&mut self, due_ms: u64) {
-        let tip = self.tip_node();
-        let rank_delay_ms = u64::from(tip.witness_rank()) * self.timing.witness_timeout_ms;
-        let lottery_start_ms = tip.state().timestamp_ms() + tip.state().min_delay_ms() + rank_delay_ms;
-        if due_ms <= lottery_start_ms + DIAL_LOTTERY_MEANS * self.chain.parameters().lottery_mean_ms {
+    /// Finds this node among the voters for the tip's children.
+    pub(super) fn find_own_voter(&self) -> Option<Voter> {
+        let voters = &self.tip_node().state().child_voters().voters;
+        voters.iter().find(|voter| self.chain.find_keyring(&voter.signing_key).is_some()).copied()
+    }
+
+    /// Returns the time after which a producer builds an unwitnessed candidate again.
+    pub(super) fn get_reissue_interval_ms(&self) -> u64 {
+        2 * self.get_pace().witness_timeout_ms + self.timing.round_trip_ms
+    }
+
+    fn dial_witnesses(&mut self, ticket_delay_ms: u64) {
+        if ticket_delay_ms <= DIAL_LOTTERY_MEANS * self.get_pace().lottery_mean_ms {
             let peers = self.list_witness_peers(0).into_iter().flatten();
             self.actions.extend(peers.filter(|peer| !self.peers.by_id.contains_key(peer)).map(Action::Connect));
         }
@@ -91,12 +107,16 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn produce_candidate(&mut self) {
-        let Some(&Production { parent, due_ms, last_issue_ms, .. }) = self.production.as_ref() else { return };
-        if parent != self.tip || !self.can_extend_tip() || !self.poll_deadline(self.chain.clock.to_monotonic_ms(due_ms))
-        {
+        let Some(production) = self.production.as_ref().filter(|production| production.parent == self.tip) else {
+            return;
+        };
+        let (parent_rank, last_issue_ms) = (production.get_parent_rank(), production.last_issue_ms);
+        let due_ms =
+            self.tip_node().compute_child_due_ms(self.chain.clock, parent_rank, production.ticket_delay_ms, true);
+        if !self.can_extend_tip() || !self.poll_deadline(due_ms) {
             return;
         }
-        if last_issue_ms.is_some_and(|issue_ms| !self.poll_elapsed(issue_ms, self.timing.reissue_interval_ms)) {
+        if last_issue_ms.is_some_and(|issue_ms| !self.poll_elapsed(issue_ms, self.get_reissue_interval_ms())) {
             return;
         }
         if let Some(deferral_end_ms) = self.find_deferral_end_ms()
@@ -111,12 +131,23 @@ impl<B: Backend> Engine<B> {
         {
             tracing::debug!(%error, "the seal batch of a ticket does not apply");
         }
-        if let Some(body) = self.build_candidate(&production) {
-            self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
-            self.send_candidate(&body);
-            let mut candidate = PendingBlock::new(self.now_ms, body.block.clone(), &self.pool);
-            candidate.applied = Some(body.clone());
-            self.insert_candidate(body.to_ref(), candidate);
+        match self.build_candidate(&production) {
+            Ok(body) => {
+                self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
+                self.send_candidate(&body);
+                let mut candidate = PendingBlock::new(self.now_ms, body.block.clone(), &self.pool);
+                candidate.applied = Some(body.clone());
+                self.insert_candidate(body.to_ref(), candidate);
+            }
+            // None of the batches that ended the idle delay applies any more.
+            Err(BlockError::Early { .. }) if self.tip_node().first_batch_ms.is_some() => {
+                self.chain.tree.get_mut(&self.tip).into_iter().for_each(|tip| tip.first_batch_ms = None);
+                self.production = Some(production);
+                self.wake_now();
+            }
+            Err(error) => {
+                tracing::warn!(%error, height = self.tip.height + 1, "the node's ticket makes no valid block")
+            }
         }
     }
 
@@ -128,40 +159,41 @@ impl<B: Backend> Engine<B> {
     /// A producer yields to a recent, complete candidate of another, so that missing witnesses do not cause a flood.
     /// It does so for a bounded time per tip, because witnesses may be refusing that candidate.
     fn find_deferral_end_ms(&self) -> Option<u64> {
+        let is_due = |pending: &PendingBlock| {
+            self.tip_node().compute_candidate_due_ms(self.chain.clock, &pending.block) <= self.now_ms
+        };
+        let is_preferred = self.build_version_filter();
         let rivals = self
             .list_candidates(self.tip)
-            .filter(|(_, pending)| pending.is_complete() && pending.timestamp_ms() <= self.chain.clock.get_unix_ms());
+            .filter(|(_, pending)| pending.is_complete() && is_preferred(pending) && is_due(pending));
         let rival_count = rivals.count() as u64;
-        (rival_count > 0).then_some(self.tip_node().first_candidate_ms? + rival_count * self.timing.witness_timeout_ms)
+        (rival_count > 0)
+            .then_some(self.tip_node().first_candidate_ms? + rival_count * self.get_pace().witness_timeout_ms)
     }
 
-    fn build_candidate(&self, production: &Production) -> Option<Arc<ChainBlock>> {
+    fn build_candidate(&self, production: &Production) -> Result<Arc<ChainBlock>, BlockError> {
         let Production { ticket, parent_witness, producer, .. } = production;
         let template = BlockTemplate {
             parent_witness: *parent_witness,
             timestamp_ms: self.chain.clock.get_unix_ms(),
             producer_id: producer.operator_id,
             ticket: ticket.proof.clone(),
-            activation: None,
+            activation: self.build_activation(),
         };
         // Of two seal records that replace the same root only the first applies, and the newer one covers more.
         let waiting = self.pool.list_waiting().map(|entry| &entry.batch);
         let (seals, others): (Vec<_>, Vec<_>) = waiting.partition(|batch| matches!(batch.batch(), Batch::Seals(_)));
         let batches = ticket.seal_batch.iter().chain(seals.into_iter().rev()).chain(others).cloned().collect();
         let state = self.tip_node().state();
-        let result =
-            self.chain.backend.build_block(state, template, batches, self.chain.find_keyring(&producer.signing_key)?);
-        let result = result.and_then(|body| self.chain.backend.verify_candidate(state, &body.block).map(|()| body));
-        result
-            .inspect_err(
-                |error| tracing::warn!(%error, height = self.tip.height + 1, "the node's ticket makes no valid block"),
-            )
-            .ok()
+        let keyring = self.chain.find_keyring(&producer.signing_key);
+        let keyring = keyring.ok_or(BlockError::UnknownProducer { producer_id: producer.operator_id })?;
+        let body = self.chain.backend.build_block(state, template, batches, keyring)?;
+        self.chain.backend.verify_candidate(state, &body.block).map(|()| body)
     }
 
     /// The first witness also gets the batches that gossip may not have brought it yet.
     fn send_candidate(&mut self, body: &ChainBlock) {
-        let recent_since_ms = self.now_ms.saturating_sub(self.timing.round_trip_ms);
+        let recent_since_ms = self.now_ms.saturating_sub(self.get_pace().witness_timeout_ms);
         let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
         let mut batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
         for peer in self.list_witness_peers(0) {

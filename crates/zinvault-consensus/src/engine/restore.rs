@@ -24,6 +24,7 @@ use super::tree::{BlockTree, TreeNode, get_parent_ref};
 use crate::backend::Backend;
 use crate::chain_block::{ChainBlock, StoredBlock};
 use crate::config::EngineConfig;
+use crate::delay_probe::DelayProbe;
 use crate::peers::Peers;
 use crate::storage::{JournalRecord, SigningMark, StoredChain};
 use crate::sync::Synchronizer;
@@ -108,7 +109,8 @@ impl<B: Backend> Engine<B> {
             chain.start_finality(certificate, has_mark.then(|| mark.vote.clone()), stored_rounds.as_deref().cloned());
 
         let signing_keys: Vec<_> = chain.config.keyrings.iter().map(Keyring::public_key).collect();
-        let peers = Peers::new(hash_value("peer-seed", &(now_ms, signing_keys)), chain.collect_voter_weights());
+        let mut peers = Peers::new(hash_value("peer-seed", &(now_ms, signing_keys)), chain.collect_voter_weights());
+        let delay_probe = DelayProbe::new(peers.draw_hash());
         let mut engine = Self {
             timing: Timing::new(chain.parameters()),
             sync: Synchronizer::new(chain.config.checkpoint.clone()),
@@ -129,6 +131,7 @@ impl<B: Backend> Engine<B> {
             requested_hashes: VecDeque::new(),
             pool: Pool::default(),
             production: None,
+            delay_probe,
             mark,
             stored_rounds,
             peers,

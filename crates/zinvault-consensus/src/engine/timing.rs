@@ -6,13 +6,10 @@ use zinvault_ledger::parameters::Parameters;
 pub(super) struct Timing {
     pub time_unit_ms: u64,
     pub idle_interval_ms: u64,
-    pub witness_timeout_ms: u64,
     /// The time after which a small request counts as lost.
     pub round_trip_ms: u64,
     /// How far a candidate's timestamp may be from a witness's clock, beyond the wait for the witness's rank.
     pub clock_tolerance_ms: u64,
-    /// The time after which a producer builds an unwitnessed candidate again.
-    pub reissue_interval_ms: u64,
     pub status_interval_ms: u64,
     /// The first timeout of a request for stored data.
     pub download_timeout_ms: u64,
@@ -20,15 +17,13 @@ pub(super) struct Timing {
 
 impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
-        let (time_unit_ms, witness_timeout_ms) = (parameters.time_unit_ms(), parameters.witness_timeout_ms);
+        let time_unit_ms = parameters.time_unit_ms();
         let round_trip_ms = (2 * parameters.delay_bound_ms).max(time_unit_ms.div_ceil(10));
         Self {
             time_unit_ms,
             idle_interval_ms: parameters.idle_interval_ms(),
-            witness_timeout_ms,
             round_trip_ms,
             clock_tolerance_ms: time_unit_ms + round_trip_ms,
-            reissue_interval_ms: 2 * witness_timeout_ms + round_trip_ms,
             status_interval_ms: time_unit_ms.div_ceil(2),
             download_timeout_ms: 2 * time_unit_ms.max(round_trip_ms),
         }

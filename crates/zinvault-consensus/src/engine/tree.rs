@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::{Header, WitnessProof};
 use zinvault_ledger::parameters::Parameters;
@@ -25,6 +26,10 @@ pub(crate) struct TreeNode {
     pub witness: Option<WitnessProof>,
     /// The local time from which the block was both known and below the cap. `None` while it is at the cap.
     pub extendable_since_ms: Option<u64>,
+    /// The local time at which the block, having been at the cap, was below it.
+    pub uncapped_ms: Option<u64>,
+    /// The local time from which a batch for a child was known.
+    pub first_batch_ms: Option<u64>,
     /// The local time from which a candidate child was both known and due.
     pub first_candidate_ms: Option<u64>,
     /// Whether this node may have witnessed a child.
@@ -38,6 +43,8 @@ impl TreeNode {
             body: None,
             witness,
             extendable_since_ms: None,
+            uncapped_ms: None,
+            first_batch_ms: None,
             first_candidate_ms: None,
             has_signed_child: false,
         }
@@ -76,6 +83,30 @@ impl TreeNode {
         self.witness.map_or(self.block().hash, |witness| witness.compute_challenge())
     }
 
+    /// Computes the local time at which a child is due whose ticket has the delay `ticket_delay_ms`.
+    ///
+    /// After a wait at the cap or for a batch, every ticket is overdue by its timestamp. The delays then count from the
+    /// end of the wait, so that the best ticket still wins and not all voters produce at once.
+    pub fn compute_child_due_ms(&self, clock: Clock, parent_rank: u16, ticket_delay_ms: u64, has_batches: bool) -> u64 {
+        let state = self.state();
+        let ledger_start_ms = state.compute_lottery_start_ms(parent_rank);
+        let mut start_ms = clock.to_monotonic_ms(ledger_start_ms);
+        if let Some(first_batch_ms) = self.first_batch_ms.filter(|_| has_batches) {
+            start_ms =
+                first_batch_ms.clamp(clock.to_monotonic_ms(ledger_start_ms - state.idle_exemption_ms()), start_ms);
+        }
+        start_ms.max(self.uncapped_ms.unwrap_or(0)).saturating_add(ticket_delay_ms)
+    }
+
+    /// Computes the local time from which the verified child `block` counts as a candidate. Sending it early gains nothing.
+    pub fn compute_candidate_due_ms(&self, clock: Clock, block: &Block) -> u64 {
+        let (state, header) = (self.state(), block.header());
+        let parent_rank = header.parent_witness.map_or(0, |witness| witness.rank);
+        let ticket_delay_ms = state.compute_ticket_delay_ms(&header.producer_id, &block.ticket).unwrap_or(0);
+        let due_ms = self.compute_child_due_ms(clock, parent_rank, ticket_delay_ms, !block.batch_hashes.is_empty());
+        due_ms.max(clock.to_monotonic_ms(header.timestamp_ms))
+    }
+
     pub fn to_witnessed_body(&self) -> Option<(Arc<ChainBlock>, WitnessProof)> {
         self.body.clone().zip(self.witness)
     }
@@ -95,7 +126,6 @@ pub(crate) struct BlockTree {
     /// Ordered by height, so a parent precedes its children.
     nodes: BTreeMap<BlockRef, TreeNode>,
     confirmation_depth: u64,
-    witness_timeout_ms: u64,
 }
 
 /// Names the parent of `header`.
@@ -105,12 +135,8 @@ pub(crate) fn get_parent_ref(header: &Header) -> BlockRef {
 
 impl BlockTree {
     pub fn new(now_ms: u64, root: TreeNode, parameters: &Parameters) -> Self {
-        let mut tree = Self {
-            root: root.block(),
-            nodes: BTreeMap::new(),
-            confirmation_depth: parameters.confirmation_depth,
-            witness_timeout_ms: parameters.witness_timeout_ms,
-        };
+        let mut tree =
+            Self { root: root.block(), nodes: BTreeMap::new(), confirmation_depth: parameters.confirmation_depth };
         tree.insert_node(now_ms, root);
         tree
     }
@@ -167,7 +193,9 @@ impl BlockTree {
         self.root = block;
         for (key, mut node) in std::mem::take(&mut self.nodes) {
             if key == block || node.header().is_some_and(|header| self.nodes.contains_key(&get_parent_ref(header))) {
-                node.extendable_since_ms.get_or_insert(now_ms);
+                if node.extendable_since_ms.is_none() {
+                    (node.extendable_since_ms, node.uncapped_ms) = (Some(now_ms), Some(now_ms));
+                }
                 self.nodes.insert(key, node);
             }
         }
@@ -206,7 +234,8 @@ impl BlockTree {
     fn compute_release_ms(&self, clock: Clock, start_ms: u64, parent: &TreeNode, header: &Header, rank: u16) -> u64 {
         let skipped_rank_count =
             header.parent_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
-        let wait_ms = (u64::from(rank) + u64::from(skipped_rank_count)) * self.witness_timeout_ms;
-        (start_ms + wait_ms).max(clock.to_monotonic_ms(header.timestamp_ms).saturating_sub(self.witness_timeout_ms))
+        let wait_ms = (u64::from(rank) + u64::from(skipped_rank_count)) * parent.state().pace().witness_timeout_ms;
+        (start_ms + wait_ms)
+            .max(clock.to_monotonic_ms(header.timestamp_ms).saturating_sub(parent.state().pace().witness_timeout_ms))
     }
 }

@@ -70,7 +70,7 @@ impl<B: Backend> Engine<B> {
         if !self.pending_blocks.contains_key(&key) {
             let is_reissued_early = self.list_candidates(parent.block()).any(|(_, known)| {
                 known.block.header().producer_id == header.producer_id
-                    && header.timestamp_ms < known.timestamp_ms() + self.timing.witness_timeout_ms
+                    && header.timestamp_ms < known.timestamp_ms() + parent.state().pace().witness_timeout_ms
             });
             if is_reissued_early
                 || key.height <= self.tip.height
@@ -101,9 +101,11 @@ impl<B: Backend> Engine<B> {
         if let Some((&displaced, _)) = previous.or(oldest) {
             self.pending_blocks.remove(&displaced);
         }
-        // A candidate counts only from its timestamp on, or sending it early would win the lottery.
-        let start_ms = self.now_ms.max(self.chain.clock.to_monotonic_ms(candidate.timestamp_ms()));
         if let Some(parent) = self.chain.tree.get_mut(&candidate.parent()) {
+            if !candidate.block.batch_hashes.is_empty() {
+                parent.first_batch_ms.get_or_insert(self.now_ms);
+            }
+            let start_ms = self.now_ms.max(parent.compute_candidate_due_ms(self.chain.clock, &candidate.block));
             parent.first_candidate_ms = Some(start_ms.min(parent.first_candidate_ms.unwrap_or(u64::MAX)));
         }
         self.pending_blocks.insert(key, candidate);
@@ -112,14 +114,16 @@ impl<B: Backend> Engine<B> {
 
     pub(super) fn witness_candidate(&mut self) {
         let Some((rank, keyring, sign_ms)) = self.poll_own_rank() else { return };
-        let max_age_ms = self.timing.clock_tolerance_ms + self.timing.reissue_interval_ms;
+        let max_age_ms = self.timing.clock_tolerance_ms + self.get_reissue_interval_ms();
         let (clock, is_preferred) = (self.chain.clock, self.build_version_filter());
         let mut candidates: Vec<_> = (self.list_candidates(self.tip))
             .filter(|(_, candidate)| is_preferred(candidate))
             .filter(|(_, candidate)| {
                 !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= clock.get_unix_ms()
             })
-            .map(|(key, candidate)| (clock.to_monotonic_ms(candidate.timestamp_ms()), *key, candidate.is_complete()))
+            .map(|(key, candidate)| {
+                (self.tip_node().compute_candidate_due_ms(clock, &candidate.block), *key, candidate.is_complete())
+            })
             .collect();
         candidates.sort_unstable();
         for (due_ms, key, is_complete) in candidates {
@@ -143,7 +147,7 @@ impl<B: Backend> Engine<B> {
         if may_have_signed || !self.can_extend_tip() {
             return None;
         }
-        let timeout_ms = self.timing.witness_timeout_ms;
+        let timeout_ms = self.get_pace().witness_timeout_ms;
         let start_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
         let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, next_rank as usize + 1);

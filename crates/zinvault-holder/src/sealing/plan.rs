@@ -9,7 +9,6 @@ use std::ops::Range;
 use zinvault_ledger::block::TicketKind;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
-use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::SealRecord;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
@@ -101,6 +100,7 @@ pub fn build_seal_record(
 }
 
 /// Returns the time after a block's timestamp by which seal records must be signed to reach the next producer.
-pub fn get_sealing_window_ms(parameters: &Parameters) -> u64 {
-    parameters.min_delay_ms.saturating_sub(parameters.delay_bound_ms).max(parameters.min_delay_ms.div_ceil(2))
+pub fn get_sealing_window_ms(state: &State) -> u64 {
+    let pace = state.pace();
+    pace.min_delay_ms.saturating_sub(pace.link_delay_ms).max(pace.min_delay_ms.div_ceil(2))
 }

@@ -91,7 +91,7 @@ pub(super) struct SealRecords {
 
 impl SealRecords {
     pub fn start_round(&mut self, context: &Context, previous_view: &ChainView) {
-        let window_ms = get_sealing_window_ms(context.parameters());
+        let window_ms = get_sealing_window_ms(context.tip());
         // The cap limits the effect of clock skew.
         let tip_age_ms = context.get_unix_ms().saturating_sub(context.tip().timestamp_ms()).min(window_ms / 3);
         self.partial_record_ms = context.add_delay((window_ms / 6).saturating_mul(5).saturating_sub(tip_age_ms));
@@ -125,7 +125,7 @@ impl SealRecords {
             self.grouping_end_ms = None;
             return;
         }
-        let max_end_ms = context.add_delay(get_sealing_window_ms(context.parameters()) / GROUPING_DIVISOR);
+        let max_end_ms = context.add_delay(get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR);
         let is_grouping = context.tip().protocol_version() == 1 && scheduler.is_sealing_new_uploads();
         if !is_grouping || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
             self.grouping_end_ms = None;

@@ -36,7 +36,6 @@ impl WorkClass {
 /// Returns the time between the commits of a long task. Every block can record the recent progress of an upload.
 pub fn get_commit_interval_ms(state: &State, class: WorkClass) -> u64 {
     let parameters = state.parameters();
-    let period_ms =
-        if class == WorkClass::Repair { parameters.time_unit_ms() } else { get_sealing_window_ms(parameters) };
+    let period_ms = if class == WorkClass::Repair { parameters.time_unit_ms() } else { get_sealing_window_ms(state) };
     period_ms.div_ceil(2)
 }

@@ -69,7 +69,7 @@ fn the_uploads_of_a_block_share_one_batch_that_waits_for_no_timer_in_version_1()
 fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most_in_version_1() {
     let ([_, viewed], mut holder, tasks) = start_two_uploads(build_parameters().to_version1());
     holder.give_events(finish_task(&tasks[0]));
-    let window_ms = get_sealing_window_ms(viewed.chain.state.parameters());
+    let window_ms = get_sealing_window_ms(&viewed.chain.state);
     assert_eq!(count_records(&holder.advance_time(window_ms / 6)), [1]);
 }
 

@@ -38,6 +38,7 @@ use crate::ids::{AccountId, Credits, DealId, Height, NetworkId, OperatorId, Tick
 use crate::obligation::{Demander, Obligation, ObligationId};
 use crate::operator::Operator;
 use crate::outcome::AppendedDeals;
+use crate::pace::LinkDelays;
 use crate::parameters::Parameters;
 use crate::proposal::Proposal;
 use crate::version::ProtocolVersion;
@@ -63,6 +64,7 @@ pub(crate) struct Globals {
     pub(crate) timestamp_ms: u64,
     pub(crate) ledger_time_ms: u64,
     pub(crate) clock: Clock,
+    pub(crate) link_delays: LinkDelays,
     /// The challenges that recent headers commit to, with those headers' heights, newest first.
     pub(crate) recent_challenges: Arc<VecDeque<(Hash, Height)>>,
     /// The hashes of the blocks below the tip.
@@ -193,11 +195,6 @@ impl State {
     pub fn is_idle(&self) -> bool {
         let burial_height = self.globals.last_work_height + self.parameters().confirmation_depth;
         self.index.busy.is_empty() && self.height() >= burial_height
-    }
-
-    /// Returns the least time between the tip and its child.
-    pub fn min_delay_ms(&self) -> u64 {
-        if self.is_idle() { self.parameters().idle_interval_ms() } else { self.parameters().min_delay_ms }
     }
 
     /// Returns all deposits less all withdrawals.

@@ -37,6 +37,7 @@ pub fn verify_candidate(parent: &State, block: &Block) -> Result<(), BlockError>
     };
     verify_ticket(parent, header, &block.ticket)?;
     let due_ms = parent.compute_due_ms(&producer_id, &block.ticket, witness_rank).unwrap_or(u64::MAX);
+    let due_ms = if block.batch_hashes.is_empty() { due_ms } else { due_ms - parent.idle_exemption_ms() };
     ensure!(timestamp_ms >= due_ms, BlockError::Early { timestamp_ms, due_ms });
     Ok(block.activation.iter().try_for_each(|activation| activation.verify(parent))?)
 }

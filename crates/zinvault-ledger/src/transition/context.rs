@@ -115,6 +115,7 @@ impl<'a> Transition<'a> {
         self.advance_operators();
         self.prepare_next_epoch();
         self.expire_challenges();
+        self.state.update_pace();
         self.advance_proposals();
 
         debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));

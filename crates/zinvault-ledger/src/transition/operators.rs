@@ -39,6 +39,9 @@ impl Transition<'_> {
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;
             }
+            OperatorAction::ReportLinkDelay { link_delay_ms } => {
+                self.state.record_link_delay(operator_id, link_delay_ms, signing_height)?;
+            }
             OperatorAction::SetDiskFull(is_full) => {
                 let operator = self.get_operator(&operator_id);
                 let is_current = (operator.status_height..self.height()).contains(&signing_height);

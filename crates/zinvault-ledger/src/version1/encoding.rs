@@ -75,6 +75,7 @@ define_layouts! {
         lost_operator_ids
     } added {
         clock: Default::default(),
+        link_delays: Default::default(),
         proposals: Arc::default(),
         handover_height: None,
         protocol_version: 1,

@@ -161,7 +161,11 @@ impl Parameters {
 
     /// Returns the parameters with which version 2 starts.
     pub fn migrate(self) -> CurrentParameters {
-        CurrentParameters { version1: None, ..self.to_current() }
+        let production = CurrentParameters::production();
+        let profile =
+            if self.block_interval_ms() < production.time_unit_ms / 2 { CurrentParameters::dev() } else { production };
+        let CurrentParameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, .. } = profile;
+        CurrentParameters { version1: None, min_delay_ms, lottery_mean_ms, witness_timeout_ms, ..self.to_current() }
     }
 
     /// Disables the optional rules, as in a genesis document that has none.

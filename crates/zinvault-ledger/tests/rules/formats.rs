@@ -141,7 +141,7 @@ fn genesis_survives_json_and_each_defect_is_named() {
 #[test]
 fn parameters_are_set_by_name() {
     let mut parameters = Parameters::from_profile("dev").unwrap();
-    assert_eq!(Parameters::production().block_interval_ms(), 10 * parameters.block_interval_ms());
+    assert_eq!(Parameters::production().time_unit_ms(), 10 * parameters.time_unit_ms());
     assert_matches!(Parameters::from_profile("fast"), Err(ParameterError::UnknownProfile(_)));
     assert_matches!(parameters.set_by_name("rounds", "2"), Err(ParameterError::UnknownName(_)));
     assert_matches!(parameters.set_by_name("seal_rounds", "-1"), Err(ParameterError::NotAnInteger { .. }));

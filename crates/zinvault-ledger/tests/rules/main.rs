@@ -10,6 +10,7 @@ mod demands;
 mod formats;
 mod membership;
 mod optional_rules;
+mod pace;
 mod refresh;
 mod release;
 mod repair;

@@ -85,7 +85,7 @@ fn release_restores_the_saved_volume_and_the_same_deal_is_paid_once_elsewhere() 
 fn large_file_is_released_only_below_the_minimum_rate() {
     let results = [1, 16].map(|chunks_per_block| {
         let parameters = Parameters { volume_bytes: 1 << 20, ..build_parameters() };
-        let min_sealing_rate = 4_096_000 / parameters.block_interval_ms();
+        let min_sealing_rate = 4_096_000 / parameters.time_unit_ms();
         let mut chain = start_chain_with(Parameters { min_sealing_rate, ..parameters }, 7);
         let (volume_id, [slow_id, ..]) = record_upload(&mut chain, 400 << 10);
         chain.non_sealer_ids.insert(slow_id);

@@ -25,7 +25,15 @@ pub(crate) use assert_matches;
 
 /// Returns the dev profile with volumes of 64 chunks and few tickets.
 pub fn build_parameters() -> Parameters {
-    Parameters { volume_bytes: 64 << 10, refresh_window_chunks: 2, upload_ticket_limit: 16, ..Parameters::dev() }
+    Parameters {
+        min_delay_ms: 800,
+        lottery_mean_ms: 200,
+        witness_timeout_ms: 400,
+        volume_bytes: 64 << 10,
+        refresh_window_chunks: 2,
+        upload_ticket_limit: 16,
+        ..Parameters::dev()
+    }
 }
 
 /// Returns the parameters of a version 1 network without optional rules.

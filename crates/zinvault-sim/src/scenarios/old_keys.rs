@@ -67,7 +67,7 @@ pub(super) fn run_old_keys(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.run_until(HANDOVER_TIMEOUT_MS, are_founders_superseded);
 
     let fork_height =
-        simulation.world.final_state.height() + 2 * config.parameters.epoch_ms / config.parameters.block_interval_ms();
+        simulation.world.final_state.height() + 2 * config.parameters.epoch_ms / config.parameters.time_unit_ms();
     let Some(fork) = build_fork(&config, coalition, fork_height).filter(|_| are_founders_superseded(&simulation.world))
     else {
         simulation.world.report_violation(Property::Progress, "the founders still vote after their exit".to_owned());

@@ -59,7 +59,7 @@ impl Generator {
         find_address: impl Fn(usize) -> Option<SocketAddr>,
     ) -> Self {
         // The pruned blocks are 1 ms apart, and an epoch keeps its number of blocks.
-        let epoch_ms = parameters.epoch_ms / parameters.block_interval_ms();
+        let epoch_ms = parameters.epoch_ms / parameters.time_unit_ms();
         let parameters = Parameters { epoch_ms, audit_period_ms: 1 << 38, refresh_min_ms: 1 << 38, ..parameters };
         let mut genesis = test_utils::build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
         genesis.timestamp_ms = get_current_time_ms() - GENESIS_AGE_MS;
@@ -207,7 +207,7 @@ impl Generator {
             };
             self.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(answer))
         };
-        (0..answers_per_period.div_ceil((parameters.audit_period_ms / parameters.block_interval_ms()) as usize))
+        (0..answers_per_period.div_ceil((parameters.audit_period_ms / parameters.time_unit_ms()) as usize))
             .map(sign_answer)
             .collect()
     }

@@ -16,6 +16,7 @@ use super::settings::GATEWAY_HOST_INDEX;
 pub struct Cluster {
     pub genesis: PathBuf,
     pub confirmation_depth: u64,
+    /// The time unit, which bounds the mean block interval on the slowest links.
     pub block_interval_ms: u64,
     /// Empty for a network on the loopback interface. The gateways run on the first.
     #[serde(default)]

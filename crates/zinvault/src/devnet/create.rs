@@ -62,7 +62,7 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     Ok(Cluster {
         genesis: layout.genesis_file(),
         confirmation_depth: genesis.parameters.confirmation_depth,
-        block_interval_ms: genesis.parameters.block_interval_ms(),
+        block_interval_ms: genesis.parameters.time_unit_ms(),
         hosts: settings.hosts.clone(),
         nodes,
         gateways,

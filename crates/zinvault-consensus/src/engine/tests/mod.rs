@@ -27,7 +27,17 @@ const CONFIRMATION_DEPTH: u64 = 6;
 const WITNESS_TIMEOUT_MS: u64 = 400;
 
 fn start_chain() -> TestChain {
-    TestChain::new(Parameters { epoch_ms: 12_000, ..Parameters::dev() }, OPERATOR_COUNT, 1)
+    TestChain::new(
+        Parameters {
+            min_delay_ms: 800,
+            lottery_mean_ms: 200,
+            witness_timeout_ms: WITNESS_TIMEOUT_MS,
+            epoch_ms: 12_000,
+            ..Parameters::dev()
+        },
+        OPERATOR_COUNT,
+        1,
+    )
 }
 
 fn build_config(chain: &TestChain, keyrings: Vec<Keyring>) -> EngineConfig {

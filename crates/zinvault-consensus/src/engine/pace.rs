@@ -1,0 +1,56 @@
+//! Keeps the link delay that the ledger has for this voter close to the measured one.
+
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::pace::Pace;
+use zinvault_ledger::records::{OperatorAction, OperatorRecord, Signable};
+
+use super::Engine;
+use crate::action::PeerId;
+use crate::backend::Backend;
+use crate::message::Message;
+
+impl<B: Backend> Engine<B> {
+    pub(super) fn get_pace(&self) -> Pace {
+        self.tip_node().state().pace()
+    }
+
+    pub(super) fn probe_link_delay(&mut self) {
+        if !self.chain.is_synced
+            || self.finalized.state.protocol_version() == 1
+            || !self.poll_deadline(self.delay_probe.next_round_ms)
+        {
+            return;
+        }
+        self.delay_probe.next_round_ms = self.now_ms + self.timing.status_interval_ms;
+        if self.find_own_voter().is_some() {
+            for (peer, nonce) in self.delay_probe.start_round(self.now_ms, &self.peers.voter_weights.by_peer) {
+                self.send_message(peer, Message::Ping { nonce });
+            }
+        }
+    }
+
+    pub(super) fn receive_pong(&mut self, peer: PeerId, nonce: u64) {
+        self.delay_probe.handle_reply(self.now_ms, peer, nonce);
+        if self.now_ms >= self.delay_probe.next_report_ms
+            && let Some(batch) = self.sign_delay_report()
+            && let Ok(batch) = self.verify_batch(&batch.into())
+            && self.admit_local_batch(&batch).is_ok()
+        {
+            self.delay_probe.next_report_ms = self.now_ms + self.timing.time_unit_ms;
+        }
+    }
+
+    /// Signs a report if the measured delay differs from the recorded one by over a quarter of the lottery mean.
+    fn sign_delay_report(&self) -> Option<Batch> {
+        let (state, voter) = (self.tip_node().state(), self.find_own_voter()?);
+        let measured_ms = self.delay_probe.compute_median_delay_ms()?.min(state.parameters().delay_bound_ms);
+        let reported_ms = state.get_reported_link_delay_ms(&voter.operator_id);
+        if reported_ms.is_some_and(|reported_ms| reported_ms.abs_diff(measured_ms) <= state.pace().lottery_mean_ms / 4)
+        {
+            return None;
+        }
+        let action = OperatorAction::ReportLinkDelay { link_delay_ms: measured_ms.try_into().ok()? };
+        let record = OperatorRecord { operator_id: voter.operator_id, challenge: state.latest_challenge(), action };
+        Some(Batch::Operator(record.sign(state.network_id(), self.chain.find_keyring(&voter.signing_key)?)))
+    }
+}

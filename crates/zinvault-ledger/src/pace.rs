@@ -1,0 +1,121 @@
+//! The block rate, which follows the weighted median of the link delays that voters report.
+//!
+//! See `journal/block-pace.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{BatchError, ensure};
+use crate::ids::{Height, OperatorId};
+use crate::parameters::{Parameters, multiply_divide};
+use crate::state::State;
+
+/// The lottery's durations for the children of one block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Pace {
+    /// The one-way delay of a typical link, at most `delay_bound_ms`.
+    pub link_delay_ms: u64,
+    /// The least time between the block and a child.
+    pub min_delay_ms: u64,
+    /// The mean time from the end of that delay to the first due ticket.
+    pub lottery_mean_ms: u64,
+    /// The time after which the next witness rank may sign.
+    pub witness_timeout_ms: u64,
+}
+
+impl Pace {
+    /// Scales the three durations of `parameters` together, so that the lottery mean is at least `link_delay_ms`.
+    pub fn new(parameters: &Parameters, link_delay_ms: u64) -> Self {
+        let link_delay_ms = link_delay_ms.min(parameters.delay_bound_ms);
+        let base_ms = parameters.lottery_mean_ms;
+        let lottery_mean_ms = if parameters.protocol_version() == 1 { base_ms } else { base_ms.max(link_delay_ms) };
+        Self {
+            link_delay_ms,
+            min_delay_ms: multiply_divide(parameters.min_delay_ms, lottery_mean_ms, base_ms),
+            lottery_mean_ms,
+            witness_timeout_ms: multiply_divide(parameters.witness_timeout_ms, lottery_mean_ms, base_ms),
+        }
+    }
+
+    /// Returns the mean time between blocks while there is work and the first witnesses answer.
+    pub fn block_interval_ms(&self) -> u64 {
+        self.min_delay_ms + self.lottery_mean_ms
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct DelayReport {
+    link_delay_ms: u32,
+    /// The block that recorded the report.
+    height: Height,
+}
+
+/// The latest report of each voter.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinkDelays {
+    reports: Arc<BTreeMap<OperatorId, DelayReport>>,
+    /// `None` until more than half of the weight has reported.
+    median_ms: Option<u32>,
+}
+
+impl State {
+    /// Returns the pace of the tip's children. It is the slowest one until most voters have reported.
+    pub fn pace(&self) -> Pace {
+        Pace::new(self.parameters(), self.globals.link_delays.median_ms.map_or(u64::MAX, u64::from))
+    }
+
+    /// Returns the least time between the tip and a child without batches.
+    pub fn min_delay_ms(&self) -> u64 {
+        if self.is_idle() { self.parameters().idle_interval_ms() } else { self.pace().min_delay_ms }
+    }
+
+    /// Returns how much earlier a child with batches is due, so that an upload never waits for the idle delay.
+    pub fn idle_exemption_ms(&self) -> u64 {
+        if self.protocol_version() == 1 { 0 } else { self.min_delay_ms().saturating_sub(self.pace().min_delay_ms) }
+    }
+
+    /// Computes the timestamp from which the tickets' delays count, when the tip's witness has `witness_rank`.
+    pub fn compute_lottery_start_ms(&self, witness_rank: u16) -> u64 {
+        let rank_delay_ms = self.pace().witness_timeout_ms.saturating_mul(witness_rank.into());
+        self.timestamp_ms().saturating_add(self.min_delay_ms()).saturating_add(rank_delay_ms)
+    }
+
+    /// Returns the link delay that the voter last reported.
+    pub fn get_reported_link_delay_ms(&self, operator_id: &OperatorId) -> Option<u64> {
+        self.globals.link_delays.reports.get(operator_id).map(|report| report.link_delay_ms.into())
+    }
+
+    /// Records a report that a voter signed at `signing_height`, unless it had not seen its previous one by then.
+    pub(crate) fn record_link_delay(
+        &mut self,
+        operator_id: OperatorId,
+        link_delay_ms: u32,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let height = self.height();
+        let previous_height = self.globals.link_delays.reports.get(&operator_id).map_or(0, |report| report.height);
+        let is_voter = self.voters().find_voter(&operator_id).is_some();
+        ensure!(is_voter && (previous_height..height).contains(&signing_height), BatchError::Stale);
+        Arc::make_mut(&mut self.globals.link_delays.reports).insert(operator_id, DelayReport { link_delay_ms, height });
+        Ok(())
+    }
+
+    /// Drops the reports of former voters and computes the median. A voter without a report counts as slowest.
+    pub(crate) fn update_pace(&mut self) {
+        let (voters, delays) = (&self.globals.voters, &mut self.globals.link_delays);
+        let mut weighted_delays: Vec<_> = (voters.voters.iter())
+            .filter_map(|voter| Some((delays.reports.get(&voter.operator_id)?.link_delay_ms, voter.weight)))
+            .collect();
+        if weighted_delays.len() < delays.reports.len() {
+            Arc::make_mut(&mut delays.reports).retain(|operator_id, _| voters.find_voter(operator_id).is_some());
+        }
+        weighted_delays.sort_unstable();
+        let (half_weight, mut cumulative_weight) = (voters.compute_total_weight() / 2, 0);
+        delays.median_ms = weighted_delays.into_iter().find_map(|(link_delay_ms, weight)| {
+            cumulative_weight += weight;
+            (cumulative_weight > half_weight).then_some(link_delay_ms)
+        });
+    }
+}

@@ -1,0 +1,70 @@
+//! The block rate follows the voters' reports of their link delays.
+
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::error::{BatchError, BlockError};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::test_utils::{TestChain, derive_operator_id};
+use zinvault_ledger::transition::{BlockTemplate, verify_candidate};
+
+fn sign_report(chain: &TestChain, index: usize, link_delay_ms: u32) -> VerifiedBatch {
+    chain.sign_operator_action(derive_operator_id(index), OperatorAction::ReportLinkDelay { link_delay_ms })
+}
+
+/// Records one report for each of the first operators, and returns the resulting block interval.
+fn report_delays(chain: &mut TestChain, delays_ms: &[u32]) -> u64 {
+    let reports = delays_ms.iter().enumerate().map(|(index, &delay_ms)| sign_report(chain, index, delay_ms)).collect();
+    chain.run_block(reports);
+    chain.state.pace().block_interval_ms()
+}
+
+fn start_chain() -> TestChain {
+    let parameters = Parameters { seal_rounds: 1, refresh_window_chunks: 4, ..Parameters::production() };
+    TestChain::new(parameters, 10, 1)
+}
+
+#[test]
+fn durations_scale_together_between_the_floor_and_the_delay_bound() {
+    let mut chain = start_chain();
+    assert_eq!(chain.state.pace().block_interval_ms(), 6_000);
+    for (delay_ms, expected_interval_ms) in [(0, 750), (200, 750), (1_000, 3_000), (u32::MAX, 6_000), (100, 750)] {
+        assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_interval_ms);
+        assert_eq!(chain.state.pace().witness_timeout_ms, 2 * chain.state.pace().lottery_mean_ms);
+    }
+}
+
+#[test]
+fn a_minority_can_neither_rush_nor_slow_the_chain() {
+    let mut chain = start_chain();
+    assert_eq!(report_delays(&mut chain, &[0; 4]), 6_000);
+    assert_eq!(report_delays(&mut chain, &[1_000; 10]), 3_000);
+    assert_eq!(report_delays(&mut chain, &[0; 4]), 3_000);
+    assert_eq!(report_delays(&mut chain, &[u32::MAX; 4]), 3_000);
+}
+
+#[test]
+fn an_old_report_cannot_be_replayed() {
+    let mut chain = start_chain();
+    let old_report = sign_report(&chain, 0, 2_000);
+    chain.run_block(vec![old_report.clone()]);
+    let withheld_report = sign_report(&chain, 0, 1_500);
+    report_delays(&mut chain, &[100]);
+    assert_eq!(chain.state.check_batch(&old_report), Err(BatchError::Stale));
+    assert_eq!(chain.state.check_batch(&withheld_report), Err(BatchError::Stale));
+}
+
+#[test]
+fn only_a_block_with_batches_skips_the_idle_delay() {
+    let mut chain = start_chain();
+    chain.run_until(|state| state.is_idle());
+    let template = chain.run_lottery();
+    let due_ms = template.timestamp_ms - chain.state.idle_exemption_ms();
+    assert_eq!(chain.state.idle_exemption_ms(), 26_000);
+    let verify = |timestamp_ms, batches| {
+        let built = chain.build_block(BlockTemplate { timestamp_ms, ..template.clone() }, batches);
+        verify_candidate(&chain.state, &built.block)
+    };
+    assert_eq!(verify(due_ms, vec![sign_report(&chain, 0, 1)]), Ok(()));
+    assert!(matches!(verify(due_ms - 1, vec![sign_report(&chain, 0, 1)]), Err(BlockError::Early { .. })));
+    assert!(matches!(verify(template.timestamp_ms - 1, Vec::new()), Err(BlockError::Early { .. })));
+}
