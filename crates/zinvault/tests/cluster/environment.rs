@@ -8,6 +8,8 @@ use std::time::Duration;
 use serde_json::Value;
 use zinvault::devnet::cluster::ProcessInfo;
 use zinvault::devnet::processes::ProcessSet;
+use zinvault_client::config::ClientConfig;
+use zinvault_client::{Availability, Client};
 
 use crate::harness::{Devnet, build_command, generate_content, parse_success, run_failing_command, wait_until};
 
@@ -16,16 +18,18 @@ const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@"
 
 #[test]
 fn processes_work_within_their_environment() {
-    let mut devnet = Devnet::start("--operators 4");
+    let mut devnet = Devnet::start("--operators 7");
     check_restricted_processes(&mut devnet);
     check_proxy(&devnet);
     check_documented_node(&devnet);
+    check_status_without_holders(&devnet);
 }
 
 fn check_restricted_processes(devnet: &mut Devnet) {
     devnet.kill_nodes(&[0]);
     devnet.cluster.nodes[0].process.command.splice(..0, RESTRICTED_SHELL.map(String::from));
     devnet.restart_nodes(&[0]);
+    devnet.cluster.nodes[0].process.command.drain(..RESTRICTED_SHELL.len());
     let is_synced = || devnet.get_node_json(0, "/v1/status").is_some_and(|status| status["synced"] == true);
     wait_until("node 0 is synced", Duration::from_secs(60), is_synced);
     let node = &devnet.cluster.nodes[0];
@@ -85,4 +89,23 @@ fn check_documented_node(devnet: &Devnet) {
     std::fs::write(&config_path, "genesis = 'other.json'").unwrap();
     let message = run_failing_command(&[&"status", &"0".repeat(64), &"--config", &config_path]);
     assert!(message.contains("the genesis file is that of network"), "{message}");
+}
+
+fn check_status_without_holders(devnet: &Devnet) {
+    let receipt = devnet.save_file(b"a filing");
+    let (file_id, runtime) = (receipt["file_id"].as_str().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let fetch_json = |path: &str| devnet.build_get(path).send().unwrap().json::<Value>().unwrap();
+    let status_path = format!("/v1/files/{file_id}/status");
+    assert_eq!(fetch_json(&status_path)["availability"], "available");
+    runtime.block_on(async {
+        let client = Client::from_config(&ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap()).unwrap();
+        let verifier = client.network().create_verifier();
+        let mut deal = zinvault_client::FileDeal::from(verifier.verify_json(receipt.to_string().as_bytes()).unwrap());
+        deal.entry.expires_at_ms = 1;
+        assert_eq!(client.get_deal_status(&deal).await.unwrap().availability, Some(Availability::Expired));
+    });
+    devnet.kill_nodes(&devnet.list_holders(&receipt));
+    assert_eq!(fetch_json(&status_path)["availability"], "unreachable");
+    let is_paused = || fetch_json("/v1/status")["pause_reason"].is_string();
+    wait_until("the gateway reports the pause", Duration::from_secs(60), is_paused);
 }
