@@ -48,7 +48,8 @@ That gain is rule 3's alone: 130 segments stay below the 256 MiB at which rule 2
 - **Send queues.** Gossipsub counts messages and exposes no length. A shorter queue would drop bursts of small votes,
   and `SlowPeer` comes only when all 2,048 entries are full. So the multiplexer compares the gossip that this node has
   offered with what a blocked gossip stream has accepted, and closes the connection at 64 MiB. This is an estimate:
-  `IWANT` can queue a cached message three more times.
+  `IWANT` can queue a cached message three more times. The flood test then missed bans once under load. Its senders now
+  close their own backlogged connections, and a verdict that came after a disconnect was not counted. It is now.
 - **Yamux windows.** libp2p's adapter has no setting for the 1 GiB limit. Raising the stream count to near 4,096 would
   shrink the tunable part, but each stream brings 256 KiB. Our own adapter sets 40 MiB.
 - **Handshakes.** An address may take a slot while it holds less than an eighth of the free ones. Unlike HTTP

@@ -111,7 +111,7 @@ impl AddressBook {
         self.overlay_peers.remove(&peer);
     }
 
-    /// Counts an invalid message against `peer`, or bans it at once. Returns whether it is now banned.
+    /// Counts an invalid message against `peer`, or bans it at once. Returns whether this starts a ban.
     pub fn record_offense(&mut self, peer: PublicKey, bans_at_once: bool) -> bool {
         let now = Instant::now();
         let offender = self.offenders.entry(peer).or_insert_with(|| Offender {
@@ -120,8 +120,8 @@ impl AddressBook {
             is_banned: false,
         });
         offender.last_offense_at = now;
-        offender.is_banned |= bans_at_once || !offender.allowance.consume(1.0, now).is_zero();
-        offender.is_banned
+        let is_over_limit = bans_at_once || !offender.allowance.consume(1.0, now).is_zero();
+        is_over_limit && !std::mem::replace(&mut offender.is_banned, true)
     }
 
     pub fn is_banned(&self, peer: &PublicKey) -> bool {

@@ -96,8 +96,8 @@ impl Shared {
 
     /// Counts an offense against `peer`, and closes its links if that bans it.
     pub fn penalize_peer(&self, peer: PublicKey, bans_at_once: bool) {
-        let is_banned = self.address_book.lock().record_offense(peer, bans_at_once);
-        if is_banned && self.find_link(&peer).is_some() {
+        let is_new_ban = self.address_book.lock().record_offense(peer, bans_at_once);
+        if is_new_ban {
             tracing::warn!(%peer, "banning a peer that floods or sends invalid messages");
             self.statistics.ban_count.fetch_add(1, Ordering::Relaxed);
             self.links.read().get(&peer).into_iter().flatten().for_each(|link| link.close());

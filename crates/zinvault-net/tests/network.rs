@@ -386,3 +386,18 @@ async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
     stream.write_all(&frames).await.unwrap();
     wait_until(|| server.get_ban_count() > 0).await;
 }
+
+#[tokio::test]
+async fn peer_that_disconnects_before_the_verdicts_is_banned() {
+    let [server, client, _] = start_server_with_clients().await;
+    client.request_echo(server.key, 1).await.unwrap();
+    let (client_key, mut validations) = (client.key, Vec::new());
+    for byte in 0..40 {
+        client.network.publish(Topic::Batches, vec![byte]);
+        validations.extend(timeout(TIMEOUT, server.network.next_gossip(Topic::Batches)).await.unwrap().validation);
+    }
+    drop(client);
+    wait_until(|| !server.network.is_connected(&client_key)).await;
+    validations.into_iter().for_each(|validation| validation.report(Verdict::Reject));
+    wait_until(|| server.get_ban_count() == 1).await;
+}

@@ -29,7 +29,7 @@ use crate::link::{ControlMessage, Link, LinkBehaviour};
 use crate::network::Shared;
 use crate::rate_limit::TokenBucket;
 use crate::topic_filter::TopicFilter;
-use crate::transport::{build_transport, to_multiaddr};
+use crate::transport::{build_transport, to_multiaddr, to_public_key};
 use crate::{GossipValidation, InboundMessage, NetworkConfig, Topic, Verdict};
 use dialer::Dialer;
 
@@ -145,8 +145,11 @@ impl Service {
         }
         let gossip = &mut self.swarm.behaviour_mut().filtered.gossip;
         gossip.report_message_validation_result(&message_id, &source, verdict.into());
-        if let (Verdict::Reject, Some(peer)) = (verdict, self.peers.get(&source)) {
-            self.shared.penalize_peer(peer.key, false);
+        // The sender may have disconnected since.
+        if verdict == Verdict::Reject
+            && let Some(peer) = to_public_key(&source)
+        {
+            self.shared.penalize_peer(peer, false);
         }
     }
 
