@@ -23,6 +23,7 @@ pub mod operator;
 pub mod outcome;
 pub mod pace;
 pub mod parameters;
+pub mod parity;
 pub mod proposal;
 mod random;
 pub mod records;

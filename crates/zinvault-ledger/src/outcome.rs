@@ -124,6 +124,16 @@ pub enum Outcome {
         operator_id: OperatorId,
         requester_id: OperatorId,
     },
+    /// All copies of the shards of the parity group `group_id` are attested.
+    ParityStarted {
+        volume_id: VolumeId,
+        group_id: VolumeId,
+    },
+    /// The group no longer gives full protection, and the volume waits for a new one.
+    ParityLapsed {
+        volume_id: VolumeId,
+        group_id: VolumeId,
+    },
 }
 
 impl Outcome {
@@ -145,6 +155,8 @@ impl Outcome {
             | Self::DealsAppended { volume_id, .. }
             | Self::DealsVoided { volume_id, .. }
             | Self::DealsReleased { volume_id, .. }
+            | Self::ParityStarted { volume_id, .. }
+            | Self::ParityLapsed { volume_id, .. }
             | Self::SealRecorded { volume_id, .. }
             | Self::AuditOpened { volume_id, .. }
             | Self::AuditPassed { volume_id, .. }

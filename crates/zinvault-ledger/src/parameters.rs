@@ -157,6 +157,10 @@ define_parameters! {
     clock_tolerance_ms: 15_000, 1_500, [1, MAX_DURATION_MS];
     /// Most repair work that an operator is assigned at a time, at its declared rate
     repair_backlog_ms: 150_000, 15_000, [1, MAX_DURATION_MS];
+    /// Volumes that share two parity shards; 0 forms no groups
+    parity_group_size: 0, 0, [0, 32];
+    /// Time after which closed volumes form a smaller parity group
+    parity_wait_ms: 2_400_000, 20_000, [0, MAX_DURATION_MS];
     /// Time between an operator's scheduled audits
     audit_period_ms: 3_600_000, 360_000, [1, MAX_DURATION_MS];
     /// Scheduled audits that together cover as many chunks as an operator claims

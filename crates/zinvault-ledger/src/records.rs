@@ -263,6 +263,11 @@ pub enum OperatorAction {
     ReportLinkDelay {
         link_delay_ms: u32,
     },
+    /// States the shards that the operator has computed for the forming parity group `group_hash`.
+    SignShards {
+        group_hash: Hash,
+        digests: crate::parity::ShardDigests,
+    },
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -10,6 +10,7 @@ use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::BatchError;
 use crate::ids::{AccountId, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::parameters::Parameters;
+use crate::parity::VolumeParity;
 pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
 use crate::saved::RecordedSeal;
 use crate::state::State;
@@ -79,6 +80,7 @@ pub struct Volume {
     pub void_deadline_ms: Option<u64>,
     /// The block timestamp at which the last deal's term ends and the volume is removed.
     pub expires_at_ms: u64,
+    pub parity: VolumeParity,
 }
 
 impl Volume {
@@ -100,6 +102,7 @@ impl Volume {
             is_truncated: false,
             void_deadline_ms: None,
             expires_at_ms: u64::MAX,
+            parity: VolumeParity::default(),
         }
     }
 
@@ -190,16 +193,18 @@ impl Volume {
         self.closed_height == Some(0)
     }
 
-    /// Returns the block timestamp at which the volume is removed. A founding volume stays after its term.
+    /// Returns the block timestamp at which the volume is removed. A founding volume stays after its term. A shard goes
+    /// with its last member.
     pub(crate) fn find_removal_ms(&self, parameters: &Parameters) -> Option<u64> {
-        (!self.is_founding() || parameters.protocol_version() == 1).then_some(self.expires_at_ms)
+        (!self.is_founding() && !self.is_shard() || parameters.protocol_version() == 1).then_some(self.expires_at_ms)
     }
 
-    /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, then the rest.
+    /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, the rest, and shards.
     pub fn get_repair_priority(&self) -> u8 {
         let good_copies = self.list_good_copies(self.saved_prefix.chunk_count);
         let live_count = good_copies.filter(|holder| holder.status != ReplicaStatus::Unresponsive).count();
         match (live_count, self.has_waiting_receipts()) {
+            _ if self.is_shard() => 3,
             (0 | 1, _) => 0,
             (_, true) => 1,
             (_, false) => 2,
@@ -212,6 +217,7 @@ impl Volume {
     pub fn can_append(&self, size: u64, tick: Tick, parameters: &Parameters) -> bool {
         !self.is_truncated
             && !self.is_founding()
+            && !self.is_shard()
             && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
             && self.closed_tick.is_none_or(|closed| tick <= closed + parameters.compute_deal_lifetime(size))
     }

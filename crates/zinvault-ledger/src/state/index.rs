@@ -9,6 +9,7 @@ use super::repair_queue::RepairRequest;
 use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
+use crate::parity::GroupRequest;
 use crate::transition::find_scan_time_ms;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
@@ -28,6 +29,7 @@ pub(crate) struct VolumeIndex {
     /// The volumes with an unresponsive holder.
     pub(crate) unresponsive: OrdSet<VolumeId>,
     pub(crate) repair_requests: OrdSet<RepairRequest>,
+    pub(crate) group_requests: OrdSet<GroupRequest>,
     /// The replacements that are at work, each with its bytes.
     pub(crate) running_repairs: OrdSet<(OperatorId, VolumeId, u64)>,
     /// The ledger time at which each volume may next change without a record.
@@ -57,6 +59,7 @@ impl VolumeIndex {
             volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Unresponsive).then_some(volume.id)
         });
         update_set(&mut self.repair_requests, change, |volume| volume.find_repair_request(parameters));
+        update_set(&mut self.group_requests, change, |volume| volume.find_group_request(parameters));
         update_set(&mut self.running_repairs, change, |volume| {
             let build_key = |it: &Replica| (it.operator_id, volume.id, volume.count_repair_bytes(parameters));
             Vec::from_iter(volume.list_working_repairers().map(build_key))
@@ -67,6 +70,11 @@ impl VolumeIndex {
 }
 
 impl State {
+    /// Lists the volumes that wait for a parity group, class by class.
+    pub(crate) fn list_group_requests(&self) -> impl Iterator<Item = GroupRequest> {
+        self.index.group_requests.iter().copied()
+    }
+
     /// Lists the operator's volumes, in this state or in `other`, that may differ between the two.
     ///
     /// For states with a recent common ancestor, the time grows with the volumes that changed since that ancestor.

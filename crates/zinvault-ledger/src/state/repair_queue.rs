@@ -17,6 +17,8 @@ const MIN_REPAIR_DIVISOR: u64 = 8;
 /// Why a volume gets another replacement. The order is that of urgency.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RepairNeed {
+    /// No holder is left, and the volume is decoded from its parity group.
+    Decoding,
     /// A failed holder has no working replacement. See [`Volume::get_repair_priority`].
     Failure { priority: u8 },
     /// The same after several stalls, which suggest that no holder serves the bytes.
@@ -79,8 +81,10 @@ impl Volume {
         let (need, due_ms) = match (self.repairers().len() - stalled_count).checked_sub(outgoing_count) {
             None if is_exit => (RepairNeed::Exit, 0),
             None if stalled_count >= MAX_STALLED_COUNT => (RepairNeed::RepeatedStall, 0),
+            None if self.needs_decoding() => (RepairNeed::Decoding, 0),
             None => (RepairNeed::Failure { priority: self.get_repair_priority() }, 0),
-            Some(spare_count) if is_exit || spare_count >= MAX_SPARE_COUNT || !self.has_live_source() => return None,
+            Some(spare_count) if is_exit || spare_count >= MAX_SPARE_COUNT => return None,
+            Some(_) if !self.has_live_source() && !self.needs_decoding() => return None,
             Some(spare_count) if spare_count < stalled_count => (RepairNeed::Spare { spare_count }, 0),
             Some(spare_count) => {
                 // With the deadline before the suspension, that is about 9 and 11 minutes after the failure.

@@ -6,6 +6,7 @@ use super::State;
 use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::operator::Usage;
 use crate::parameters::{Parameters, multiply_divide};
+use crate::saved::SavedProof;
 use crate::volume::Volume;
 
 /// Computes how far `assigned_bytes` advance the queue position of an operator with `capacity_bytes`.
@@ -18,7 +19,7 @@ fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Paramete
     let replica = volume.find_replica(operator_id)?;
     let (chunk_count, sealed_chunk_count) = (volume.prefix.chunk_count, replica.version.sealed_chunk_count);
     let weighted_chunk_count = match parameters.protocol_version() {
-        _ if !replica.is_holder() => 0,
+        _ if !replica.is_holder() || volume.is_shard() => 0,
         1 => sealed_chunk_count,
         _ => replica.attested_chunk_count().min(volume.saved_prefix.chunk_count),
     };
@@ -39,6 +40,13 @@ impl State {
         let new = Arc::new(volume);
         let old = self.volumes.insert(new.id, new.clone());
         self.account_for_change(old.as_deref(), Some(&new));
+    }
+
+    /// No index or sum depends on the proof.
+    pub(crate) fn set_last_saved(&mut self, proof: Arc<SavedProof>) {
+        if let Some(volume) = self.volumes.get_mut(proof.saved.volume_id) {
+            volume.parity.last_saved = Some(proof);
+        }
     }
 
     pub(crate) fn remove_volume(&mut self, volume_id: VolumeId) {

@@ -2,12 +2,14 @@
 
 mod chain;
 mod holdings;
+mod parity;
 mod records;
 
 use zinvault_seal::merkle::Accumulator;
 
 pub use self::chain::TestChain;
 pub use self::holdings::Holdings;
+pub use self::parity::{derive_shard_digests, protect_closed_volumes};
 use crate::batch::VerifiedBatch;
 use crate::chunk_proof::ReplicaVersion;
 use crate::codec::hash_value;

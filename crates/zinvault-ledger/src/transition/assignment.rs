@@ -72,14 +72,13 @@ pub(crate) fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
 impl Transition<'_> {
     /// Assigns replacements, and then opens volumes. Only version 1 reads `short_volume_ids`.
     pub(crate) fn assign_copies(&mut self, short_volume_ids: Vec<VolumeId>) {
-        let assignable = self.state.list_operators().filter(|operator| operator.is_assignable());
-        let mut candidates: Vec<_> = assignable.map(|operator| self.build_candidate(operator)).collect();
-        candidates.sort_unstable_by_key(|candidate| candidate.registration_index);
+        let mut candidates = self.list_candidates();
 
         if self.is_version1() {
             self.assign_version1_repairs(&mut candidates, short_volume_ids);
         } else {
             self.assign_replacements(&mut candidates);
+            self.advance_group_formation(&mut candidates);
         }
 
         while let Some(holder_ids) = self.choose_holders(&candidates) {
@@ -89,6 +88,14 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
             holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
         }
+    }
+
+    /// Lists the assignable operators in order of registration.
+    pub(crate) fn list_candidates(&self) -> Vec<Candidate> {
+        let assignable = self.state.list_operators().filter(|operator| operator.is_assignable());
+        let mut candidates: Vec<_> = assignable.map(|operator| self.build_candidate(operator)).collect();
+        candidates.sort_unstable_by_key(|candidate| candidate.registration_index);
+        candidates
     }
 
     fn build_candidate(&self, operator: &Operator) -> Candidate {

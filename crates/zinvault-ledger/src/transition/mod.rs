@@ -16,6 +16,8 @@ mod early_repair;
 mod epoch;
 mod founders;
 mod fraud;
+mod group_coverage;
+mod group_formation;
 mod heartbeats;
 mod money;
 mod operators;

@@ -35,6 +35,9 @@ impl Transition<'_> {
             OperatorAction::ReportLoss { volume_id, replica_root } => {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
             }
+            OperatorAction::SignShards { group_hash, digests } => {
+                self.apply_shard_signature(&operator_id, group_hash, digests)?
+            }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;

@@ -21,8 +21,10 @@ impl Transition<'_> {
 
         // Suspending an operator marks its volumes dirty again, which happens once per operator.
         let mut short_volume_ids = BTreeSet::new();
+        let mut group_ids = BTreeSet::new();
         while let Some(volume_id) = self.dirty_volume_ids.pop_first() {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
+            group_ids.extend(volume.list_group_ids());
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
             let is_expired = volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.timestamp_ms())
                 && volume.opened_ms + self.parameters.retention_ms / 2 <= self.now_ms();
@@ -40,6 +42,7 @@ impl Transition<'_> {
                 self.state.put_volume(volume);
             }
         }
+        self.reconcile_groups(group_ids);
         short_volume_ids.into_iter().collect()
     }
 

@@ -36,7 +36,8 @@ impl Transition<'_> {
     /// Lists the saved prefixes of the operator's client volumes: the closed ones, or else the open ones.
     fn list_refresh_choices(&self, operator_id: &OperatorId) -> Vec<(&Volume, VolumePrefix)> {
         let (open, closed): (Vec<_>, Vec<_>) = (self.state.list_operator_volumes(operator_id))
-            .filter(|volume| !volume.is_founding() && has_sealed(volume, operator_id, &volume.saved_prefix))
+            .filter(|volume| !volume.is_founding() && !volume.is_shard())
+            .filter(|volume| has_sealed(volume, operator_id, &volume.saved_prefix))
             .map(|volume| (volume, volume.saved_prefix))
             .partition(|(volume, _)| volume.is_open());
         if closed.is_empty() { open } else { closed }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Transition;
-use super::assignment::{Candidate, find_weighted_median, restrict_to_band};
+use super::assignment::{Candidate, find_weighted_median, prefer_candidates, restrict_to_band};
 use super::seals::compute_sealing_ms;
 use crate::ids::{CHUNK_BYTES, OperatorId};
 use crate::operator::Operator;
@@ -48,13 +48,16 @@ fn list_choices<'a>(
     windows: &[Window],
     volume: &Volume,
     need: RepairNeed,
+    correlated_ids: &[OperatorId],
 ) -> Vec<&'a Candidate> {
     let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
     let is_eligible = |it: &Candidate| it.free_bytes >= byte_count && volume.find_replica(&it.id).is_none();
     let pairs = || candidates.iter().zip(windows);
     let has_preferred = pairs().any(|(candidate, window)| window.is_preferred && is_eligible(candidate));
     let open_pairs = pairs().filter(|(_, window)| window.has_room(need) && window.is_preferred == has_preferred);
-    open_pairs.map(|(candidate, _)| candidate).filter(|candidate| is_eligible(candidate)).collect()
+    let mut choices = open_pairs.map(|(candidate, _)| candidate).filter(|candidate| is_eligible(candidate)).collect();
+    prefer_candidates(&mut choices, 1, |candidate| !correlated_ids.contains(&candidate.id));
+    choices
 }
 
 impl Transition<'_> {
@@ -83,7 +86,8 @@ impl Transition<'_> {
             }
             while let Some(volume) = self.state.get_volume(request.volume_id)
                 && volume.find_repair_request(self.parameters).is_some_and(|current| current.need == request.need)
-                && let mut choices = list_choices(candidates, &windows, volume, request.need)
+                && let correlated_ids = self.state.list_correlated_operators(volume)
+                && let mut choices = list_choices(candidates, &windows, volume, request.need, &correlated_ids)
                 && let reference = restrict_to_band(&mut choices)
                 && let Some(operator_id) = self.draw_candidate(&choices, reference)
                 && let Some(index) = candidates.iter().position(|candidate| candidate.id == operator_id)

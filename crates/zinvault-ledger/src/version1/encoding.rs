@@ -80,6 +80,7 @@ define_layouts! {
         handover_height: None,
         protocol_version: 1,
         shared_demand_refill_ms: 0,
+        forming_groups: Arc::default(),
         parameters: Arc::default(),
         transfers: Default::default(),
     };
@@ -125,6 +126,7 @@ define_layouts! {
         former_holder_ids: Vec::new(),
         silence_reports: Vec::new(),
         closed_tick: closed_height,
+        parity: Default::default(),
     };
 
     Append {

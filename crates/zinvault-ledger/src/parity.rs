@@ -1,0 +1,272 @@
+//! Parity groups: two Reed-Solomon shards over several closed volumes, each shard a volume of its own.
+//!
+//! See `docs/parity.md`.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+
+use crate::deal::{DealEntry, VolumePrefix};
+use crate::ids::{AccountId, CHUNK_BYTES, FileId, OperatorId, REPLICA_COUNT, Tick, VolumeId};
+use crate::parameters::Parameters;
+use crate::saved::SavedProof;
+use crate::state::State;
+use crate::transition::seals::compute_sealing_ms;
+use crate::volume::Volume;
+
+/// The shards of a group, and thus the number of its volumes that may lose all their copies.
+pub const SHARD_COUNT: usize = 2;
+/// The operators that compute a group's shards. Each holds one shard afterwards.
+pub const SIGNER_COUNT: usize = SHARD_COUNT * REPLICA_COUNT;
+/// The most signers that are replaced in one group. Without a limit, a coalition could outlast all honest ones.
+pub const MAX_SIGNER_REPLACEMENTS: u8 = 3;
+/// The account in a shard's deal entry. It has no key.
+pub const SHARD_ACCOUNT_ID: AccountId = AccountId::ZERO;
+/// The length of an encoded [`DealEntry`].
+pub const ENTRY_BYTES: u64 = 148;
+/// The bytes of [`Region::Outboards`] for each chunk. The outboard of a file of several segments is shorter.
+pub const OUTBOARD_BYTES_PER_CHUNK: u64 = 5;
+/// A signer must fetch and encode at this multiple of `min_sealing_rate`.
+const ENCODING_RATE_FACTOR: u64 = 16;
+/// The members' terms end within this fraction of `retention_ms`.
+const EXPIRY_CLASS_DIVISOR: u64 = 256;
+/// The size of a full volume in the unit whose logarithm is the size class. Its class spans 0.75 to 1.5 of that size.
+const FULL_VOLUME_UNITS: u64 = 85;
+
+/// One part of the input of the code. Each is padded with zeros to the longest member's. A shard has them in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Region {
+    /// Each file's plaintext, from its first chunk on.
+    Content,
+    /// The outboard of each file of several segments, from [`OUTBOARD_BYTES_PER_CHUNK`] times its first chunk on.
+    Outboards,
+    /// The deal entries.
+    Entries,
+}
+
+impl Region {
+    pub const ALL: [Self; 3] = [Self::Content, Self::Outboards, Self::Entries];
+
+    /// Computes the region's length in the shards over `members`, which is a whole number of chunks.
+    pub fn compute_length(self, members: &[GroupMember]) -> u64 {
+        let lengths = members.iter().map(|GroupMember { prefix, .. }| match self {
+            Self::Content => prefix.chunk_count * CHUNK_BYTES,
+            Self::Outboards => prefix.chunk_count * OUTBOARD_BYTES_PER_CHUNK,
+            Self::Entries => u64::from(prefix.deal_count) * ENTRY_BYTES,
+        });
+        lengths.max().unwrap_or(0).next_multiple_of(CHUNK_BYTES)
+    }
+
+    /// Computes the region's offset in the shards over `members`.
+    pub fn compute_offset(self, members: &[GroupMember]) -> u64 {
+        Self::ALL.iter().take_while(|region| **region != self).map(|region| region.compute_length(members)).sum()
+    }
+}
+
+/// Computes the size of each shard over `members`.
+pub fn compute_shard_size(members: &[GroupMember]) -> u64 {
+    Region::ALL.iter().map(|region| region.compute_length(members)).sum()
+}
+
+/// The saved content of one volume that a group encodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupMember {
+    pub volume_id: VolumeId,
+    pub prefix: VolumePrefix,
+}
+
+/// The hashes of one shard's bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardDigest {
+    pub file_id: FileId,
+    pub sha256: Hash,
+}
+
+/// What a signer states of a group.
+pub type ShardDigests = [ShardDigest; SHARD_COUNT];
+
+/// An operator that computes a group's shards.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardSigner {
+    pub operator_id: OperatorId,
+    pub digests: Option<ShardDigests>,
+}
+
+/// A group whose signers have not agreed on its shards yet.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FormingGroup {
+    /// Covers `first_sequence` and `members`, so that no signature applies to another fork's group.
+    pub hash: Hash,
+    /// The `sequence` of the first shard's deal. It gives equal shards distinct sealing keys.
+    pub first_sequence: u32,
+    pub members: Vec<GroupMember>,
+    /// The first three hold the first shard.
+    pub signers: [ShardSigner; SIGNER_COUNT],
+    /// The ledger time by which all must have signed.
+    pub deadline_ms: u64,
+    pub replacement_count: u8,
+}
+
+impl FormingGroup {
+    /// Finds the index of `operator_id` in `signers`.
+    pub fn find_signer_index(&self, operator_id: &OperatorId) -> Option<usize> {
+        self.signers.iter().position(|signer| signer.operator_id == *operator_id)
+    }
+
+    /// Computes the time that a signer has.
+    pub fn compute_timeout_ms(&self, parameters: &Parameters) -> u64 {
+        let input_bytes = self.members.iter().map(|member| member.prefix.chunk_count * CHUNK_BYTES).sum();
+        2 * parameters.deadline_ms + compute_sealing_ms(input_bytes, ENCODING_RATE_FACTOR * parameters.min_sealing_rate)
+    }
+}
+
+/// The part of the state that belongs to no volume yet.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FormingGroups {
+    /// An operator is a signer of at most one.
+    pub(crate) groups: Vec<FormingGroup>,
+    pub(crate) next_sequence: u32,
+}
+
+/// What makes a volume a shard.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shard {
+    /// The volume id of the group's first shard. The second has the next id.
+    pub group_id: VolumeId,
+    pub members: Vec<GroupMember>,
+    /// The volume's only deal.
+    pub entry: DealEntry,
+}
+
+/// The last group whose shards were sealed over a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coverage {
+    pub group_id: VolumeId,
+    pub deal_count: u32,
+    /// Set once the group has lost a shard, or has three volumes with the same holders. It may still decode.
+    pub has_lapsed: bool,
+}
+
+/// How far a volume's next group is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PendingGroup {
+    Forming,
+    Sealing { group_id: VolumeId },
+}
+
+/// A volume's part in parity groups.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VolumeParity {
+    pub shard: Option<Arc<Shard>>,
+    pub coverage: Option<Coverage>,
+    pub pending_group: Option<PendingGroup>,
+    /// The volume joins no group before this tick.
+    pub ready_tick: Tick,
+    /// The groups in a row that were abandoned.
+    pub failure_count: u8,
+    /// Yields a receipt for every saved file, also after the holders' own proofs are gone.
+    pub last_saved: Option<Arc<SavedProof>>,
+}
+
+/// A volume that waits for a group. Members have the same `class`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct GroupRequest {
+    /// By size, largest first, and by expiry.
+    pub(crate) class: (u32, u64),
+    pub(crate) ready_tick: Tick,
+    pub(crate) volume_id: VolumeId,
+}
+
+/// Returns the ticks for which a closed volume waits for the uploads that were under way.
+pub(crate) fn get_settling_ticks(parameters: &Parameters) -> u64 {
+    parameters.to_ticks(parameters.deadline_ms / 2)
+}
+
+impl Volume {
+    /// Returns whether the volume holds parity instead of clients' files.
+    pub fn is_shard(&self) -> bool {
+        self.parity.shard.is_some()
+    }
+
+    /// Returns whether a sound group with sealed shards covers every deal of the volume.
+    pub fn is_protected_by_parity(&self) -> bool {
+        self.parity.coverage.is_some_and(|it| !it.has_lapsed && it.deal_count == self.prefix.deal_count)
+    }
+
+    /// Returns whether no holder is known to have the volume, so that repairs decode it from its group.
+    pub fn needs_decoding(&self) -> bool {
+        self.parity.coverage.is_some() && !self.has_live_source()
+    }
+
+    /// Lists the groups whose soundness depends on the volume.
+    pub(crate) fn list_group_ids(&self) -> impl Iterator<Item = VolumeId> + use<> {
+        let pending_id = match self.parity.pending_group {
+            Some(PendingGroup::Sealing { group_id }) => Some(group_id),
+            _ => None,
+        };
+        let own_id = self.parity.shard.as_ref().map(|shard| shard.group_id);
+        [own_id, self.parity.coverage.map(|coverage| coverage.group_id), pending_id].into_iter().flatten()
+    }
+
+    pub(crate) fn get_sorted_holder_ids(&self) -> [OperatorId; REPLICA_COUNT] {
+        let mut holder_ids = self.holder_ids();
+        holder_ids.sort_unstable();
+        holder_ids
+    }
+
+    pub(crate) fn find_group_request(&self, parameters: &Parameters) -> Option<GroupRequest> {
+        let is_saved = self.prefix.deal_count > 0 && !self.has_waiting_receipts();
+        let has_group = self.is_shard() || self.is_protected_by_parity() || self.parity.pending_group.is_some();
+        let closed_tick = self.closed_tick.filter(|_| is_saved && !has_group && !self.is_founding())?;
+        let size_units = self.prefix.chunk_count * CHUNK_BYTES * FULL_VOLUME_UNITS / parameters.volume_bytes;
+        let expiry_class = self.expires_at_ms / parameters.retention_ms.div_ceil(EXPIRY_CLASS_DIVISOR);
+        Some(GroupRequest {
+            class: (size_units.max(1).leading_zeros(), expiry_class),
+            ready_tick: self.parity.ready_tick.max(closed_tick + get_settling_ticks(parameters)),
+            volume_id: self.id,
+        })
+    }
+}
+
+impl State {
+    /// Returns the groups whose signers have not agreed yet.
+    pub fn forming_groups(&self) -> &[FormingGroup] {
+        &self.globals.forming_groups.groups
+    }
+
+    /// Finds the members of the recorded group `group_id`, in the order of the code.
+    pub fn find_group_members(&self, group_id: VolumeId) -> Option<&[GroupMember]> {
+        Some(&self.get_volume(group_id)?.parity.shard.as_ref()?.members)
+    }
+
+    /// Lists the members and then the shards of the recorded group `group_id`.
+    pub fn list_group_volumes(&self, group_id: VolumeId) -> impl Iterator<Item = &Volume> {
+        let volume_ids = self.find_group_members(group_id).into_iter().flat_map(move |members| {
+            members.iter().map(|member| member.volume_id).chain((group_id..).take(SHARD_COUNT))
+        });
+        volume_ids.filter_map(|volume_id| self.get_volume(volume_id))
+    }
+
+    /// Returns whether all saved files of `volume` can be decoded from the other volumes that `is_readable` accepts.
+    pub fn can_decode(&self, volume: &Volume, is_readable: impl Fn(&Volume) -> bool) -> bool {
+        let coverage = volume.parity.coverage.filter(|it| it.deal_count == volume.saved_prefix.deal_count);
+        coverage.is_some_and(|Coverage { group_id, .. }| {
+            let inputs = self.list_group_volumes(group_id).filter(|other| other.id != volume.id && is_readable(other));
+            self.find_group_members(group_id).is_some_and(|members| inputs.count() >= members.len())
+        })
+    }
+
+    /// Lists the operators that, as replacements in `volume`, could give three volumes of a group the same holders.
+    pub(crate) fn list_correlated_operators(&self, volume: &Volume) -> Vec<OperatorId> {
+        let mut operator_ids = Vec::new();
+        for other in volume.list_group_ids().flat_map(|group_id| self.list_group_volumes(group_id)) {
+            let other_ids = other.replicas.iter().map(|replica| replica.operator_id);
+            if other_ids.clone().filter(|id| volume.find_replica(id).is_some()).count() >= REPLICA_COUNT - 1 {
+                operator_ids.extend(other_ids);
+            }
+        }
+        operator_ids.sort_unstable();
+        operator_ids.chunk_by(PartialEq::eq).filter(|run| run.len() >= SHARD_COUNT).map(|run| run[0]).collect()
+    }
+}

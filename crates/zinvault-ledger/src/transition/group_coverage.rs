@@ -1,0 +1,151 @@
+//! When a recorded parity group starts and stops protecting its members, and how its shards are paid.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{Transition, build_saved_proofs, to_recorded_seal};
+use crate::ids::{Credits, REPLICA_COUNT, VolumeId};
+use crate::outcome::Outcome;
+use crate::parity::{Coverage, GroupMember, PendingGroup, SHARD_COUNT, get_settling_ticks};
+use crate::random::RandomStream;
+use crate::saved::Saved;
+use crate::volume::{Replica, Volume};
+
+/// The shards get this fraction of each member's escrow, so that all copies of 16 + 2 volumes earn the same.
+const PARITY_PAY_DIVISOR: u64 = 9;
+/// The range of a member's random delay after an abandoned group doubles up to this many times.
+const MAX_RETRY_DOUBLINGS: u8 = 6;
+
+impl Transition<'_> {
+    /// Changes a volume, if it exists, without reconciling it.
+    pub(crate) fn edit_volume(&mut self, volume_id: VolumeId, edit: impl FnOnce(&mut Volume)) {
+        if let Ok(mut volume) = self.load_volume(volume_id) {
+            edit(&mut volume);
+            self.state.put_volume(volume);
+        }
+    }
+
+    /// Brings the members' coverage in line with the groups' copies, and removes the shards that no member uses.
+    pub(crate) fn reconcile_groups(&mut self, mut group_ids: BTreeSet<VolumeId>) {
+        while let Some(group_id) = group_ids.pop_first() {
+            let Some(members) = self.state.find_group_members(group_id).map(<[_]>::to_vec) else { continue };
+            let volumes = Vec::from_iter(self.state.list_group_volumes(group_id));
+            let is_pending =
+                volumes.iter().any(|it| it.parity.pending_group == Some(PendingGroup::Sealing { group_id }));
+            let is_sealed = volumes.iter().all(|it| !it.is_shard() || it.count_good_copies() == REPLICA_COUNT);
+            match (is_sound(&volumes, members.len()), is_pending) {
+                (true, true) if is_sealed => group_ids.extend(self.start_coverage(group_id, &members)),
+                (true, _) => {}
+                (false, true) => members.iter().for_each(|member| self.requeue_member(member.volume_id)),
+                (false, false) => members.iter().for_each(|member| self.end_coverage(group_id, member.volume_id)),
+            }
+            let is_user = |volume: &Volume| !volume.is_shard() && volume.list_group_ids().any(|id| id == group_id);
+            if !self.state.list_group_volumes(group_id).any(is_user) {
+                self.remove_shards(group_id, &members);
+            }
+        }
+    }
+
+    /// Holds each member until the group expires, and pays the shards. Returns the members' previous groups.
+    fn start_coverage(&mut self, group_id: VolumeId, members: &[GroupMember]) -> Vec<VolumeId> {
+        let expires_at_ms = self.state.get_volume(group_id).map_or(0, |shard| shard.expires_at_ms);
+        let (mut previous_ids, mut payment) = (Vec::new(), 0);
+        for &GroupMember { volume_id, prefix } in members {
+            self.edit_volume(volume_id, |volume| {
+                let coverage = Coverage { group_id, deal_count: prefix.deal_count, has_lapsed: false };
+                previous_ids.extend(volume.parity.coverage.replace(coverage).map(|previous| previous.group_id));
+                (volume.parity.pending_group, volume.parity.failure_count) = (None, 0);
+                volume.expires_at_ms = volume.expires_at_ms.max(expires_at_ms);
+                for holder in &mut volume.replicas[..REPLICA_COUNT] {
+                    payment += holder.escrow / PARITY_PAY_DIVISOR;
+                    holder.escrow -= holder.escrow / PARITY_PAY_DIVISOR;
+                }
+            });
+            self.outcomes.push(Outcome::ParityStarted { volume_id, group_id });
+        }
+        self.distribute_escrow(payment, Vec::from_iter((group_id..).take(SHARD_COUNT)));
+        self.require_burial();
+        previous_ids
+    }
+
+    /// Makes the member wait for a new group. The old one stays until then.
+    fn end_coverage(&mut self, group_id: VolumeId, volume_id: VolumeId) {
+        let coverage = self.state.get_volume(volume_id).and_then(|volume| volume.parity.coverage);
+        if let Some(coverage) = coverage.filter(|it| it.group_id == group_id && !it.has_lapsed) {
+            let tick = self.state.tick();
+            self.edit_volume(volume_id, |volume| {
+                volume.parity.coverage = Some(Coverage { has_lapsed: true, ..coverage });
+                volume.parity.ready_tick = tick;
+            });
+            self.outcomes.push(Outcome::ParityLapsed { volume_id, group_id });
+        }
+    }
+
+    /// Takes a member out of an abandoned group. Random delays part it from a member that no holder serves.
+    pub(crate) fn requeue_member(&mut self, volume_id: VolumeId) {
+        let (tick, settling_ticks) = (self.state.tick(), get_settling_ticks(self.parameters));
+        self.edit_volume(volume_id, |Volume { parity, .. }| {
+            let mut random = RandomStream::new("parity-retry", &(volume_id, tick));
+            parity.ready_tick = tick + random.draw_below(settling_ticks << parity.failure_count);
+            (parity.pending_group, parity.failure_count) = (None, MAX_RETRY_DOUBLINGS.min(parity.failure_count + 1));
+        });
+    }
+
+    /// Returns what the shards have not earned to the members.
+    fn remove_shards(&mut self, group_id: VolumeId, members: &[GroupMember]) {
+        let mut refund = 0;
+        for volume_id in (group_id..).take(SHARD_COUNT) {
+            let Ok(shard) = self.load_volume(volume_id) else { continue };
+            refund += shard.replicas.into_iter().map(|it| self.settle_copy(it, shard.expires_at_ms)).sum::<Credits>();
+            self.state.remove_volume(volume_id);
+            self.outcomes.push(Outcome::VolumeRemoved { volume_id });
+        }
+        let member_ids = members.iter().map(|member| member.volume_id);
+        self.distribute_escrow(refund, member_ids.filter(|id| self.state.get_volume(*id).is_some()).collect());
+    }
+
+    /// Divides `amount` evenly among the holders of `volume_ids`. The remainder goes to the producers' pool.
+    fn distribute_escrow(&mut self, amount: Credits, volume_ids: Vec<VolumeId>) {
+        let (holder_count, timestamp_ms) = ((volume_ids.len() * REPLICA_COUNT) as u64, self.state.timestamp_ms());
+        let share = amount.checked_div(holder_count).unwrap_or(0);
+        self.state.globals.producer_pool += amount - share * holder_count;
+        for volume_id in volume_ids {
+            self.edit_volume(volume_id, |volume| {
+                for holder in &mut volume.replicas[..REPLICA_COUNT] {
+                    holder.paid_until_ms = if holder.escrow == 0 { timestamp_ms } else { holder.paid_until_ms };
+                    holder.escrow += share;
+                }
+            });
+        }
+    }
+
+    /// Emits `Saved` again for a volume with three good copies whose last one precedes version 2, so that the state
+    /// has a proof.
+    pub(crate) fn repeat_version1_saved(&mut self, volume_id: VolumeId) {
+        if let Some(volume) = self.state.get_volume(volume_id).filter(|volume| volume.parity.last_saved.is_none()) {
+            let (prefix, seals) =
+                (volume.saved_prefix, std::array::from_fn(|it| to_recorded_seal(&volume.replicas[it])));
+            let saved = Saved { volume_id, prefix, saved_chunk_count: prefix.chunk_count, seals };
+            self.outcomes.extend((saved.seal_height() > 0).then_some(Outcome::Saved(saved)));
+        }
+    }
+
+    /// Keeps the proof of each `Saved` of this block in its volume. The block's outcomes must be complete.
+    pub(crate) fn store_saved_proofs(&mut self) {
+        if self.is_version1() || !self.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_))) {
+            return;
+        }
+        for proof in build_saved_proofs(self.height(), &self.outcomes) {
+            self.state.set_last_saved(Arc::new(proof));
+        }
+    }
+}
+
+/// Returns whether a group has all its `volumes`, a holder for each shard, and no three with the same holders.
+fn is_sound(volumes: &[&Volume], member_count: usize) -> bool {
+    let mut triples = Vec::from_iter(volumes.iter().map(|volume| volume.get_sorted_holder_ids()));
+    triples.sort_unstable();
+    volumes.len() == member_count + SHARD_COUNT
+        && volumes.iter().all(|volume| !volume.is_shard() || volume.holders().iter().any(Replica::is_in_good_standing))
+        && triples.chunk_by(PartialEq::eq).all(|run| run.len() <= SHARD_COUNT)
+}
