@@ -7,10 +7,13 @@
 #   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
 #   directory COUNT     time and peak memory of put, for a tenth of COUNT files and for COUNT
 #   resume COUNT        put of COUNT files, killed at 60% and run again, then restore
+#   rclone COUNT        put and rclone on COUNT files of 2 KiB and of 280 KB, three times each
+#   s3-listing COUNT    latency of a page of 1,000 keys in a bucket of COUNT
+#   catalog-delay COUNT time from a gateway's receipt until ls shows the file, for COUNT uploads
 # STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
-measurement=${1:?expected reads, receipt-delay, large-file, interfaces, directory or resume}
+measurement=${1:?expected a measurement; the top of this script lists them}
 number=${2:?expected a number after the measurement}
 manifest_path=$(realpath "$(dirname "$0")/../Cargo.toml")
 # shellcheck source=scripts/devnet.sh
@@ -41,11 +44,16 @@ get_balance() {
     "$ZINVAULT" balance "${client_options[@]}" | jq .balance
 }
 
-# Runs the requests in reads.curl one after another, on one connection.
-print_read_latency() {
-    curl -sSf --fail-early -w '%{time_total}\n' -K reads.curl | sort -n | awk -v label="$1" '
+# Summarizes the times in seconds on stdin.
+print_latency() {
+    sort -n | awk -v label="$1" '
         { ms[NR] = 1000 * $1 }
         END { print label ": p50 " ms[int(NR * 0.5 + 0.5)] ", p99 " ms[int(NR * 0.99 + 0.99)] ", max " ms[NR] " ms" }'
+}
+
+# Runs the requests in reads.curl one after another, on one connection.
+print_read_latency() {
+    curl -sSf --fail-early -w '%{time_total}\n' -K reads.curl | print_latency "$1"
 }
 
 measure_reads() {
@@ -143,6 +151,57 @@ measure_resume() {
     ((number > 50000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
+}
+
+measure_rclone() {
+    ulimit -n "$(ulimit -Hn)"
+    remote=$(jq -r '":s3,provider=Other,access_key_id=\(.clients[0].s3_access_key_id)"
+        + ",secret_access_key=\(.clients[0].s3_secret_access_key),endpoint=\(.gateways[0].s3_url | tojson):"' cluster.json)
+    for name in {2048,280000}-{1,2,3}; do
+        create_files "put-$name" "$number" "${name%-*}"
+        create_files "rclone-$name" "$number" "${name%-*}"
+        # put would wait until the newest file has been unchanged for 2 s.
+        sync && sleep 2
+        measure_command "put, $number x ${name%-*} bytes" put "put-$name"
+        command time -f "rclone, $number x ${name%-*} bytes: %e s" env -u AWS_CA_BUNDLE AWS_EC2_METADATA_DISABLED=true \
+            rclone --config /dev/null copy "rclone-$name" "${remote}rclone-$name" --transfers "${TRANSFERS:-4000}" 2>&1
+        # The gateway's last commit must not compete with that of the next put.
+        until (($("$ZINVAULT" ls "rclone-$name" "${client_options[@]}" 2>/dev/null | wc -l) == number)); do sleep 0.5; done
+        rm -r "put-$name" "rclone-$name"
+    done
+}
+
+# Signs and sends the S3 requests that the curl options describe.
+call_s3() {
+    curl --no-progress-meter -f --fail-early --aws-sigv4 aws:amz:us-east-1:s3 -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' \
+        -u "$(jq -r '.clients[0] | "\(.s3_access_key_id):\(.s3_secret_access_key)"' cluster.json)" "$@"
+}
+
+measure_s3_listing() {
+    bucket_url=$(jq -r '.gateways[0].s3_url' cluster.json)/listing
+    call_s3 -X PUT "$bucket_url"
+    call_s3 -X PUT --data source "$bucket_url/source"
+    seq -w "$number" | shuf >keys
+    sed "s|.*|url = $bucket_url/filing-&.pdf|" keys | split -l 20000 - copies-
+    SECONDS=0
+    for config in copies-*; do
+        call_s3 -X PUT -H 'x-amz-copy-source: listing/source' --parallel --parallel-max 100 -K "$config" >/dev/null
+    done
+    echo "$number copies: $SECONDS s"
+    until (($("$ZINVAULT" ls listing "${client_options[@]}" 2>/dev/null | wc -l) > number)); do sleep 1; done
+    head -200 keys | sed "s|.*|url = $bucket_url?list-type=2\\&start-after=filing-&\\noutput = page-&.xml|" >reads.curl
+    call_s3 -w '%{time_total}\n' -K reads.curl | print_latency "page among $number keys"
+    echo "keys in 200 pages: $(cat page-*.xml | grep -o '<Key>' | wc -l)"
+    jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"
+}
+
+measure_catalog_delay() {
+    for index in $(seq "$number"); do
+        curl -sSf -o /dev/null -H "$authorization" --data "file $index" "$files_url?name=$index&wait_ms=600000"
+        response_ms=$(date +%s%3N)
+        until "$ZINVAULT" ls "$index" "${client_options[@]}" &>/dev/null; do sleep 0.1; done
+        echo "listed $(($(date +%s%3N) - response_ms)) ms after the receipt"
+    done
 }
 
 declare -F "measure_${measurement//-/_}" >/dev/null || { echo "unknown measurement $measurement" >&2 && exit 2; }

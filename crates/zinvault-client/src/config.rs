@@ -51,6 +51,10 @@ impl ClientConfig {
 pub struct GatewayConfig {
     /// The address of the HTTP API.
     pub listen: SocketAddr,
+    /// The address of the S3 API, which is off without one.
+    pub s3_listen: Option<SocketAddr>,
+    /// Makes both APIs speak HTTPS only.
+    pub tls: Option<TlsConfig>,
     /// The network's genesis file.
     pub genesis: PathBuf,
     /// Holds pending uploads, the latest checkpoint and the operator directory.
@@ -70,7 +74,8 @@ impl GatewayConfig {
     pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = read_toml_file(path)?;
         let key_files = config.accounts.iter_mut().map(|account| &mut account.key_file);
-        resolve_paths(path, key_files.chain([&mut config.genesis, &mut config.data_dir]));
+        let tls_files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        resolve_paths(path, key_files.chain(tls_files).chain([&mut config.genesis, &mut config.data_dir]));
         warn_about_node_urls(&config.nodes);
         for (index, GatewayAccount { token, key_file, .. }) in config.accounts.iter().enumerate() {
             // The error about the missing key file would print the token.
@@ -88,7 +93,16 @@ impl GatewayConfig {
     }
 }
 
-/// An account of a gateway, and the bearer token that selects it.
+/// A gateway's certificate and its private key, in PEM format.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The gateway's certificate, followed by any intermediate ones.
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// An account of a gateway, and the token that selects it: as a bearer token, or as an S3 secret access key.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayAccount {
@@ -96,6 +110,8 @@ pub struct GatewayAccount {
     pub key_file: PathBuf,
     /// See [`ClientConfig::account_id`].
     pub account_id: Option<AccountId>,
+    /// The access key id of `token`. An account's first token has the account's id by default.
+    pub s3_access_key_id: Option<String>,
 }
 
 impl std::fmt::Debug for GatewayAccount {
@@ -132,11 +148,18 @@ mod tests {
         let path = directory.path().join("gateway.toml");
         let config = GatewayConfig {
             listen: "127.0.0.1:0".parse().unwrap(),
+            s3_listen: None,
+            tls: None,
             genesis: "/etc/zinvault/genesis.json".into(),
             data_dir: "data".into(),
             nodes: Vec::new(),
             limits: GatewayLimits::default(),
-            accounts: vec![GatewayAccount { token: "secret".into(), key_file: "a.key".into(), account_id: None }],
+            accounts: vec![GatewayAccount {
+                token: "secret".into(),
+                key_file: "a.key".into(),
+                account_id: None,
+                s3_access_key_id: None,
+            }],
         };
         write_toml_file(&path, &config).unwrap();
         let loaded = GatewayConfig::read_file(&path).unwrap();

@@ -9,8 +9,8 @@ use crate::config::GatewayConfig;
 use crate::wire::{ErrorCode, WireError};
 use crate::{ClientError, Content, run_blocking};
 
-/// A key file's field name in UTF-8, and in UTF-16 of either byte order.
-const SEED_FIELD_NAMES: [&[u8]; 2] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0e\0e\0d"];
+/// A key file's field name in UTF-8 and in UTF-16 of either byte order, and that of a token in `cluster.json`.
+const SEED_FIELD_NAMES: [&[u8]; 3] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0e\0e\0d", b"s3_secret_access_key"];
 const SEED_DIGIT_COUNT: usize = 64;
 /// The field name and its value lie within this many bytes.
 const WINDOW_LENGTH: usize = 512;

@@ -55,6 +55,8 @@ pub(crate) struct Accounts {
     /// The key is a hash, so that the time of a look-up reveals nothing about a token.
     by_token_hash: HashMap<blake3::Hash, Arc<Account>>,
     by_id: HashMap<AccountId, Arc<Account>>,
+    /// Each account with the token that is the secret of that S3 access key id.
+    by_access_key: HashMap<String, (Arc<Account>, String)>,
 }
 
 impl Accounts {
@@ -69,6 +71,14 @@ impl Accounts {
             if config.token.is_empty() || accounts.by_token_hash.insert(token_hash, account.clone()).is_some() {
                 return Err(GatewayError::InvalidToken { index });
             }
+            let access_key_id = config.s3_access_key_id.clone().unwrap_or_else(|| account.key.id.to_string());
+            let is_valid = !access_key_id.is_empty()
+                && access_key_id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+            if is_valid && !accounts.by_access_key.contains_key(&access_key_id) {
+                accounts.by_access_key.insert(access_key_id, (account.clone(), config.token.clone()));
+            } else if config.s3_access_key_id.is_some() {
+                return Err(GatewayError::InvalidAccessKeyId { index });
+            }
         }
         Ok(accounts)
     }
@@ -81,6 +91,16 @@ impl Accounts {
     /// Finds the account that `token` selects.
     pub fn find_by_token(&self, token: &str) -> Option<&Arc<Account>> {
         self.by_token_hash.get(&blake3::hash(token.as_bytes()))
+    }
+
+    /// Lists each S3 access key id with its secret.
+    pub fn list_s3_credentials(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.by_access_key.iter().map(|(access_key_id, (_, token))| (&**access_key_id, &**token))
+    }
+
+    /// Finds the account of an S3 request whose signature has been verified.
+    pub fn find_by_access_key(&self, access_key_id: &str) -> Option<&Arc<Account>> {
+        self.by_access_key.get(access_key_id).map(|(account, _)| account)
     }
 
     /// Finds the account with `account_id`.

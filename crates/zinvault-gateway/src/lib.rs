@@ -1,4 +1,4 @@
-//! The HTTP API that an organization runs on its own side.
+//! The HTTP and S3 APIs that an organization runs on its own side.
 //!
 //! A gateway holds the organization's keys, signs deals and verifies everything that operators send, so that plain
 //! HTTP clients trust no operator. An accepted upload is on the gateway's disk until it has a receipt or has failed.
@@ -8,6 +8,7 @@ mod activity;
 mod http;
 mod server;
 mod spool;
+mod tls;
 mod uploads;
 
 pub use server::{Gateway, GatewayError};

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use axum::Router;
+use futures::future::OptionFuture;
 use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 use zinvault_client::config::GatewayConfig;
 use zinvault_client::wire::server::{HttpServer, bind_listener};
 use zinvault_client::{Client, Network, SetupError};
@@ -13,7 +16,8 @@ use zinvault_config::fit_to_file_limit;
 use zinvault_fs::lock_directory;
 
 use crate::accounts::Accounts;
-use crate::http::{Services, build_router};
+use crate::http::{Services, build_router, s3};
+use crate::tls::build_acceptor;
 use crate::uploads::Uploads;
 
 /// Each upload that waits for its receipt holds a connection. They get at most half of the file descriptors.
@@ -26,6 +30,10 @@ pub enum GatewayError {
     Setup(#[from] SetupError),
     #[error("the token of accounts[{index}] is empty or equals that of another account")]
     InvalidToken { index: usize },
+    #[error("accounts[{index}].s3_access_key_id must be unique, and consist of ASCII letters, digits and `-_.`")]
+    InvalidAccessKeyId { index: usize },
+    #[error("cannot use TLS file {path}: {cause}")]
+    Tls { path: PathBuf, cause: String },
     #[error("cannot use data directory {path}: {cause}")]
     DataDirectory { path: PathBuf, cause: std::io::Error },
     #[error("cannot listen on {address}: {cause}")]
@@ -35,6 +43,8 @@ pub enum GatewayError {
 /// A gateway that is listening and has resumed its pending uploads.
 pub struct Gateway {
     listener: TcpListener,
+    s3_api: Option<(TcpListener, Router)>,
+    tls_acceptor: Option<TlsAcceptor>,
     services: Arc<Services>,
     _directory_lock: File,
 }
@@ -47,12 +57,16 @@ impl Gateway {
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::create_leaf_directory(&config.data_dir).map_err(to_directory_error)?;
         let directory_lock = lock_directory(&config.data_dir).map_err(to_directory_error)?;
-        let listener =
-            bind_listener(config.listen).map_err(|cause| GatewayError::Listen { address: config.listen, cause })?;
+        let tls_acceptor = config.tls.as_ref().map(build_acceptor).transpose()?;
+        let bind_address = |address| bind_listener(address).map_err(|cause| GatewayError::Listen { address, cause });
+        let (listener, s3_listener) = (bind_address(config.listen)?, config.s3_listen.map(bind_address).transpose()?);
         let client = Client::start(network, &config.nodes, Some(config.data_dir.clone()))?;
         let uploads =
             Uploads::resume(client.clone(), &accounts, &config.data_dir, config.limits).map_err(to_directory_error)?;
-        Ok(Self { listener, services: Services::new(client, accounts, uploads), _directory_lock: directory_lock })
+        let services = Services::new(client, accounts, uploads);
+        let s3_router = config.s3_listen.map(|_| s3::build_router(services.clone(), &config.data_dir));
+        let s3_api = s3_listener.zip(s3_router.transpose().map_err(to_directory_error)?);
+        Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
     }
 
     /// Returns the bound address.
@@ -60,11 +74,25 @@ impl Gateway {
         self.listener.local_addr()
     }
 
+    /// Returns the bound address of the S3 API, if that is on.
+    pub fn s3_addr(&self) -> std::io::Result<Option<SocketAddr>> {
+        self.s3_api.as_ref().map(|(listener, _)| listener.local_addr()).transpose()
+    }
+
+    async fn serve_api(&self, server: &HttpServer, listener: &TcpListener, router: Router) {
+        match &self.tls_acceptor {
+            Some(acceptor) => server.serve_with_handshake(listener, router, |socket| acceptor.accept(socket)).await,
+            None => server.serve(listener, router).await,
+        };
+    }
+
     /// Serves requests until `shutdown` completes. Pending uploads then stop, and resume at the next start.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 2));
+        let http_api = self.serve_api(&server, &self.listener, build_router(self.services.clone()));
+        let s3_api = self.s3_api.as_ref().map(|(listener, router)| self.serve_api(&server, listener, router.clone()));
         tokio::select! {
-            _ = server.serve(&self.listener, build_router(self.services.clone())) => {}
+            _ = futures::future::join(http_api, OptionFuture::from(s3_api)) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}
             () = shutdown => {}
         }

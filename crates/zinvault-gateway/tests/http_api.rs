@@ -33,10 +33,12 @@ impl Fixture {
         let make_account = |token: &str| {
             let key_file = directory.path().join(token);
             generate_key_file(&key_file).unwrap();
-            GatewayAccount { token: token.into(), key_file, account_id: None }
+            GatewayAccount { token: token.into(), key_file, account_id: None, s3_access_key_id: None }
         };
         let config = GatewayConfig {
             listen: "127.0.0.1:0".parse().unwrap(),
+            s3_listen: None,
+            tls: None,
             genesis: directory.path().join("genesis.json"),
             data_dir: directory.path().join("data"),
             nodes: Vec::new(),

@@ -9,7 +9,10 @@ use tracing_subscriber::EnvFilter;
 /// Sends logs to stderr, filtered by the `ZINVAULT_LOG` environment variable.
 pub fn initialize_logging(is_json: bool) {
     // Gossipsub warns about each repeated publication, which is routine.
-    let filter = EnvFilter::try_from_env("ZINVAULT_LOG").unwrap_or_else(|_| EnvFilter::new("info,libp2p=error"));
+    // `s3s` logs every refusal as an error, even that of a missing key.
+    let parse_filter = |directives| EnvFilter::try_new(format!("s3s=off,{directives}")).ok();
+    let filter = std::env::var("ZINVAULT_LOG").ok().and_then(parse_filter);
+    let filter = filter.unwrap_or_else(|| EnvFilter::new("info,libp2p=error,s3s=off"));
     // The report of a failed write would go to stderr too, and panic.
     let subscriber =
         tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);

@@ -71,7 +71,7 @@ async fn write_part(mut writer: Box<SpoolWriter>, bytes: Vec<u8>) -> Result<Box<
 }
 
 /// Reads until the body ends or more than [`BUFFER_LENGTH`] bytes have arrived.
-async fn read_part(body: &mut BodyChunks<'_>, capacity: u64) -> Result<Vec<u8>, WireError> {
+pub(super) async fn read_part(body: &mut BodyChunks<'_>, capacity: u64) -> Result<Vec<u8>, WireError> {
     let mut buffer = Vec::with_capacity(capacity as usize);
     while buffer.len() as u64 <= BUFFER_LENGTH
         && let Some(chunk) = body.try_next().await?

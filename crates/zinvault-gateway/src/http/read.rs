@@ -1,5 +1,6 @@
 //! `GET` and `HEAD /v1/files/{file_id}`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -61,19 +62,31 @@ pub(super) async fn get_file(
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::ACCEPT_RANGES, "bytes"),
     ];
-    let body = if method == Method::HEAD {
-        Body::empty()
-    } else {
-        // A failure of the first part can still be a status. A later one closes the connection short of the length.
-        let mut parts = reader.share_read_ahead(services.read_ahead_permits.clone()).read_range(range);
-        let first_part = parts.try_next().await?;
-        Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
-            if let Err(error) = result {
-                tracing::warn!(%file_id, %error, "read aborted");
-            }
-        }))
-    };
+    let body =
+        if method == Method::HEAD { Body::empty() } else { stream_range(&services, file_id, reader, range).await? };
     Ok((status, cache_headers, content_headers, content_range, body).into_response())
+}
+
+/// Streams the verified bytes in `range` of a file whose size the caller knows.
+pub(super) async fn open_body(services: &Services, file_id: FileId, range: Range<u64>) -> Result<Body, WireError> {
+    let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
+    stream_range(services, file_id, open_file(services, file_id).await?, range).await
+}
+
+/// A failure of the first part can still be a status. A later one closes the connection short of the length.
+async fn stream_range(
+    services: &Services,
+    file_id: FileId,
+    reader: FileReader,
+    range: Range<u64>,
+) -> Result<Body, WireError> {
+    let mut parts = reader.share_read_ahead(services.read_ahead_permits.clone()).read_range(range);
+    let first_part = parts.try_next().await?;
+    Ok(Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
+        if let Err(error) = result {
+            tracing::warn!(%file_id, %error, "read aborted");
+        }
+    })))
 }
 
 /// Lists the entity tags in all headers with `name`.

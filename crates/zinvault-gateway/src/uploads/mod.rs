@@ -19,8 +19,8 @@ use zinvault_client::{AccountKey, Client, FileDigest, UploadRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::{AccountId, FileId};
 
-pub(crate) use listing::Listing;
-use listing::{Lister, PendingListing};
+use listing::PendingListing;
+pub(crate) use listing::{Lister, Listing};
 use registry::Registry;
 pub(crate) use registry::Upload;
 
@@ -168,6 +168,11 @@ impl Uploads {
                 _ = uploads.stop_signal.wait() => {}
             }
         })
+    }
+
+    /// Returns the catalog of a configured account.
+    pub fn get_lister(&self, account_id: &AccountId) -> &Arc<Lister> {
+        &self.listers[account_id]
     }
 
     /// Describes an upload of `account_id` that becomes the newest version of `path`, if it has one.

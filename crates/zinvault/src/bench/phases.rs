@@ -79,7 +79,7 @@ mod tests {
             [(0, 15), (35, 45)].map(|(start, end)| Duration::from_secs(start)..Duration::from_secs(end))
         );
         let arrivals: Vec<_> = schedule.plan_arrivals(1.0).unwrap().collect();
-        let counts = [0, 1].map(|index| arrivals.iter().filter(|offset| periods[index].contains(offset)).count());
+        let counts = [0, 1].map(|index| arrivals.iter().filter(|offset| periods[index].contains(*offset)).count());
         assert!(arrivals.is_sorted() && counts[0] + counts[1] == arrivals.len());
         assert!((1700..2300).contains(&counts[0]) && (800..1200).contains(&counts[1]), "{counts:?}");
     }

@@ -22,9 +22,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     run_async(async {
         let shutdown = listen_for_shutdown()?;
         let gateway = Gateway::start(&config).await?;
-        let url = format!("http://{}", gateway.local_addr()?);
-        // A full log disk must not prevent the start.
-        let _ = output.print_result(&serde_json::json!({"url": url}), format_args!("listening on {url}"));
+        let format_url = |address| format!("{}://{address}", if config.tls.is_some() { "https" } else { "http" });
+        let (url, s3_url) = (format_url(gateway.local_addr()?), gateway.s3_addr()?.map(format_url));
+        let text =
+            s3_url.iter().fold(format!("listening on {url}"), |text, url| format!("{text}, and for S3 on {url}"));
+        output.print_result(&serde_json::json!({"url": url, "s3_url": s3_url}), text)?;
         gateway.serve(shutdown).await;
         Ok(())
     })

@@ -22,7 +22,7 @@ pub struct Cluster {
     #[serde(default)]
     pub hosts: Vec<String>,
     pub nodes: Vec<NodeInfo>,
-    pub gateways: Vec<ProcessInfo>,
+    pub gateways: Vec<GatewayInfo>,
     pub clients: Vec<ClientInfo>,
     /// The key that signs deposits.
     pub treasury_key: PathBuf,
@@ -65,11 +65,38 @@ pub struct NodeInfo {
     pub replica_dir: PathBuf,
 }
 
+/// One gateway of the network.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GatewayInfo {
+    #[serde(flatten)]
+    pub process: ProcessInfo,
+    /// Absent in a network that release 0.1.0 created, or that has over 50 gateways.
+    pub s3_url: Option<String>,
+}
+
+impl std::ops::Deref for GatewayInfo {
+    type Target = ProcessInfo;
+
+    fn deref(&self) -> &ProcessInfo {
+        &self.process
+    }
+}
+
+impl std::ops::DerefMut for GatewayInfo {
+    fn deref_mut(&mut self) -> &mut ProcessInfo {
+        &mut self.process
+    }
+}
+
 /// One funded account. Every gateway accepts its token.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub account_id: AccountId,
     pub token: String,
+    #[serde(default)]
+    pub s3_access_key_id: String,
+    #[serde(default)]
+    pub s3_secret_access_key: String,
     pub config: PathBuf,
 }
 
@@ -96,7 +123,7 @@ impl Cluster {
         let old_directory = get_parent_directory(&self.genesis).to_owned();
         let mut paths = vec![&mut self.genesis, &mut self.treasury_key];
         paths.extend(self.clients.iter_mut().map(|client| &mut client.config));
-        let mut processes = Vec::from_iter(&mut self.gateways);
+        let mut processes = Vec::from_iter(self.gateways.iter_mut().map(|gateway| &mut gateway.process));
         for node in &mut self.nodes {
             paths.extend([&mut node.config, &mut node.data_dir, &mut node.replica_dir]);
             processes.push(&mut node.process);
@@ -120,11 +147,11 @@ impl Cluster {
     pub(super) fn list_host_processes(&mut self, host_index: usize) -> impl Iterator<Item = &mut ProcessInfo> {
         let nodes = self.nodes.iter_mut().filter(move |node| node.host_index == host_index);
         let gateways = self.gateways.iter_mut().filter(move |_| host_index == GATEWAY_HOST_INDEX);
-        nodes.map(|node| &mut node.process).chain(gateways)
+        nodes.map(|node| &mut node.process).chain(gateways.map(|gateway| &mut gateway.process))
     }
 
     /// Lists the nodes' processes, then the gateways'.
     pub fn list_processes(&self) -> impl Iterator<Item = &ProcessInfo> {
-        self.nodes.iter().map(|node| &node.process).chain(&self.gateways)
+        self.nodes.iter().map(|node| &node.process).chain(self.gateways.iter().map(|gateway| &gateway.process))
     }
 }

@@ -19,7 +19,7 @@ use zinvault_net::faults::FaultConfig;
 use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
 use zinvault_node::keys::generate_node_key;
 
-use super::cluster::{ClientInfo, Cluster, NodeInfo, ProcessInfo};
+use super::cluster::{ClientInfo, Cluster, GatewayInfo, NodeInfo, ProcessInfo};
 use super::settings::{Endpoint, Layout, Settings};
 
 /// What each account can pay for, and what even three operators can hold.
@@ -97,7 +97,9 @@ fn create_account(layout: &Layout, settings: &Settings, directory: &Path, name: 
 fn create_client(layout: &Layout, settings: &Settings, index: u16) -> Result<(ClientInfo, PublicKey)> {
     let (config, key) = create_account(layout, settings, &layout.member_directory("client", index), "client")?;
     let token = Hash(rand::random()).to_string();
-    Ok((ClientInfo { account_id: AccountId::from_first_key(&key), token, config }, key))
+    let account_id = AccountId::from_first_key(&key);
+    let (s3_access_key_id, s3_secret_access_key) = (account_id.to_string(), token.clone());
+    Ok((ClientInfo { account_id, token, s3_access_key_id, s3_secret_access_key, config }, key))
 }
 
 fn create_node(
@@ -169,16 +171,19 @@ fn divide_threads(operators_per_host: usize) -> ThreadConfig {
     ThreadConfig { network: divide(operators_per_host).max(MIN_THREAD_COUNT), sealing: divide(3).max(MIN_THREAD_COUNT) }
 }
 
-fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<ProcessInfo> {
+fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<GatewayInfo> {
     let directory = layout.member_directory("gateway", index);
     let accounts = clients.iter().zip(0..=u16::MAX).map(|(client, client_index)| GatewayAccount {
         token: client.token.clone(),
         key_file: layout.to_config_path(settings, layout.member_directory("client", client_index).join("client.key")),
         account_id: None,
+        s3_access_key_id: None,
     });
-    let endpoint = settings.get_gateway_endpoint(index);
+    let (endpoint, s3_endpoint) = (settings.get_gateway_endpoint(index), settings.get_s3_endpoint(index));
     let config = GatewayConfig {
         listen: endpoint.listen,
+        s3_listen: s3_endpoint.as_ref().map(|endpoint| endpoint.listen),
+        tls: None,
         genesis: layout.to_config_path(settings, layout.genesis_file()),
         data_dir: layout.to_config_path(settings, directory.join("data")),
         nodes: Vec::new(),
@@ -187,7 +192,8 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
     };
     let config_path = directory.join("gateway.toml");
     write_toml_file(&config_path, &config)?;
-    describe_process("gateway", &config_path, &endpoint)
+    let s3_url = s3_endpoint.map(|endpoint| format!("http://{}", endpoint.public_address));
+    Ok(GatewayInfo { process: describe_process("gateway", &config_path, &endpoint)?, s3_url })
 }
 
 fn describe_process(subcommand: &str, config_path: &Path, endpoint: &Endpoint) -> Result<ProcessInfo> {

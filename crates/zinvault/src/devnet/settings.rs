@@ -144,6 +144,11 @@ impl Settings {
         self.get_endpoint(GATEWAY_HOST_INDEX, GATEWAY_PORT_OFFSET + index)
     }
 
+    /// Returns the S3 endpoint of gateway `index`, if the gateways' ports suffice for two each.
+    pub fn get_s3_endpoint(&self, index: u16) -> Option<Endpoint> {
+        (2 * self.gateways <= MAX_GATEWAY_COUNT).then(|| self.get_gateway_endpoint(MAX_GATEWAY_COUNT / 2 + index))
+    }
+
     /// A host name need not resolve where the network is created, so its processes listen on all interfaces.
     fn get_endpoint(&self, host_index: usize, port_offset: u16) -> Endpoint {
         let host = self.hosts.get(host_index).map_or("127.0.0.1", String::as_str);

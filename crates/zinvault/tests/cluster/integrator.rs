@@ -1,4 +1,4 @@
-//! The gateway through the tools that people really use: `curl` and a browser.
+//! The gateway through the tools that people really use: `curl`, a browser and S3 clients.
 
 use std::process::Command;
 
@@ -37,4 +37,11 @@ fn web_page_works_in_chromium() {
     let screenshot_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/screenshots");
     let devnet = Devnet::start("--operators 4");
     run_against_gateway(&devnet, Command::new("node").arg(script).env("SCREENSHOT_DIRECTORY", screenshot_directory));
+}
+
+#[test]
+#[ignore = "needs boto3, the AWS CLI, rclone and openssl; .ci/run installs them and runs it"]
+fn s3_clients_work() {
+    let (script, devnet) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/main.py"), Devnet::start("--operators 4"));
+    run_against_gateway(&devnet, Command::new("python3").arg("-B").arg(script).arg(devnet.get_path("cluster.json")));
 }

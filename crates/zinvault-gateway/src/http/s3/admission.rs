@@ -1,0 +1,169 @@
+//! Checks of a request before `s3s` sees it: headers that the gateway would otherwise ignore, and the bodies that
+//! `s3s` would buffer without a limit.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::extract::{Query, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, header};
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use s3s::{HttpRequest, S3Result, s3_error};
+use zinvault_client::wire::WireError;
+use zinvault_client::wire::server::{convert_body_error, discard_body};
+
+use super::checksums::BodyCheck;
+use super::object::get_header;
+use crate::admission::Reservation;
+
+/// The `x-amz-` headers that the gateway honours, or that ask nothing of it. A final `-` matches any rest.
+const KNOWN_HEADERS: [&str; 18] = [
+    "api-version",
+    "checksum-",
+    "content-sha256",
+    "copy-source",
+    "copy-source-if-",
+    "copy-source-range",
+    "date",
+    "decoded-content-length",
+    "if-match-last-modified-time",
+    "if-match-size",
+    "meta-",
+    "metadata-directive",
+    "mp-object-size",
+    "sdk-checksum-algorithm",
+    "tagging-directive",
+    "te",
+    "trailer",
+    "user-agent",
+];
+/// The `x-amz-` headers that are accepted with these values only. rclone sends the ACL `private` by default.
+const KNOWN_VALUES: [(&str, &str); 5] = [
+    ("acl", "private"),
+    ("acl", "bucket-owner-full-control"),
+    ("bucket-object-lock-enabled", "false"),
+    ("storage-class", "STANDARD"),
+    ("tagging", ""),
+];
+/// The standard headers that describe or check a body, and that S3 does not define.
+const UNSUPPORTED_HEADERS: [&str; 4] = ["content-digest", "content-range", "digest", "repr-digest"];
+
+/// What a request's handler shares with its undecoded body.
+#[derive(Default)]
+pub(super) struct BodyState {
+    /// The bytes that `s3s` has read and not passed on. It keeps a whole chunk of an `aws-chunked` body.
+    pub buffered_length: u64,
+    pub buffer_reservation: Option<Reservation>,
+    /// Why the body ended early. `s3s` does not pass that on.
+    pub error: Option<WireError>,
+    /// Set for `DeleteObjects`, whose handler does not see the bytes.
+    pub check: Option<BodyCheck>,
+}
+
+pub(super) type SharedBodyState = Arc<Mutex<BodyState>>;
+
+struct UndecodedBody {
+    /// `None` after the end.
+    chunks: Option<BodyDataStream>,
+    /// Only `Expect`.
+    headers: HeaderMap,
+    state: SharedBodyState,
+}
+
+impl Stream for UndecodedBody {
+    type Item = Result<Bytes, WireError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let poll = self.chunks.as_mut().map_or(Poll::Ready(None), |chunks| chunks.poll_next_unpin(context));
+        let Some(result) = ready!(poll) else {
+            self.chunks = None;
+            return Poll::Ready(None);
+        };
+        let state = &mut *self.state.lock();
+        let result = result.map_err(convert_body_error).and_then(|bytes| {
+            state.buffered_length += bytes.len() as u64;
+            state.check.iter_mut().for_each(|check| check.update(&bytes));
+            state.buffer_reservation.iter_mut().try_for_each(|it| it.try_grow_to(state.buffered_length)).map(|()| bytes)
+        });
+        Poll::Ready(Some(result.inspect_err(|error| state.error = Some(error.clone()))))
+    }
+}
+
+impl Drop for UndecodedBody {
+    fn drop(&mut self) {
+        if let Some(chunks) = self.chunks.take() {
+            discard_body(&self.headers, chunks);
+        }
+    }
+}
+
+/// Checks `request`, and adds a [`SharedBodyState`] to its extensions.
+pub(super) fn admit_request(request: Request) -> S3Result<HttpRequest> {
+    let ((mut parts, body), state) = (request.into_parts(), SharedBodyState::default());
+    let body = if body.size_hint().exact() == Some(0) {
+        s3s::Body::empty()
+    } else {
+        let expectation = parts.headers.get(header::EXPECT).map(|value| (header::EXPECT, value.clone()));
+        let (chunks, headers) = (Some(body.into_data_stream()), HeaderMap::from_iter(expectation));
+        s3s::Body::http_body_unsync(Body::from_stream(UndecodedBody { chunks, headers, state: state.clone() }))
+    };
+    check_request_form(&parts)?;
+    check_headers(&parts)?;
+    if parts.method == Method::POST && find_parameter(&parts, "delete").is_some() {
+        state.lock().check = Some(BodyCheck::new(&parts.headers)?);
+    }
+    parts.extensions.insert(state);
+    Ok(HttpRequest::from_parts(parts, body))
+}
+
+fn find_parameter(parts: &Parts, name: &str) -> Option<String> {
+    let parameters = Query::<Vec<(String, String)>>::try_from_uri(&parts.uri).ok()?;
+    parameters.0.into_iter().find_map(|(key, value)| (key == name).then_some(value))
+}
+
+fn check_request_form(Parts { method, headers, .. }: &Parts) -> S3Result {
+    let has_text = |name, text| get_header(headers, name).is_some_and(|value| value.to_lowercase().contains(text));
+    // `s3s` reads a form into memory before it knows the sender.
+    if method == Method::POST && has_text("content-type", "multipart/form-data") {
+        return Err(s3_error!(NotImplemented, "uploads from HTML forms are not implemented; use a presigned PUT"));
+    }
+    // `s3s` accepts this signature at any later time. Presigned URLs of version 2, boto3's default, do expire.
+    if get_header(headers, "authorization").is_some_and(|value| value.starts_with("AWS ")) {
+        return Err(s3_error!(InvalidRequest, "signature version 2 is not supported; use AWS4-HMAC-SHA256"));
+    }
+    let is_chunked =
+        headers.contains_key("x-amz-decoded-content-length") || has_text("content-encoding", "aws-chunked");
+    if is_chunked && method == Method::PUT && !has_text("x-amz-content-sha256", "streaming-") {
+        return Err(s3_error!(InvalidRequest, "an aws-chunked body needs a STREAMING value in x-amz-content-sha256"));
+    }
+    if get_header(headers, "transfer-encoding").is_some_and(|value| !value.eq_ignore_ascii_case("chunked")) {
+        return Err(s3_error!(NotImplemented, "the only implemented Transfer-Encoding is chunked"));
+    }
+    Ok(())
+}
+
+fn check_headers(parts: &Parts) -> S3Result {
+    let get_header_list =
+        || get_header(&parts.headers, "authorization")?.split_once("SignedHeaders=")?.1.split(',').next();
+    let signed_names = find_parameter(parts, "X-Amz-SignedHeaders").or_else(|| get_header_list().map(str::to_owned));
+    for (name, value) in &parts.headers {
+        let is_known = |suffix: &str| {
+            KNOWN_HEADERS.iter().any(|known| suffix == *known || (known.ends_with('-') && suffix.starts_with(known)))
+                || KNOWN_VALUES.iter().any(|(known, known_value)| suffix == *known && value == known_value)
+        };
+        let suffix = name.as_str().strip_prefix("x-amz-");
+        if UNSUPPORTED_HEADERS.contains(&name.as_str()) || !suffix.is_none_or(is_known) {
+            return Err(s3_error!(NotImplemented, "the header {name} asks for a feature that is not implemented"));
+        }
+        // Otherwise a presigned PUT could be turned into a copy of any key.
+        let is_unsigned = signed_names.as_ref().is_some_and(|names| !names.split(';').any(|signed| name == signed));
+        if is_unsigned && suffix.is_some_and(|suffix| !["content-sha256", "user-agent"].contains(&suffix)) {
+            return Err(s3_error!(AccessDenied, "the header {name} is not signed"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! Buckets, which are the first components of a catalog's paths.
+
+use std::collections::BTreeMap;
+
+use s3s::dto::{Bucket, ListBucketsInput, ListBucketsOutput};
+use s3s::path::check_bucket_name;
+use s3s::{S3Result, s3_error};
+use zinvault_client::catalog::{Change, Setting, compute_next_time};
+
+use super::object::to_timestamp;
+use super::session::{Session, is_live};
+
+const MAX_PAGE_LENGTH: i32 = 10_000;
+
+impl Session<'_> {
+    pub async fn find_bucket_setting(&self, bucket: &str) -> Option<Setting> {
+        self.view.read_buckets(bucket.as_bytes()).await.remove(bucket.as_bytes())
+    }
+
+    /// Succeeds for an existing bucket too, as S3 does in its default region.
+    pub async fn create_bucket(&self, bucket: &str) -> S3Result {
+        if self.find_bucket_setting(bucket).await.is_some_and(|setting| setting.is_enabled) {
+            return Ok(());
+        }
+        self.set_bucket(bucket, true).await
+    }
+
+    pub async fn delete_bucket(&self, bucket: &str) -> S3Result {
+        if self.has_objects(bucket).await {
+            return Err(s3_error!(BucketNotEmpty));
+        }
+        self.check_view()?;
+        self.set_bucket(bucket, false).await
+    }
+
+    async fn set_bucket(&self, bucket: &str, exists: bool) -> S3Result {
+        let (mut change, setting) = (Change::default(), self.find_bucket_setting(bucket).await);
+        change.set_bucket(bucket, exists, compute_next_time(setting.map(|setting| setting.time_ms)));
+        self.apply_change(change).await
+    }
+
+    pub async fn list_buckets(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
+        let (prefix, mut creation_times) = (input.prefix.as_deref().unwrap_or_default().as_bytes(), BTreeMap::new());
+        let mut entries = self.view.list_entries(prefix);
+        while let Some(entry) = entries.read_entry().await {
+            if let Some(length) = entry.path.iter().position(|&byte| byte == b'/').filter(|_| is_live(&entry)) {
+                creation_times.insert(entry.path[..length].to_vec(), entry.modified_at_ms);
+                entries.skip_past_prefix(&entry.path[..=length]);
+            }
+        }
+        let settings = self.view.read_buckets(prefix).await.into_iter().filter(|(_, setting)| setting.is_enabled);
+        creation_times.extend(settings.map(|(name, setting)| (name, setting.time_ms)));
+        self.check_view()?;
+
+        let mut buckets = creation_times.into_iter().filter_map(|(name, time_ms)| {
+            let name = String::from_utf8(name).ok().filter(|name| check_bucket_name(name));
+            let creation_date = Some(to_timestamp(time_ms));
+            (name > input.continuation_token).then_some(Bucket { name, creation_date, bucket_region: None })
+        });
+        let page_length = input.max_buckets.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
+        let page: Vec<_> = buckets.by_ref().take(page_length as usize).collect();
+        let continuation_token = buckets.next().and_then(|_| page.last()?.name.clone());
+        Ok(ListBucketsOutput {
+            buckets: Some(page),
+            continuation_token,
+            owner: Some(self.build_owner()),
+            prefix: input.prefix,
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! The S3 API. An object is the path `BUCKET/KEY` in its account's catalog.
+
+mod admission;
+mod buckets;
+mod checksums;
+mod completion;
+mod deletion;
+mod listing;
+mod multipart;
+mod object;
+mod operations;
+mod part_store;
+mod read;
+mod session;
+mod write;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3Error, S3ErrorCode};
+use zinvault_client::wire::{ErrorCode, WireError};
+
+use self::part_store::PartStore;
+use self::session::PathLocks;
+use super::Services;
+
+/// What all S3 requests share.
+struct Backend {
+    services: Arc<Services>,
+    parts: PartStore,
+    path_locks: PathLocks,
+}
+
+/// Builds the router of the S3 API, and resumes the multipart uploads under `data_directory`.
+pub(crate) fn build_router(services: Arc<Services>, data_directory: &Path) -> io::Result<Router> {
+    let mut authentication = SimpleAuth::new();
+    for (access_key_id, token) in services.accounts.list_s3_credentials() {
+        authentication.register(access_key_id.to_owned(), token.into());
+    }
+    let parts = PartStore::open(data_directory.join("multipart"), &services.uploads)?;
+    let mut builder = S3ServiceBuilder::new(Backend { services, parts, path_locks: PathLocks::default() });
+    builder.set_auth(authentication);
+    let service = builder.build();
+    Ok(Router::new().fallback(move |request| handle_request(service, request)))
+}
+
+async fn handle_request(service: S3Service, request: Request) -> Response {
+    let has_expectation = request.headers().contains_key(header::EXPECT);
+    let response = match admission::admit_request(request) {
+        Ok(request) => service.call(request).await.ok(),
+        Err(error) => error.to_http_response().ok(),
+    };
+    let response = response.map(|response| response.map(Body::new));
+    let mut response = response.unwrap_or_else(|| StatusCode::INTERNAL_SERVER_ERROR.into_response());
+    // botocore misreads the next response on a connection that refused a body before it was sent.
+    if has_expectation && !response.status().is_success() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    // A browser must not run a stored page that a presigned URL names.
+    response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("script-src 'none'"));
+    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn to_s3_error(error: impl Into<WireError>) -> S3Error {
+    let WireError { code, message } = error.into();
+    let s3_code = match code {
+        ErrorCode::BadRequest => S3ErrorCode::InvalidRequest,
+        ErrorCode::FileTooLarge => S3ErrorCode::EntityTooLarge,
+        ErrorCode::InsufficientBalance | ErrorCode::BadSignature => S3ErrorCode::AccountProblem,
+        ErrorCode::Busy => S3ErrorCode::SlowDown,
+        // The catalog lists the object, so its key exists.
+        ErrorCode::NotFound => S3ErrorCode::ServiceUnavailable,
+        _ if code.to_status().is_server_error() => S3ErrorCode::ServiceUnavailable,
+        _ => S3ErrorCode::Custom(format!("{code:?}").into()),
+    };
+    let mut error = S3Error::with_message(s3_code, message);
+    error.set_status_code(error.status_code().unwrap_or(code.to_status()));
+    error
+}

@@ -1,0 +1,185 @@
+//! Starting, filling and listing multipart uploads.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+use tempfile::NamedTempFile;
+use zinvault_client::time::get_current_time_ms;
+use zinvault_client::wire::WireError;
+
+use super::checksums::{CheckedBody, Digests, Hasher};
+use super::listing::resolve_page_length;
+use super::object::{build_headers, parse_attributes, to_timestamp};
+use super::part_store::{OpenUpload, UploadDescription};
+use super::session::Session;
+use super::to_s3_error;
+use crate::http::body::{BUFFER_LENGTH, read_part};
+use crate::uploads::run_blocking;
+
+const MAX_PART_NUMBER: i32 = 10_000;
+
+async fn receive_part(upload: Arc<OpenUpload>, body: &mut CheckedBody) -> Result<NamedTempFile, WireError> {
+    let mut file = run_blocking(move || upload.create_part_file()).await?;
+    let (capacity, mut chunks) = (body.size.min(BUFFER_LENGTH), futures::StreamExt::fuse(body.read_chunks()));
+    loop {
+        let bytes = read_part(&mut chunks, capacity).await?;
+        if bytes.is_empty() {
+            return Ok(file);
+        }
+        file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await?;
+    }
+}
+
+impl Session<'_> {
+    pub fn get_upload(&self, bucket: &str, key: &str, upload_id: &str) -> S3Result<Arc<OpenUpload>> {
+        let upload = self.backend.parts.find_upload(upload_id)?;
+        let stated = &upload.description;
+        let is_match = (stated.account_id, &*stated.bucket, &*stated.key) == (self.account_id(), bucket, key);
+        is_match.then_some(upload).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    pub async fn create_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> S3Result<CreateMultipartUploadOutput> {
+        let CreateMultipartUploadInput { bucket, key, checksum_algorithm, checksum_type, .. } = request.input;
+        let hasher = checksum_algorithm.as_ref().map(|algorithm| Hasher::new(algorithm.as_str())).transpose()?;
+        let is_checksum_composite = match &checksum_type {
+            Some(checksum_type) => checksum_type.as_str() == ChecksumType::COMPOSITE,
+            None => hasher.as_ref().is_some_and(|hasher| hasher.algorithm != "crc64nvme"),
+        };
+        let description = UploadDescription {
+            account_id: self.account_id(),
+            bucket: bucket.clone(),
+            key: key.clone(),
+            attributes: parse_attributes(&request.headers)?,
+            checksum_algorithm: hasher.map(|hasher| hasher.algorithm),
+            is_checksum_composite,
+            started_at_ms: get_current_time_ms(),
+        };
+        let upload_id = self.backend.parts.create_upload(description, &self.backend.services.uploads).await?;
+        let (bucket, key, upload_id) = (Some(bucket), Some(key), Some(upload_id.to_string()));
+        Ok(CreateMultipartUploadOutput {
+            bucket,
+            key,
+            upload_id,
+            checksum_algorithm,
+            checksum_type,
+            ..Default::default()
+        })
+    }
+
+    /// Returns once the part is on the gateway's disk.
+    async fn store_part(&self, upload: Arc<OpenUpload>, number: i32, mut body: CheckedBody) -> S3Result<Digests> {
+        if !(1..=MAX_PART_NUMBER).contains(&number) {
+            return Err(s3_error!(InvalidArgument, "partNumber is {number}, expected 1 to {MAX_PART_NUMBER}"));
+        }
+        let (services, account_id, parts) = (&self.backend.services, self.account_id(), upload.read_parts().await);
+        let other_size: u64 = parts.iter().filter(|(other, _)| **other != number).map(|(_, part)| part.size).sum();
+        drop(parts);
+        services.client.network().check_file_size(other_size.saturating_add(body.size)).map_err(to_s3_error)?;
+        let spool_bytes = services.uploads.spool_quota.try_reserve(account_id, body.size).map_err(to_s3_error)?;
+        let _buffer =
+            services.buffer_quota.try_reserve(account_id, body.size.min(BUFFER_LENGTH)).map_err(to_s3_error)?;
+
+        let file = receive_part(upload.clone(), &mut body).await.map_err(to_s3_error)?;
+        let digests = body.verify_body()?;
+        let md5 = digests.md5.clone();
+        let is_stored =
+            run_blocking(move || upload.commit_part(file, number, md5, spool_bytes)).await.map_err(to_s3_error)?;
+        is_stored.then_some(digests).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    pub async fn upload_part(&self, mut request: S3Request<UploadPartInput>) -> S3Result<S3Response<UploadPartOutput>> {
+        let (blob, input) = (request.input.body.take(), &request.input);
+        let upload = self.get_upload(&input.bucket, &input.key, &input.upload_id)?;
+        let digests = self.store_part(upload, input.part_number, self.open_request_body(&request, blob)?).await?;
+        let output = UploadPartOutput { e_tag: Some(ETag::Strong(digests.md5)), ..Default::default() };
+        Ok(S3Response::with_headers(output, build_headers(digests.checksum)))
+    }
+
+    pub async fn copy_part(&self, request: S3Request<UploadPartCopyInput>) -> S3Result<UploadPartCopyOutput> {
+        let input = &request.input;
+        let upload = self.get_upload(&input.bucket, &input.key, &input.upload_id)?;
+        let source = self.get_copy_source(&input.copy_source, &request.headers).await?;
+        let range = match input.copy_source_range.as_deref().map(Range::parse) {
+            None => 0..source.digest.size,
+            Some(Ok(Range::Int { first, last: Some(last) })) if last < source.digest.size => first..last + 1,
+            Some(Ok(Range::Int { last: Some(_), .. })) => return Err(s3_error!(InvalidRange)),
+            Some(_) => return Err(s3_error!(InvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST")),
+        };
+        let body = CheckedBody::from_stream(self.open_content(&source, range.clone()).await?, range.end - range.start)?;
+        let e_tag = Some(ETag::Strong(self.store_part(upload, input.part_number, body).await?.md5));
+        let result =
+            CopyPartResult { e_tag, last_modified: Some(to_timestamp(get_current_time_ms())), ..Default::default() };
+        Ok(UploadPartCopyOutput { copy_part_result: Some(result), ..Default::default() })
+    }
+
+    pub async fn list_parts(&self, input: ListPartsInput) -> S3Result<ListPartsOutput> {
+        let ListPartsInput { bucket, key, upload_id, part_number_marker, .. } = input;
+        let (upload, page_length) =
+            (self.get_upload(&bucket, &key, &upload_id)?, resolve_page_length(input.max_parts)?);
+        let stored_parts =
+            upload.read_parts().await.into_iter().filter(|(number, _)| Some(*number) > part_number_marker);
+        let mut parts = stored_parts.map(|(number, part)| Part {
+            part_number: Some(number),
+            size: Some(part.size as i64),
+            last_modified: Some(part.stored_at.into()),
+            e_tag: Some(ETag::Strong(part.md5)),
+            ..Default::default()
+        });
+        let page: Vec<_> = parts.by_ref().take(page_length).collect();
+        Ok(ListPartsOutput {
+            bucket: Some(bucket),
+            key: Some(key),
+            upload_id: Some(upload_id),
+            part_number_marker,
+            max_parts: Some(page_length as i32),
+            is_truncated: Some(parts.next().is_some()),
+            next_part_number_marker: page.last().and_then(|part| part.part_number),
+            parts: Some(page),
+            ..Default::default()
+        })
+    }
+
+    pub fn list_uploads(&self, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
+        let ListMultipartUploadsInput { bucket, prefix, key_marker, upload_id_marker, .. } = input;
+        if input.delimiter.is_some_and(|delimiter| !delimiter.is_empty()) {
+            return Err(s3_error!(NotImplemented, "delimiter is not implemented for multipart uploads"));
+        }
+        let open_uploads = self.backend.parts.list_uploads(|upload| {
+            (upload.account_id, &upload.bucket) == (self.account_id(), &bucket)
+                && upload.key.starts_with(prefix.as_deref().unwrap_or_default())
+        });
+        let describe_upload = |upload: Arc<OpenUpload>| MultipartUpload {
+            key: Some(upload.description.key.clone()),
+            upload_id: Some(upload.id.to_string()),
+            initiated: Some(to_timestamp(upload.description.started_at_ms)),
+            owner: Some(self.build_owner()),
+            ..Default::default()
+        };
+        let is_after_marker = |upload: &MultipartUpload| match upload_id_marker {
+            Some(_) => (&upload.key, &upload.upload_id) > (&key_marker, &upload_id_marker),
+            None => upload.key > key_marker,
+        };
+        let mut uploads: Vec<_> = open_uploads.into_iter().map(describe_upload).filter(is_after_marker).collect();
+        uploads.sort_by(|left, right| (&left.key, &left.upload_id).cmp(&(&right.key, &right.upload_id)));
+        let page_length = resolve_page_length(input.max_uploads)?;
+        let is_truncated = uploads.len() > page_length;
+        uploads.truncate(page_length);
+        Ok(ListMultipartUploadsOutput {
+            next_key_marker: uploads.last().and_then(|upload| upload.key.clone()),
+            next_upload_id_marker: uploads.last().and_then(|upload| upload.upload_id.clone()),
+            uploads: Some(uploads),
+            is_truncated: Some(is_truncated),
+            max_uploads: Some(page_length as i32),
+            bucket: Some(bucket),
+            prefix,
+            key_marker,
+            upload_id_marker,
+            ..Default::default()
+        })
+    }
+}

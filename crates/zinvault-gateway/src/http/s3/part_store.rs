@@ -1,0 +1,187 @@
+//! The parts of multipart uploads on the gateway's disk. Nothing is sent or paid before an upload is completed.
+//!
+//! An upload is the file `ID.upload`, and each of its parts `ID.NUMBER.MD5`. Completion checks that MD5.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use s3s::{S3Result, s3_error};
+use tempfile::NamedTempFile;
+use zinvault_client::catalog::Attributes;
+use zinvault_client::time::get_current_time_ms;
+use zinvault_fs::append_log::{LogWriter, scan_log};
+use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, list_own_files};
+use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::{Hash, codec};
+
+use super::to_s3_error;
+use crate::admission::Reservation;
+use crate::uploads::{Uploads, run_blocking};
+
+const UPLOAD_SUFFIX: &str = ".upload";
+/// An older upload is aborted when the next one starts.
+const MAX_UPLOAD_AGE_MS: u64 = 7 * 24 * 3600 * 1000;
+
+/// What `CreateMultipartUpload` stated.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct UploadDescription {
+    pub account_id: AccountId,
+    pub bucket: String,
+    pub key: String,
+    pub attributes: Attributes,
+    pub checksum_algorithm: Option<String>,
+    /// Whether the checksum is that of the parts' checksums, and not that of the content.
+    pub is_checksum_composite: bool,
+    pub started_at_ms: u64,
+}
+
+/// A durable part.
+#[derive(Clone)]
+pub(super) struct StoredPart {
+    pub path: PathBuf,
+    /// In hexadecimal.
+    pub md5: String,
+    pub size: u64,
+    pub stored_at: SystemTime,
+    _spool_bytes: Arc<Reservation>,
+}
+
+pub(super) struct OpenUpload {
+    pub id: Hash,
+    pub description: UploadDescription,
+    /// `None` once the upload has been removed. Held while its files change.
+    parts: Mutex<Option<BTreeMap<i32, StoredPart>>>,
+    path: PathBuf,
+    _pending_slot: Reservation,
+}
+
+fn remove_file(path: &Path) {
+    if let Err(error) = std::fs::remove_file(path) {
+        tracing::warn!(%error, ?path, "cannot delete a file of a multipart upload");
+    }
+}
+
+impl OpenUpload {
+    pub async fn read_parts(self: &Arc<Self>) -> BTreeMap<i32, StoredPart> {
+        let upload = self.clone();
+        zinvault_client::run_blocking(move || upload.parts.lock().clone().unwrap_or_default()).await
+    }
+
+    /// Blocks the thread.
+    pub fn create_part_file(&self) -> io::Result<NamedTempFile> {
+        create_temporary_file(&self.path, DEFAULT_MODE)
+    }
+
+    /// Makes `file` the part with `number`. Returns `false` if the upload has been removed. Blocks the thread.
+    pub fn commit_part(
+        &self,
+        file: NamedTempFile,
+        number: i32,
+        md5: String,
+        spool_bytes: Reservation,
+    ) -> io::Result<bool> {
+        file.as_file().sync_all()?;
+        let Some(parts) = &mut *self.parts.lock() else { return Ok(false) };
+        let (path, size) = (self.path.with_extension(format!("{number}.{md5}")), file.as_file().metadata()?.len());
+        commit_file(file, &path)?;
+        insert_part(
+            parts,
+            number,
+            StoredPart { path, md5, size, stored_at: SystemTime::now(), _spool_bytes: spool_bytes.into() },
+        );
+        Ok(true)
+    }
+
+    fn remove_files(&self) {
+        remove_file(&self.path);
+        self.parts.lock().take().iter().flat_map(BTreeMap::values).for_each(|part| remove_file(&part.path));
+    }
+}
+
+fn insert_part(parts: &mut BTreeMap<i32, StoredPart>, number: i32, part: StoredPart) {
+    if let Some(replaced_part) = parts.insert(number, part).filter(|replaced| replaced.path != parts[&number].path) {
+        remove_file(&replaced_part.path);
+    }
+}
+
+fn parse_part_name(name: &str) -> Option<(Hash, i32, String)> {
+    let [id, number, md5] = name.split('.').collect::<Vec<_>>()[..] else { return None };
+    hex::decode_to_slice(md5, &mut [0; 16]).ok()?;
+    Some((id.parse().ok()?, number.parse().ok()?, md5.to_owned()))
+}
+
+pub(super) struct PartStore {
+    directory: PathBuf,
+    uploads: Mutex<HashMap<Hash, Arc<OpenUpload>>>,
+}
+
+impl PartStore {
+    /// Reads the uploads in `directory`, and counts them against the limits of `pipeline`. Blocks the thread.
+    pub fn open(directory: PathBuf, pipeline: &Uploads) -> io::Result<Self> {
+        zinvault_fs::create_directory(&directory)?;
+        zinvault_fs::remove_temporary_files(&directory)?;
+        let mut uploads = HashMap::new();
+        for (id, path) in list_own_files(&directory, |name| name.strip_suffix(UPLOAD_SUFFIX)?.parse::<Hash>().ok())? {
+            let scan = scan_log(&path, &std::fs::File::open(&path)?)?;
+            scan.integrity.log_fault(&path);
+            let Some(record) = scan.records.first() else { continue };
+            let description: UploadDescription =
+                codec::decode(&record.payload, usize::MAX).map_err(io::Error::other)?;
+            let _pending_slot = pipeline.pending_quota.force_reserve(description.account_id, 1);
+            let parts = Mutex::new(Some(BTreeMap::new()));
+            uploads.insert(id, Arc::new(OpenUpload { id, description, parts, path, _pending_slot }));
+        }
+        let mut part_files = list_own_files(&directory, parse_part_name)?;
+        // A crash can leave a replaced part beside its successor.
+        part_files.sort_by_cached_key(|(_, path)| path.metadata().and_then(|metadata| metadata.modified()).ok());
+        for ((id, number, md5), path) in part_files {
+            let Some(upload) = uploads.get(&id) else {
+                remove_file(&path);
+                continue;
+            };
+            let metadata = path.metadata()?;
+            let _spool_bytes = pipeline.spool_quota.force_reserve(upload.description.account_id, metadata.len()).into();
+            let part = StoredPart { path, md5, size: metadata.len(), stored_at: metadata.modified()?, _spool_bytes };
+            insert_part(upload.parts.lock().get_or_insert_default(), number, part);
+        }
+        Ok(Self { directory, uploads: uploads.into() })
+    }
+
+    /// Returns the id of the new upload once it is durable.
+    pub async fn create_upload(&self, description: UploadDescription, pipeline: &Uploads) -> S3Result<Hash> {
+        let min_start_ms = get_current_time_ms().saturating_sub(MAX_UPLOAD_AGE_MS);
+        for upload in self.list_uploads(|description| description.started_at_ms < min_start_ms) {
+            self.remove_upload(&upload.id).await;
+        }
+        let _pending_slot = pipeline.pending_quota.try_reserve(description.account_id, 1).map_err(to_s3_error)?;
+        // Ids are in the order of their starts, as S3 lists them.
+        let mut id = Hash(rand::random());
+        id.0[..8].copy_from_slice(&description.started_at_ms.to_be_bytes());
+        let (path, payload) = (self.directory.join(format!("{id}{UPLOAD_SUFFIX}")), codec::encode(&description));
+        let write_file = move || LogWriter::replace_log(&path, [payload.into()]).map(|_| path);
+        let (path, parts) = (run_blocking(write_file).await.map_err(to_s3_error)?, Mutex::new(Some(BTreeMap::new())));
+        self.uploads.lock().insert(id, Arc::new(OpenUpload { id, description, parts, path, _pending_slot }));
+        Ok(id)
+    }
+
+    pub fn find_upload(&self, id: &str) -> S3Result<Arc<OpenUpload>> {
+        id.parse()
+            .ok()
+            .and_then(|id: Hash| self.uploads.lock().get(&id).cloned())
+            .ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    pub fn list_uploads(&self, is_selected: impl Fn(&UploadDescription) -> bool) -> Vec<Arc<OpenUpload>> {
+        self.uploads.lock().values().filter(|upload| is_selected(&upload.description)).cloned().collect()
+    }
+
+    pub async fn remove_upload(&self, id: &Hash) {
+        let upload = self.uploads.lock().remove(id);
+        zinvault_client::run_blocking(move || upload.iter().for_each(|upload| upload.remove_files())).await;
+    }
+}
