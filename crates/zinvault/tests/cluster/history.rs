@@ -77,22 +77,3 @@ fn failure_and_repair_show_in_the_audit_and_stay_in_the_history() {
     let survivor = (0..10).find(|index| !holders.contains(index)).unwrap();
     assert_eq!(listed, list_block_records(&devnet, survivor, &history["volume_id"], heights));
 }
-
-/// Scheduled audits keep their long default period here, because an open one would replace the demand. A demand on
-/// another of the holder's volumes excuses four failed checks of this one, so the deadline must outlast five.
-#[test]
-fn demand_after_a_failed_spot_check_shows_in_the_history() {
-    let devnet = Devnet::start("--operators 7 --set deadline_intervals=60");
-    let receipt = devnet.save_file(&generate_content(2, 10_000));
-    let (file_id, failed_id) = (receipt["file_id"].as_str().unwrap(), &receipt["replicas"][0]["operator_id"]);
-    devnet.kill_nodes(&devnet.list_holders(&receipt)[..1]);
-
-    let is_demand = |event: &Value| {
-        event["type"] == "audit_opened" && event["operator_id"] == *failed_id && !event["demander"].is_null()
-    };
-    let demand = poll_until(devnet.get_intervals(60), || get_events(&devnet, file_id).into_iter().find(is_demand));
-    let demand = demand.expect("the history shows no demand against the killed holder");
-    assert_ne!(demand["demander"], *failed_id);
-    let history = run_command(&[&"history", &file_id, &"--config", &devnet.cluster.clients[0].config]).remove(0);
-    assert!(history["events"].as_array().unwrap().contains(&demand), "{history}");
-}

@@ -14,6 +14,7 @@ mod history;
 mod honest_operators;
 mod hosts;
 mod integrator;
+mod last_tickets;
 mod load;
 mod lost_quorum;
 mod money;

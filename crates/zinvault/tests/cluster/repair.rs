@@ -125,9 +125,9 @@ fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
     devnet.kill_nodes(&[dead_node]);
     let dead_id = serde_json::to_value(devnet.cluster.nodes[dead_node].operator_id).unwrap();
     wait_for_record(&devnet, other_nodes[0], |record| {
-        record["type"] == "audit_opened" && record["operator_id"] == dead_id && !record["demander"].is_null()
+        record["type"] == "heartbeat_requested" && record["operator_id"] == dead_id
     });
-    // The demand expires after 20 intervals. The holders must not be cut off for that long themselves.
+    // The request expires after 20 intervals. The holders must not be cut off for that long themselves.
     std::thread::sleep(devnet.get_intervals(14));
     devnet.partition_nodes(&[first_holder, second_holder], &other_nodes);
     let (_, assignment) = wait_for_type(other_nodes[0], "repair_assigned");

@@ -1,6 +1,7 @@
 //! Each kind of misbehaving holder stays out of receipts or is replaced, and earns nothing. The client pays once.
 
 mod operator;
+mod sabotage;
 
 use std::time::Instant;
 
@@ -8,7 +9,7 @@ use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;
 
 use self::operator::{CheatingOperator, Misbehavior};
-use crate::harness::{Devnet, generate_content, wait_until};
+use crate::harness::{Devnet, generate_content, run_command, wait_until};
 use crate::repair::{REPAIR_DEADLINE_INTERVALS, save_files, wait_for_record};
 
 const CHEATER_INDEX: usize = 4;
@@ -107,6 +108,12 @@ fn a_holder_that_deletes_its_copy_later_fails_its_audit() {
     assert!(scenario.is_cheater_in_receipt());
     scenario.cheater.delete_copies();
     assert!(scenario.assert_replaced_without_pay().failed_audit_count > 0);
+
+    let (config, cheater_id) = (&scenario.devnet.cluster.clients[0].config, scenario.cheater_id.to_string());
+    let history = run_command(&[&"history", &scenario.file_id, &"--config", config]).remove(0);
+    let events = history["events"].as_array().unwrap().iter();
+    let mut demands = events.filter(|event| event["type"] == "audit_opened" && !event["demander"].is_null());
+    assert!(demands.any(|demand| demand["operator_id"] == cheater_id), "{history}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A misbehaving operator: an observer node in the test's process, with an operator's key and its own services.
 //!
-//! It proves the copies that the honest node left on its disk, and attests without checking, so only its misbehavior
-//! can get it caught.
+//! It proves the copies that the honest node left on its disk, attests without checking and seals no repair, so only
+//! its misbehavior can get it caught.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,9 +12,11 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
+use zinvault_ledger::obligation::{HitSelector, Obligation};
 use zinvault_ledger::outcome::AppendedDeals;
 use zinvault_ledger::records::{
-    Acknowledgement, AuditAnswer, DealBatch, KeyedDeal, OperatorAction, OperatorRecord, SealBatch, SealRecord, Signable,
+    Acknowledgement, AuditAnswer, AuditDemand, DealBatch, KeyedDeal, OperatorAction, OperatorRecord, SealBatch,
+    SealRecord, Signable,
 };
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::Holdings;
@@ -40,6 +42,8 @@ pub enum Misbehavior {
     NeverAttests,
     /// Leaves every request for an acknowledgement pending.
     NeverAcknowledges,
+    /// The same, and it floods demands and scans only four fifths of its chunks.
+    Sabotages,
 }
 
 pub struct CheatingOperator {
@@ -104,7 +108,7 @@ impl Services {
         let (context, mut pending_responders) = (&self.context, Vec::new());
         loop {
             let inbound = context.network.next_request(Protocol::Ingest).await;
-            if self.misbehavior == Misbehavior::NeverAcknowledges {
+            if matches!(self.misbehavior, Misbehavior::NeverAcknowledges | Misbehavior::Sabotages) {
                 pending_responders.push(inbound.responder);
                 continue;
             }
@@ -161,7 +165,8 @@ impl Services {
     fn submit_records(&self, state: &State, deals: &[AppendedDeals]) {
         let NodeContext { network_id, keyring, chain, .. } = &*self.context;
         let (operator_id, challenge) = (self.operator_id, state.latest_challenge());
-        let volumes = state.list_unsealed_volumes(&operator_id).filter(|_| self.misbehavior != Misbehavior::Withholds);
+        let is_sealing = !matches!(self.misbehavior, Misbehavior::Withholds | Misbehavior::Sabotages);
+        let volumes = state.list_unsealed_volumes(&operator_id).filter(|_| is_sealing);
         let held_volumes = volumes.filter(|volume| volume.holder_ids().contains(&operator_id));
         let records = Vec::from_iter(held_volumes.map(|volume| self.seal_volume(volume, deals)));
         let mut attestations = Vec::new();
@@ -178,14 +183,38 @@ impl Services {
             let batch = SealBatch { operator_id, challenge, records, attestations };
             chain.queue_batch(VerifiedBatch::assume_verified(Batch::Seals(batch.sign(network_id, keyring))));
         }
-        for (volume_id, obligation) in state.list_obligations(&operator_id) {
-            let Some(samples) = self.build_proofs(volume_id, &obligation.version, &obligation.positions) else {
-                continue;
-            };
-            let answer = AuditAnswer { volume_id, obligation_id: obligation.id, samples, hits: Vec::new() };
-            let record = OperatorRecord { operator_id, challenge, action: OperatorAction::AnswerAudit(answer) };
-            chain.queue_batch(VerifiedBatch::assume_verified(Batch::Operator(record.sign(network_id, keyring))));
+        let answers =
+            state.list_obligations(&operator_id).filter_map(|(volume_id, it)| self.build_answer(volume_id, it));
+        let mut actions = Vec::from_iter(answers.map(OperatorAction::AnswerAudit).chain([OperatorAction::Resume]));
+        for volume in state.list_volumes().filter(|_| self.misbehavior == Misbehavior::Sabotages) {
+            let build_demand = |holder_id| AuditDemand { volume_id: volume.id, holder_id, positions: Vec::new() };
+            actions.extend(volume.replicas.iter().map(|it| OperatorAction::DemandAudit(build_demand(it.operator_id))));
         }
+        for action in actions {
+            let record = OperatorRecord { operator_id, challenge, action };
+            let batch = VerifiedBatch::assume_verified(Batch::Operator(record.sign(network_id, keyring)));
+            if state.check_batch(&batch).is_ok() {
+                chain.queue_batch(batch);
+            }
+        }
+    }
+
+    fn build_answer(&self, volume_id: VolumeId, obligation: &Obligation) -> Option<AuditAnswer> {
+        let (version, mut hit_positions) = (&obligation.version, Vec::new());
+        if let Some(scan) = &obligation.scan {
+            let stored = self.context.replicas.find_version(volume_id, version).unwrap()?;
+            let mut selector = HitSelector::new(scan);
+            for (first_position, sealed) in stored.scan_sealed(scan.positions.clone()).flatten() {
+                // A short range needs nearly all of its chunks, so a cheater seals it again.
+                let is_kept = |position: u64| position % 5 != 4 || scan.chunk_count() < 50;
+                let chunks = (first_position..).zip(sealed.chunks).filter(|(position, _)| is_kept(*position));
+                chunks.for_each(|(position, chunk)| selector.push_chunks(position, &[chunk]));
+            }
+            hit_positions = selector.into_positions();
+        }
+        let samples = self.build_proofs(volume_id, version, &obligation.positions)?;
+        let hits = self.build_proofs(volume_id, version, &hit_positions)?;
+        Some(AuditAnswer { volume_id, obligation_id: obligation.id, samples, hits })
     }
 
     fn seal_volume(&self, volume: &Volume, deals: &[AppendedDeals]) -> SealRecord {
