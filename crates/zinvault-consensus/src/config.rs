@@ -32,6 +32,9 @@ pub struct EngineConfig {
     pub checkpoint: Option<TrustedVoters>,
     /// The restarts after a lost quorum that the operators have agreed on.
     pub restarts: Vec<Restart>,
+    /// Whether votes go directly to other voters. Without that they are gossiped, which a simulator of many nodes can
+    /// model without an event for each message. See `journal/vote-transport.md`.
+    pub sends_direct_votes: bool,
     /// Replaces the parameter `notice_ms` in this node's readiness for the next protocol version.
     pub upgrade_notice_ms: Option<u64>,
 }
@@ -47,6 +50,7 @@ impl EngineConfig {
             is_archive: false,
             checkpoint: None,
             restarts: Vec::new(),
+            sends_direct_votes: true,
             upgrade_notice_ms: None,
         }
     }
@@ -74,13 +78,20 @@ impl EngineConfig {
     }
 }
 
-/// The agreement to continue from a final block without operators that are permanently lost.
+/// The agreement to continue from a certified block without operators that are permanently lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Restart {
-    /// The highest block that is final on any survivor.
+    /// The highest block that is certified on any survivor. The lost operators may have finalized it.
     pub base: BlockRef,
     pub lost_operators: Vec<OperatorId>,
+}
+
+impl Restart {
+    /// Returns whether the restart drops `block`, whose voter set has the operators that satisfy `is_voter`.
+    pub(crate) fn is_dropped(&self, block: &BlockRef, is_voter: impl Fn(&OperatorId) -> bool) -> bool {
+        block.height >= self.base.height && *block != self.base && self.lost_operators.iter().any(is_voter)
+    }
 }
 
 /// The best ticket that the node has sealed for one tip.

@@ -27,4 +27,4 @@ pub use self::message::{
 pub use self::storage::{
     ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,
 };
-pub use self::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};
+pub use self::view::{ChainPoint, ChainView, NodeFault, PauseReason, UnsyncedReason};

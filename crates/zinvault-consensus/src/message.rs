@@ -73,6 +73,7 @@ impl Message {
             Self::Readiness(_) => Some(Topic::Readiness),
             // No signature covers the attachment, so any peer could make new gossip out of one valid candidate.
             Self::Candidate { batches, .. } if !batches.is_empty() => None,
+            Self::Finality(FinalityMessage::RelayedVotes(_)) => None,
             Self::Finality(message) if message.is_vote() => Some(Topic::Votes),
             Self::Candidate { .. } | Self::Block { .. } | Self::Finality(_) => Some(Topic::Blocks),
             Self::Status { .. }

@@ -110,7 +110,7 @@ impl Peers {
         self.random_state
     }
 
-    fn draw_distinct(&mut self, count: usize, mut eligible: Vec<PeerId>) -> Vec<PeerId> {
+    pub fn draw_distinct(&mut self, count: usize, mut eligible: Vec<PeerId>) -> Vec<PeerId> {
         (0..count.min(eligible.len()))
             .map(|_| {
                 let [first, second, third, ..] = self.draw_hash().0;

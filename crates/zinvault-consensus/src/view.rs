@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::header::SignedHeader;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::FinalityProof;
@@ -48,11 +48,27 @@ pub enum PauseReason {
     UnsupportedVersion(zinvault_ledger::version::UnsupportedVersion),
 }
 
+/// A fault of the node's own setup. The node keeps working as far as it can, but must not be reported as synced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum NodeFault {
+    #[error("this node's clock is {seconds} s ahead of the network's, or blocks reach it that late")]
+    ClockAhead { seconds: u64 },
+    #[error("this node's clock is {seconds} s behind the network's")]
+    ClockBehind { seconds: u64 },
+    #[error("another process signs votes with this node's key; stop one of the two")]
+    DuplicateKey,
+    #[error(
+        "peers are connected, but their replies do not arrive; another process may be running with this node's key"
+    )]
+    NoReplies,
+}
+
 /// A consistent copy of the engine's chain.
 #[derive(Debug, Clone)]
 pub struct ChainView {
     pub unsynced_reason: Option<UnsyncedReason>,
     pub pause_reason: Option<PauseReason>,
+    pub fault: Option<NodeFault>,
     /// Whether the node neither votes nor witnesses, because its signing mark is missing or stale.
     pub is_abstaining: bool,
     /// `None` while no voter is ready for the next protocol version.
@@ -65,6 +81,8 @@ pub struct ChainView {
     pub finalized: ChainPoint,
     /// The proof of `finalized`. `None` at genesis.
     pub finality_proof: Option<Arc<FinalityProof>>,
+    /// The highest certificates of each voter set for blocks above `finalized`.
+    pub certificates: Vec<Arc<Certificate>>,
     /// Consecutive blocks that end at the tip: all that are not final, and up to `2 * confirmation_depth` final ones.
     pub recent_blocks: Vec<Arc<ChainBlock>>,
 }
@@ -73,6 +91,22 @@ impl ChainView {
     /// Returns whether the node may acknowledge uploads and answer queries.
     pub fn is_synced(&self) -> bool {
         self.unsynced_reason.is_none()
+    }
+
+    /// Returns the highest block with a certificate.
+    pub fn get_certified_block(&self) -> BlockRef {
+        self.certificates.iter().map(|certificate| certificate.target).fold(self.finalized.block, BlockRef::max)
+    }
+
+    /// Builds the proof of the block at `height`, if that is certified and not final yet.
+    pub fn prove_certified_block(&self, height: Height) -> Option<FinalityProof> {
+        let block = self.find_recent_block(height)?;
+        let voters = block.state().voters();
+        let mut certificates = self.certificates.iter();
+        let certificate = certificates.find(|it| it.set_id == voters.set_id && it.target.height >= height)?;
+        let certificate =
+            certificate.lower_target(height, |block| Some(self.find_recent_block(block.height)?.header()))?;
+        Some(FinalityProof { header: block.header().clone(), voters: voters.as_ref().into(), certificate })
     }
 
     /// Finds the block at `height` in `recent_blocks`.

@@ -32,6 +32,8 @@ impl<B: Backend> Engine<B> {
         };
         let result = call(&mut self.sync, &mut context);
         self.chain.is_synced = self.sync.is_synced();
+        self.chain.is_online = self.sync.is_online();
+        self.chain.settled_height = self.sync.settling.settled_height;
         result
     }
 
@@ -55,6 +57,12 @@ impl<B: Backend> Engine<B> {
             self.install_snapshot(snapshot);
         }
         self.call_synchronizer(Synchronizer::advance_sync);
+        let is_needed = self.is_abstaining() && self.chain.is_synced;
+        if let Some(tip_height) =
+            self.call_synchronizer(|sync, context| sync.tip_survey.poll_quorum_tip(context, is_needed))
+        {
+            self.finality.record_quorum_tip(tip_height);
+        }
     }
 
     pub(super) fn send_status(&mut self, peer: PeerId, expects_reply: bool) {
@@ -65,6 +73,7 @@ impl<B: Backend> Engine<B> {
         if expects_reply {
             self.send_status(peer, false);
         }
+        self.diagnosis.last_status_ms = self.now_ms;
         let mut final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block.to_ref());
         let is_conflicting =
             final_blocks.any(|block| block.height == status.finalized.height && block != status.finalized);
@@ -97,7 +106,9 @@ impl<B: Backend> Engine<B> {
                 let start_height = self.finalized_height();
                 let result = self.import_final_blocks(peer, blocks);
                 let has_progress = result == Ok(true);
-                let awaits_finality = result.is_ok() && self.chain.is_synced && self.finalized_height() == start_height;
+                let awaits_finality = result.is_ok()
+                    && (self.chain.is_synced || self.finality.get_certified().height > start_height)
+                    && self.finalized_height() == start_height;
                 self.call_synchronizer(|sync, context| {
                     sync.finish_block_import(context, peer, has_progress, awaits_finality)
                 });
@@ -117,7 +128,8 @@ impl<B: Backend> Engine<B> {
                 continue;
             }
             self.record_requested_hash(key.hash);
-            self.receive_block(peer, &stored.block, &stored.witness)?;
+            self.receive_block(peer, Delivery::Direct, &stored.block, &stored.witness)?;
+            self.pending_blocks.entry(key).and_modify(|pending| pending.is_downloaded = true);
             has_progress |= self.collect_batches(&key, &stored.batches)?;
             self.import_pending_blocks();
             if let Some(pending) = self.pending_blocks.get_mut(&key) {
@@ -135,7 +147,6 @@ impl<B: Backend> Engine<B> {
         Ok(has_progress)
     }
 
-    /// A synced node relays a certificate and waits before it counts. For a node that is behind, that time has passed.
     fn import_certificate(
         &mut self,
         peer: PeerId,
@@ -145,14 +156,10 @@ impl<B: Backend> Engine<B> {
         if certificate.target != block {
             return Err(MessageError::Finality);
         }
-        if self.chain.is_synced || block.height <= self.finality.get_status().certified.height {
-            self.receive_finality_message(peer, Delivery::Direct, &FinalityMessage::Certificate(certificate.clone()))?;
-        } else if let Some(node) = self.chain.tree.get(&block) {
-            if !self.chain.backend.verify_certificate(self.chain.network_id(), certificate, node.state().voters()) {
-                return Err(MessageError::Finality);
-            }
-            self.finalize_block(certificate);
-        }
+        // The network has moved past this certificate, so it is treated as relayed.
+        let is_history = certificate.is_lock_quorum() || block.height <= self.sync.settling.get_latest_height();
+        let delivery = if is_history { Delivery::Gossip } else { Delivery::Direct };
+        self.receive_finality_message(peer, delivery, &FinalityMessage::Certificate(certificate.clone()))?;
         self.drain_finality_actions();
         Ok(())
     }

@@ -23,6 +23,8 @@ pub(super) struct Chain<B> {
     pub backend: B,
     pub tree: BlockTree,
     pub is_synced: bool,
+    pub is_online: bool,
+    pub settled_height: Height,
     pub clock: Clock,
 }
 
@@ -62,20 +64,27 @@ impl<B: Backend> Chain<B> {
     pub fn start_finality(
         &self,
         certificate: Option<Arc<Certificate>>,
+        final_headers: Vec<Header>,
         mark: Option<VoteMark>,
         snapshot: Option<RoundSnapshot>,
     ) -> Finality {
         let &Parameters { confirmation_depth, delay_bound_ms, .. } = self.parameters();
         let signing_keys = self.config.keyrings.iter().map(Keyring::public_key).collect();
         let network_id = *self.network_id();
-        let config = FinalityConfig { network_id, confirmation_depth, delay_bound_ms, signing_keys };
+        let config = FinalityConfig {
+            network_id,
+            confirmation_depth,
+            delay_bound_ms,
+            signing_keys,
+            sends_direct_votes: self.config.sends_direct_votes,
+        };
         let root = self.tree.root();
         let voters = root.state().child_voters().clone();
         Finality::new(
             config,
             self.clock.now_ms,
             self,
-            FinalityStart { finalized: root.block(), certificate, voters, mark, snapshot },
+            FinalityStart { finalized: root.block(), certificate, final_headers, voters, mark, snapshot },
         )
     }
 }
@@ -101,13 +110,22 @@ impl<B: Backend> FinalityHost for Chain<B> {
         let state = self.tree.root().state();
         match &state.parameters().version1 {
             // A node of version 1 penalizes the peer that forwards a vote above this height.
-            Some(version1) if state.voters().set_id == set_id => version1.epoch_length.saturating_mul(set_id + 1),
+            Some(version1) => version1.epoch_length.saturating_mul(set_id.saturating_add(1)),
             _ => state.handover_height().filter(|_| state.voters().set_id == set_id).unwrap_or(Height::MAX),
         }
     }
 
-    fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {
-        self.clock.to_monotonic_ms(unix_ms)
+    fn get_restart_height(&self) -> Option<Height> {
+        let heights = self.config.restarts.iter().map(|restart| restart.base.height);
+        heights.filter(|&height| height > self.tree.root().block().height).min()
+    }
+
+    fn get_settled_height(&self) -> Height {
+        self.settled_height
+    }
+
+    fn is_online(&self) -> bool {
+        self.is_online
     }
 
     fn is_synced(&self) -> bool {

@@ -45,6 +45,10 @@ impl<B: Backend> Engine<B> {
         if self.chain.config.are_voters_superseded(self.chain.tree.root().state()) {
             return Ok(Verdict::Ignore);
         }
+        // A certificate may name a block that is deferred.
+        if !message.is_vote() && self.pending_blocks.values().any(|pending| pending.witness.is_some()) {
+            self.wake_now();
+        }
         match self.finality.handle_message(self.now_ms, &self.chain, peer, delivery, message) {
             finality::Verdict::Accept => Ok(Verdict::Accept),
             finality::Verdict::Ignore => Ok(Verdict::Ignore),
@@ -56,13 +60,21 @@ impl<B: Backend> Engine<B> {
         while let Some(action) = self.finality.poll_action() {
             match action {
                 // Every block of the tree is in the journal already.
-                FinalityAction::Persist { block: _, mark, snapshot } => {
+                FinalityAction::Persist { mark, snapshot } => {
                     self.mark.vote = mark;
                     self.stored_rounds = Some(Arc::new(snapshot));
                     self.persist_mark();
                 }
                 FinalityAction::Publish(message) => self.actions.push_back(Action::Publish(Message::Finality(message))),
                 FinalityAction::Send { peer, message } => self.send_message(peer, Message::Finality(message)),
+                FinalityAction::SendToVoters { voters, indices, message } => {
+                    let state = self.chain.tree.root().state();
+                    self.actions.extend(indices.into_iter().filter_map(|index| {
+                        let peer =
+                            state.get_operator(&voters.voters[usize::from(index)].operator_id)?.keys.transport_key;
+                        Some(Action::Send { peer, message: Message::Finality(message.clone()) })
+                    }));
+                }
                 FinalityAction::SendToAnyPeer(message) => {
                     if let Some(peer) = self.peers.sample_voter() {
                         self.send_message(peer, Message::Finality(message));
@@ -96,11 +108,14 @@ impl<B: Backend> Engine<B> {
     }
 
     /// Finalizes the target of a verified `certificate`, if it is in the tree.
-    pub(super) fn finalize_block(&mut self, certificate: &Arc<Certificate>) {
+    fn finalize_block(&mut self, certificate: &Arc<Certificate>) {
         let blocks = self.chain.tree.list_branch(&certificate.target);
         let Some((target, witness)) = blocks.last().cloned() else { return };
         let proof = build_finality_proof(&target, certificate);
         for block in &blocks {
+            if let Some(arrival_ms) = self.chain.tree.get(&block.0.to_ref()).and_then(|node| node.gossip_arrival_ms) {
+                self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms);
+            }
             self.replay_bytes += block.0.sum_batch_bytes();
             block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_batch(hash));
             push_recent_block(&mut self.recent_final_blocks, block.clone());
@@ -116,7 +131,7 @@ impl<B: Backend> Engine<B> {
             self.actions.push_back(Action::Persist(StoreWrite::Snapshot(snapshot)));
         }
         self.chain.tree.advance_root(self.now_ms, certificate.target);
-        self.adopt_root(proof, certificate.clone());
+        self.adopt_root(proof);
     }
 
     /// Continues from a verified snapshot above the last final block.
@@ -128,14 +143,14 @@ impl<B: Backend> Engine<B> {
         self.mark.lost_witness_height = self.mark.witness_height;
         self.chain.tree = BlockTree::new(self.now_ms, TreeNode::from_snapshot(&snapshot), self.chain.parameters());
         self.actions.push_back(Action::Persist(StoreWrite::InstallSnapshot(Arc::new(snapshot))));
-        self.adopt_root(proof.clone(), Arc::new(proof.certificate.clone()));
+        let voters = self.chain.tree.root().state().child_voters().clone();
+        self.finality.skip_to(self.now_ms, &self.chain, Arc::new(proof.certificate.clone()), voters);
+        self.adopt_root(proof);
     }
 
-    fn adopt_root(&mut self, proof: Arc<FinalityProof>, certificate: Arc<Certificate>) {
+    fn adopt_root(&mut self, proof: Arc<FinalityProof>) {
         self.finalized = self.chain.tree.root().point.clone();
         self.finality_proof = Some(proof);
-        // This changes nothing if the certificate came from the finality component.
-        self.finality.skip_to(self.now_ms, &self.chain, certificate, self.finalized.state.child_voters().clone());
         self.apply_reached_restart();
         if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
             self.peers.voter_weights = self.chain.collect_voter_weights();

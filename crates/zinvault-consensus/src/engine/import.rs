@@ -13,25 +13,24 @@ use super::tree::{TreeNode, get_parent_ref};
 use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
+use crate::finality::{Delivery, FinalityHost};
 use crate::message::{MessageError, Verdict};
 use crate::storage::{JournalRecord, StoreWrite};
 use crate::voter_sets::get_voters_at;
 
-/// The most blocks that one witness can have pending at one height. A new one displaces the oldest.
-const MAX_PENDING_PER_WITNESS: usize = 2;
-/// The most blocks of one witness and height that are taken without being asked for.
-const MAX_UNREQUESTED_PER_WITNESS: usize = 4;
 const MAX_INVALID_HASH_COUNT: usize = 256;
 
 impl<B: Backend> Engine<B> {
     pub(super) fn receive_block(
         &mut self,
         peer: PeerId,
+        delivery: Delivery,
         block: &Arc<Block>,
         witness: &WitnessProof,
     ) -> Result<Verdict, MessageError> {
         let key = BlockRef::from(block.header());
         if key.height <= self.finalized_height()
+            || self.chain.get_restart_height().is_some_and(|base_height| key.height > base_height)
             || self.invalid_hashes.contains(&key.hash)
             || self.chain.config.is_excluded_by_checkpoint(self.chain.tree.root().state(), &key)
         {
@@ -49,7 +48,7 @@ impl<B: Backend> Engine<B> {
         self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
         if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");
-            self.finality.abstain(self.now_ms);
+            self.finality.abstain();
         }
 
         let parent = self.chain.tree.get(&get_parent_ref(block.header()));
@@ -60,7 +59,8 @@ impl<B: Backend> Engine<B> {
             None => {}
         }
         if self.chain.tree.get(&key).is_some() {
-            self.improve_witness(&key, *witness);
+            // Any voter can witness a known block again, so a proof of a higher rank is not relayed.
+            return Ok(if self.improve_witness(&key, *witness) { Verdict::Accept } else { Verdict::Ignore });
         } else if self.reserve_witness_slot(&key, witness.rank) {
             let pending = self.pending_blocks.entry(key);
             let pending = pending.or_insert_with(|| PendingBlock::new(self.now_ms, block.clone(), &self.pool));
@@ -71,63 +71,45 @@ impl<B: Backend> Engine<B> {
             }
             pending.witness = pending.witness.filter(|known| known.rank <= witness.rank).or(Some(*witness));
             pending.source = Some(peer);
+            pending.is_gossiped |= delivery == Delivery::Gossip;
             self.wake_now();
         } else {
             return Ok(Verdict::Ignore);
         }
-        Ok(if is_verified { Verdict::Accept } else { Verdict::Ignore })
+        let is_early =
+            self.pending_blocks.get(&key).is_some_and(|pending| self.compute_admission_ms(pending) > self.now_ms);
+        Ok(if is_verified && !is_early { Verdict::Accept } else { Verdict::Ignore })
     }
 
-    /// Returns whether a vote or a certificate names `key` or one of its pending descendants.
-    fn is_block_needed(&self, key: &BlockRef) -> bool {
-        self.finality.is_required(&key.hash)
-            || self.requested_hashes.contains(&key.hash)
-            || self
-                .pending_blocks
-                .iter()
-                .any(|(child, pending)| pending.parent() == *key && self.is_block_needed(child))
-    }
-
-    /// Bounds what a witness that signs many blocks of one height can occupy.
-    fn reserve_witness_slot(&mut self, key: &BlockRef, rank: u16) -> bool {
-        if self.chain.tree.count_witnessed(key.height, rank) >= MAX_UNREQUESTED_PER_WITNESS
-            && !self.is_block_needed(key)
-        {
+    /// Keeps `witness` if it has the lowest known rank, and returns whether it has.
+    fn improve_witness(&mut self, key: &BlockRef, witness: WitnessProof) -> bool {
+        let Some(node) = self.chain.tree.get_mut(key).filter(|node| witness.rank <= node.witness_rank()) else {
             return false;
-        }
-        let rivals = self.pending_blocks.iter().filter(|(block, pending)| {
-            *block != key && block.height == key.height && pending.witness.is_some_and(|witness| witness.rank == rank)
-        });
-        if rivals.clone().count() >= MAX_PENDING_PER_WITNESS
-            && let Some((&oldest, _)) =
-                rivals.min_by_key(|(block, pending)| (self.finality.is_required(&block.hash), pending.arrival_ms))
-        {
-            self.pending_blocks.remove(&oldest);
-        }
-        true
-    }
-
-    fn improve_witness(&mut self, key: &BlockRef, witness: WitnessProof) {
-        if let Some(node) = self.chain.tree.get_mut(key)
-            && witness.rank < node.witness_rank()
-        {
+        };
+        if witness.rank < node.witness_rank() {
             node.witness = Some(witness);
             self.wake_now();
         }
+        true
     }
 
     /// Imports every witnessed block that has its parent and its batches and is not above the cap.
     pub(super) fn import_pending_blocks(&mut self) {
         let cap_height = self.chain.tree.cap_height();
-        let blocks =
-            self.pending_blocks.iter().filter(|(key, pending)| key.height <= cap_height && pending.is_complete());
-        let ready_blocks: Vec<_> = blocks.filter_map(|(key, pending)| Some((*key, pending.witness?))).collect();
-        for (key, witness) in ready_blocks {
-            if let Some(body) = self.apply_pending_block(&key) {
+        for key in self.poll_admitted_blocks() {
+            let pending =
+                self.pending_blocks.get(&key).filter(|pending| key.height <= cap_height && pending.is_complete());
+            if let Some(&PendingBlock { witness: Some(witness), is_gossiped, arrival_ms, .. }) = pending
+                && let Some(body) = self.apply_pending_block(&key)
+            {
                 self.pending_blocks.remove(&key);
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
-                self.chain.tree.insert_node(self.now_ms, TreeNode::from_block(body, witness));
+                let node = TreeNode {
+                    gossip_arrival_ms: is_gossiped.then_some(arrival_ms),
+                    ..TreeNode::from_block(body, witness)
+                };
+                self.chain.tree.insert_node(self.now_ms, node);
             }
         }
     }

@@ -1,9 +1,11 @@
 //! The consensus state machine of one node. See `docs/protocol.md`.
 
+mod admission;
 mod batches;
 mod catch_up;
 mod chain;
 mod clock;
+mod diagnosis;
 mod finalize;
 mod import;
 mod pace;
@@ -30,6 +32,7 @@ use zinvault_ledger::light::FinalityProof;
 use zinvault_seal::Hash;
 
 use self::chain::Chain;
+use self::diagnosis::Diagnosis;
 use self::pending::PendingBlock;
 use self::pool::Pool;
 pub use self::pool::PoolUsage;
@@ -48,7 +51,7 @@ use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
 use crate::storage::SigningMark;
 use crate::sync::Synchronizer;
-use crate::view::{ChainPoint, ChainView, PauseReason, UnsyncedReason};
+use crate::view::{ChainPoint, ChainView, NodeFault, PauseReason, UnsyncedReason};
 
 /// The parts of a [`ChainView`] that determine the rest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +61,8 @@ struct ViewKey {
     finalized: BlockRef,
     unsynced_reason: Option<UnsyncedReason>,
     pause_reason: Option<PauseReason>,
+    fault: Option<NodeFault>,
+    certified: BlockRef,
     is_abstaining: bool,
     readiness_revision: u64,
 }
@@ -98,6 +103,7 @@ pub struct Engine<B: Backend = RealBackend> {
     stored_rounds: Option<Arc<RoundSnapshot>>,
     peers: Peers,
     sync: Synchronizer,
+    diagnosis: Diagnosis,
     is_halted: bool,
     now_ms: u64,
     /// When [`Engine::advance`] has work to do without a further input.
@@ -124,6 +130,9 @@ impl<B: Backend> Engine<B> {
     /// Handles a new connection.
     pub fn handle_peer_connected(&mut self, now_ms: u64, peer: PeerId) {
         self.handle_input(now_ms, |engine| {
+            if engine.peers.by_id.is_empty() {
+                engine.diagnosis.last_status_ms = now_ms;
+            }
             engine.peers.insert_peer(peer);
             engine.send_status(peer, true);
         });
@@ -166,12 +175,13 @@ impl<B: Backend> Engine<B> {
 
     /// Builds the current view.
     pub fn build_view(&self) -> Arc<ChainView> {
-        let ViewKey { unsynced_reason, pause_reason, is_abstaining, .. } = self.get_view_key();
+        let ViewKey { unsynced_reason, pause_reason, fault, is_abstaining, .. } = self.get_view_key();
         let tip = self.tip_node();
         let final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block);
         Arc::new(ChainView {
             unsynced_reason,
             pause_reason,
+            fault,
             is_abstaining,
             upgrade: self.get_upgrade_status(),
             tip: tip.point.clone(),
@@ -179,6 +189,7 @@ impl<B: Backend> Engine<B> {
             witness_rank: tip.witness_rank(),
             finalized: self.finalized.clone(),
             finality_proof: self.finality_proof.clone(),
+            certificates: self.finality.list_unfinalized_certificates(),
             recent_blocks: final_blocks.chain(&self.best_branch).cloned().collect(),
         })
     }
@@ -198,7 +209,7 @@ impl<B: Backend> Engine<B> {
             Message::Readiness(signed) => return self.receive_readiness(signed),
             Message::Batch(batch) => return self.receive_batch(delivery, batch),
             Message::Candidate { block, batches } => return self.receive_candidate(peer, block, batches),
-            Message::Block { block, witness } => return self.receive_block(peer, block, witness),
+            Message::Block { block, witness } => return self.receive_block(peer, delivery, block, witness),
             Message::Finality(message) => return self.receive_finality_message(peer, delivery, message),
             Message::Status { status, expects_reply } => self.receive_status(peer, *status, *expects_reply),
             Message::GetBlocks { hash, above_height } => self.serve_blocks(peer, *hash, *above_height),
@@ -270,6 +281,10 @@ impl<B: Backend> Engine<B> {
         self.finalized.block.height
     }
 
+    fn is_abstaining(&self) -> bool {
+        !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining()
+    }
+
     fn update_tip(&mut self) {
         self.fork_choice_base = self.finality.get_fork_choice_base();
         let base = self.chain.tree.get(&self.fork_choice_base).map_or(self.finalized.block, TreeNode::block);
@@ -299,7 +314,9 @@ impl<B: Backend> Engine<B> {
                 .or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
             pause_reason: pause_reason.map(|reason| self.explain_pause(reason)),
             readiness_revision: self.readiness.revision,
-            is_abstaining: !self.chain.config.keyrings.is_empty() && self.finality.is_abstaining(),
+            fault: self.find_fault().filter(|_| !self.is_halted),
+            certified: self.finality.get_certified(),
+            is_abstaining: self.is_abstaining(),
         }
     }
 }

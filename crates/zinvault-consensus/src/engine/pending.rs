@@ -25,6 +25,9 @@ pub(crate) struct PendingBlock {
     pub is_verified: bool,
     /// Whether this node will not witness the candidate.
     pub is_refused: bool,
+    /// Whether a peer has sent the block as a final one, on request.
+    pub is_downloaded: bool,
+    pub is_gossiped: bool,
     pub arrival_ms: u64,
     pub last_pull_ms: Option<u64>,
     pub pull_count: u32,
@@ -44,6 +47,8 @@ impl PendingBlock {
             source: None,
             is_verified: false,
             is_refused: false,
+            is_downloaded: false,
+            is_gossiped: false,
             arrival_ms: now_ms,
             last_pull_ms: None,
             pull_count: 0,

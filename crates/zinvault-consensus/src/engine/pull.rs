@@ -36,8 +36,7 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn pull_witnessed_blocks(&mut self) {
-        let witnessed = self.pending_blocks.iter().filter(|(_, pending)| pending.witness.is_some());
-        for key in witnessed.map(|(key, _)| *key).collect::<Vec<_>>() {
+        for key in self.poll_admitted_blocks() {
             self.pull_block(&key);
         }
     }

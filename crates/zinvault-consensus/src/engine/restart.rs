@@ -1,5 +1,6 @@
-//! Continues from a final block without the operators whose permanent loss has ended the quorum.
+//! Continues from a certified block without the operators whose permanent loss has ended the quorum.
 
+use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
 
@@ -21,9 +22,12 @@ pub(super) fn derive_restarted_state(config: &EngineConfig, state: &State) -> Re
 
 /// Fails if the final `state` is at or above the base of a restart, and still has the lost operators as voters.
 fn check_restarts_applied(config: &EngineConfig, state: &State) -> Result<(), RestoreError> {
-    let is_voter = |operator_id| state.voters().find_voter(operator_id).is_some();
-    let mut due_restarts = config.restarts.iter().filter(|restart| restart.base.height <= state.height());
-    match due_restarts.find(|restart| restart.lost_operators.iter().any(is_voter)) {
+    let block = BlockRef { height: state.height(), hash: state.tip_hash() };
+    match config
+        .restarts
+        .iter()
+        .find(|restart| restart.is_dropped(&block, |id| state.voters().find_voter(id).is_some()))
+    {
         Some(restart) => Err(RestoreError::WrongRestartBase {
             base_height: restart.base.height,
             finalized_height: state.height(),
@@ -75,7 +79,7 @@ impl<B: Backend> Engine<B> {
             Ok(true) => {
                 self.mark.reset_for_restart(self.chain.tree.root().state());
                 let vote_mark = (!self.finality.is_abstaining()).then(|| self.mark.vote.clone());
-                self.finality = self.chain.start_finality(None, vote_mark, None);
+                self.finality = self.chain.start_finality(None, Vec::new(), vote_mark, None);
                 self.stored_rounds = None;
                 self.pending_blocks.clear();
                 self.invalid_hashes.clear();

@@ -16,6 +16,7 @@ use zinvault_seal::Hash;
 use super::Engine;
 use super::chain::Chain;
 use super::clock::Clock;
+use super::diagnosis::Diagnosis;
 use super::finalize::{build_finality_proof, push_recent_block};
 use super::pool::Pool;
 use super::restart::derive_restarted_state;
@@ -98,15 +99,28 @@ impl<B: Backend> Engine<B> {
 
         let finalized = root.point.clone();
         let tree = BlockTree::new(now_ms, root, &config.genesis.parameters);
-        let mut chain = Chain { config, backend, tree, is_synced: false, clock: Clock { now_ms, unix_offset_ms: 0 } };
+        let mut chain = Chain {
+            config,
+            backend,
+            tree,
+            is_synced: false,
+            is_online: false,
+            settled_height: 0,
+            clock: Clock { now_ms, unix_offset_ms: 0 },
+        };
         let is_restarted = chain.apply_restart()?;
         let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
         chain.restore_blocks(unfinalized_blocks, &mut mark);
         let certificate =
             finality_proof.as_ref().filter(|_| !is_restarted).map(|proof| Arc::new(proof.certificate.clone()));
-        let finality =
-            chain.start_finality(certificate, has_mark.then(|| mark.vote.clone()), stored_rounds.as_deref().cloned());
+        let final_headers = recent_final_blocks.iter().map(|(block, _)| block.header().clone()).collect();
+        let finality = chain.start_finality(
+            certificate,
+            final_headers,
+            has_mark.then(|| mark.vote.clone()),
+            stored_rounds.as_deref().cloned(),
+        );
 
         let signing_keys: Vec<_> = chain.config.keyrings.iter().map(Keyring::public_key).collect();
         let mut peers = Peers::new(hash_value("peer-seed", &(now_ms, signing_keys)), chain.collect_voter_weights());
@@ -135,6 +149,7 @@ impl<B: Backend> Engine<B> {
             mark,
             stored_rounds,
             peers,
+            diagnosis: Diagnosis::default(),
             is_halted: false,
             now_ms,
             wake_ms: now_ms,

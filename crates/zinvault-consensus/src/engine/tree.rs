@@ -32,6 +32,8 @@ pub(crate) struct TreeNode {
     pub first_batch_ms: Option<u64>,
     /// The local time from which a candidate child was both known and due.
     pub first_candidate_ms: Option<u64>,
+    /// The local time at which gossip brought the block, if it did.
+    pub gossip_arrival_ms: Option<u64>,
     /// Whether this node may have witnessed a child.
     pub has_signed_child: bool,
 }
@@ -46,6 +48,7 @@ impl TreeNode {
             uncapped_ms: None,
             first_batch_ms: None,
             first_candidate_ms: None,
+            gossip_arrival_ms: None,
             has_signed_child: false,
         }
     }

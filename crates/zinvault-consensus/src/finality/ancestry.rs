@@ -1,15 +1,18 @@
-//! Parent links above the certified block.
+//! Parent links above the certified block, and the latest certified headers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::Header;
+use zinvault_ledger::ids::Height;
 
 use super::interface::FinalityHost;
 
 /// Headers from peers are dropped while this many are held. The host's headers are not limited.
 const MAX_HEADER_COUNT: usize = 4096;
+/// The number of certified headers against which a late certificate or an old lock is compared.
+pub(super) const HISTORY_LENGTH: usize = 128;
 
 /// How a block relates to the certified block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,6 +25,19 @@ pub(super) enum Relation {
     Unknown,
 }
 
+/// How a block compares with the certified chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Comparison {
+    /// The certified block or an ancestor.
+    Certified,
+    Descendant,
+    Conflicting,
+    /// Above the certified block, with a header on the way missing.
+    Incomparable,
+    /// Below the headers that are kept.
+    TooOld,
+}
+
 /// The headers that link vote targets to the certified block.
 ///
 /// A vote is counted by hash links alone, so it still counts when its fork has been pruned or never downloaded.
@@ -29,24 +45,66 @@ pub(super) enum Relation {
 pub(super) struct Ancestry {
     certified: BlockRef,
     headers: BTreeMap<BlockRef, Arc<Header>>,
+    /// Consecutive headers that end at the certified block.
+    history: BTreeMap<Height, Arc<Header>>,
 }
 
 impl Ancestry {
-    pub fn new(certified: BlockRef) -> Self {
-        Self { certified, headers: BTreeMap::new() }
+    /// `final_headers` are consecutive and end at `certified`.
+    pub fn new(certified: BlockRef, final_headers: Vec<Header>) -> Self {
+        let history = final_headers.into_iter().map(|header| (header.height, Arc::new(header))).collect();
+        Self { certified, headers: BTreeMap::new(), history }
     }
 
     pub fn certified(&self) -> BlockRef {
         self.certified
     }
 
-    pub fn set_certified(&mut self, certified: BlockRef) {
-        self.certified = certified;
-        self.headers.retain(|block, _| block.height > certified.height);
+    /// Certifies `path`, which comes from [`Relation::Descendant`].
+    pub fn certify_path(&mut self, path: &[BlockRef]) {
+        for block in path.iter().rev() {
+            self.history.extend(self.headers.remove(block).map(|header| (block.height, header)));
+            self.certified = *block;
+        }
+        while self.history.len() > HISTORY_LENGTH {
+            self.history.pop_first();
+        }
+        self.headers.retain(|block, _| block.height > self.certified.height);
+    }
+
+    /// Returns the block of the certified chain at `height`, if that is kept.
+    pub fn get_certified_block(&self, height: Height) -> Option<BlockRef> {
+        if height >= self.certified.height {
+            return (height == self.certified.height).then_some(self.certified);
+        }
+        Some(BlockRef { height, hash: self.history.get(&(height + 1))?.parent_hash })
     }
 
     pub fn get_header(&self, block: &BlockRef) -> Option<&Arc<Header>> {
-        self.headers.get(block)
+        let is_certified = self.get_certified_block(block.height) == Some(*block);
+        if is_certified { self.history.get(&block.height) } else { self.headers.get(block) }
+    }
+
+    /// Lists the kept headers from `block` down to the one above `base_height`.
+    pub fn list_headers(&self, block: BlockRef, base_height: Height) -> impl Iterator<Item = &Arc<Header>> {
+        let get_parent =
+            |header: &&Arc<Header>| self.get_header(&BlockRef { height: header.height - 1, hash: header.parent_hash });
+        std::iter::successors(self.get_header(&block), get_parent).take_while(move |header| header.height > base_height)
+    }
+
+    pub fn compare_block(&mut self, host: &dyn FinalityHost, block: BlockRef) -> Comparison {
+        if block.height <= self.certified.height {
+            return match self.get_certified_block(block.height) {
+                Some(certified) if certified == block => Comparison::Certified,
+                Some(_) => Comparison::Conflicting,
+                None => Comparison::TooOld,
+            };
+        }
+        match self.relate(host, block) {
+            Relation::Descendant(_) => Comparison::Descendant,
+            Relation::Excluded => Comparison::Conflicting,
+            Relation::Unknown => Comparison::Incomparable,
+        }
     }
 
     /// Returns whether the host has `block`, which must not be excluded.

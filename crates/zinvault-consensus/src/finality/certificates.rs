@@ -1,268 +1,307 @@
-//! Follows certificates: verifies them, relays them, waits for a conflicting one, and then counts them.
+//! Follows certificates and lock quorums: verifies and compares them, and decides when one makes its block final.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::voters::VoterSet;
-use zinvault_seal::Hash;
 
-use super::ancestry::{Ancestry, Relation};
-use super::interface::{Context, FinalityAction, FinalityConfig, Verdict};
+use super::ancestry::{Ancestry, Comparison, Relation};
+use super::interface::{Context, FinalityAction, Verdict};
 use super::message::{Conflict, FinalityMessage};
+use super::relay::{CertificateKey, Relay, RelayQueue, get_certificate_key};
 
 /// The number of certificates held while their blocks are missing. The highest is dropped first.
 const MAX_UNRESOLVED_COUNT: usize = 32;
-/// The number of certified heights against which a late certificate is checked for a conflict.
-const CHAIN_WINDOW_LENGTH: usize = 256;
 
-/// Whether a certificate has been passed to gossip.
-#[derive(Debug, Clone, Copy)]
-pub(super) enum Relay {
-    /// Publish it at this time, unless gossip has brought one for the same block or a higher one.
-    DueAt(u64),
-    DoneAt(u64),
-}
-
-/// A verified certificate that does not count yet.
+/// A verified certificate that is not yet known to lie on the certified chain.
 #[derive(Debug)]
 pub(super) struct PendingCertificate {
     pub certificate: Arc<Certificate>,
     pub relay: Relay,
     pub source: Option<PublicKey>,
+    pub arrival_ms: u64,
 }
 
 /// A block that has become the highest certified one.
 pub(super) struct Certification {
     pub certificate: Arc<Certificate>,
-    pub timestamp_ms: u64,
     pub previous: BlockRef,
     /// From the certificate's target down to the child of `previous`.
     pub path: Vec<BlockRef>,
 }
 
-/// The certificates of the current voter set.
+/// The certificates of the current voter set and of its neighbors.
 #[derive(Debug)]
 pub(super) struct CertificateTracker {
-    finalized_height: Height,
-    voters: Arc<VoterSet>,
-    /// The previous set, until its handover block is final.
-    previous_voters: Option<Arc<VoterSet>>,
-    certified_chain: BTreeMap<Height, Hash>,
-    highest: Option<Arc<Certificate>>,
-    last_handover: Option<Arc<Certificate>>,
+    pub finalized_height: Height,
+    /// The set that finalizes the children of the certified block.
+    pub voters: Arc<VoterSet>,
+    /// The previous set, and the time until which its certificates are compared.
+    previous_voters: Option<(Arc<VoterSet>, u64)>,
+    /// The highest certificates on the certified chain, by set id and by whether they are lock quorums.
+    highest: BTreeMap<(u64, bool), Arc<Certificate>>,
     /// Certificates whose target the host lacks.
-    unresolved: BTreeMap<Height, PendingCertificate>,
-    /// Certificates on the certified chain, by increasing height.
-    waiting: VecDeque<PendingCertificate>,
-    conflict: Option<Arc<Conflict>>,
+    unresolved: BTreeMap<CertificateKey, PendingCertificate>,
+    resolved: RelayQueue,
+    timeout_ms: Option<u64>,
+    pub conflict: Option<Arc<Conflict>>,
 }
 
 impl CertificateTracker {
-    pub fn new(finalized: BlockRef, certificate: Option<Arc<Certificate>>, voters: Arc<VoterSet>) -> Self {
-        Self {
-            finalized_height: finalized.height,
-            previous_voters: None,
-            certified_chain: BTreeMap::from([(finalized.height, finalized.hash)]),
-            last_handover: certificate.clone().filter(|certificate| certificate.set_id < voters.set_id),
-            highest: certificate,
+    pub fn new(finalized_height: Height, certificate: Option<Arc<Certificate>>, voters: Arc<VoterSet>) -> Self {
+        let mut tracker = Self {
+            finalized_height,
             voters,
+            previous_voters: None,
+            highest: BTreeMap::new(),
             unresolved: BTreeMap::new(),
-            waiting: VecDeque::new(),
+            resolved: RelayQueue::default(),
+            timeout_ms: None,
             conflict: None,
+        };
+        certificate.into_iter().for_each(|certificate| tracker.insert_resolved(certificate, Relay::DoneAt(0)));
+        tracker
+    }
+
+    /// Finds the previous, the current or the next set.
+    pub fn find_voters(&self, context: &Context, set_id: u64) -> Option<Arc<VoterSet>> {
+        if set_id == self.voters.set_id + 1 {
+            return context.host.get_final_voter_set(set_id);
         }
+        let previous = self.previous_voters.iter().filter(|(_, end_ms)| context.now_ms <= *end_ms);
+        previous.map(|(voters, _)| voters).chain([&self.voters]).find(|voters| voters.set_id == set_id).cloned()
     }
 
-    /// Returns the set that finalizes the children of the certified block.
-    pub fn voters(&self) -> &Arc<VoterSet> {
-        &self.voters
+    /// Returns the highest certificate of precommits of the current or the previous set.
+    pub fn get_round_certificate(&self, set_id: u64) -> Option<&Arc<Certificate>> {
+        self.highest.get(&(set_id, false))
     }
 
-    pub fn highest(&self) -> Option<&Arc<Certificate>> {
-        self.highest.as_ref()
-    }
-
-    pub fn conflict(&self) -> Option<&Arc<Conflict>> {
-        self.conflict.as_ref()
+    /// Lists the highest certificate and lock quorum of the previous set, and then those of the current one.
+    pub fn list_highest(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+        self.highest.values()
     }
 
     pub fn list_unresolved(&self) -> impl Iterator<Item = &PendingCertificate> {
         self.unresolved.values()
     }
 
-    /// Lists the certificates that take a node from `height` to the certified block.
-    pub fn list_certificates_above(&self, height: Height) -> Vec<Arc<Certificate>> {
-        let known = self.last_handover.iter().chain(&self.highest);
-        let mut certificates: Vec<_> = known.filter(|known| known.target.height > height).cloned().collect();
-        certificates.dedup_by_key(|certificate| certificate.target);
-        certificates
-    }
-
     /// Verifies a certificate from a peer, and keeps it if it is new.
-    pub fn verify_and_insert(&mut self, context: &mut Context, pending: PendingCertificate) -> Verdict {
-        let certificate = &pending.certificate;
+    pub fn verify_and_insert(
+        &mut self,
+        context: &mut Context,
+        ancestry: &mut Ancestry,
+        pending: PendingCertificate,
+    ) -> Verdict {
+        let (host, certificate) = (context.host, &pending.certificate);
         let target = certificate.target;
-        if target.height == 0 || target.height > context.host.get_handover_height(certificate.set_id) {
-            return Verdict::Reject;
-        }
-        let mut known_sets = self.previous_voters.iter().chain(std::iter::once(&self.voters));
-        let Some(voters) = known_sets.find(|voters| voters.set_id == certificate.set_id) else {
+        let max_height =
+            host.get_handover_height(certificate.set_id).min(host.get_restart_height().unwrap_or(Height::MAX));
+        let Some(voters) = self.find_voters(context, certificate.set_id).filter(|_| target.height <= max_height) else {
             return Verdict::Ignore;
         };
-        if !self.is_useful(target, pending.relay) {
-            return Verdict::Ignore;
-        }
-        if !context.host.verify_certificate(certificate, voters) {
+        if target.height == 0 || (certificate.is_lock_quorum() && !voters.has_lock_votes()) {
             return Verdict::Reject;
         }
-        self.insert(context, pending);
+        let is_relayed = match ancestry.compare_block(host, target) {
+            Comparison::TooOld => return Verdict::Ignore,
+            Comparison::Certified => self.resolved.is_relayed(certificate),
+            Comparison::Conflicting => false,
+            Comparison::Descendant | Comparison::Incomparable => {
+                let known = self.unresolved.get(&get_certificate_key(certificate));
+                if known.is_some_and(|known| known.certificate.target == target && known.relay <= pending.relay) {
+                    return Verdict::Ignore;
+                }
+                false
+            }
+        };
+        // A voter needs the round of a certificate, even if a lock quorum has made its block final.
+        if is_relayed && !self.is_highest(certificate) {
+            return Verdict::Ignore;
+        }
+        if !host.verify_certificate(certificate, &voters) {
+            return Verdict::Reject;
+        }
+        self.insert_certificate(context, ancestry, pending);
+        if is_relayed { Verdict::Ignore } else { Verdict::Accept }
+    }
+
+    /// Keeps a valid certificate, or halts if it conflicts with another.
+    pub fn insert_certificate(
+        &mut self,
+        context: &mut Context,
+        ancestry: &mut Ancestry,
+        mut pending: PendingCertificate,
+    ) {
+        let (key, target) = (get_certificate_key(&pending.certificate), pending.certificate.target);
+        let rival = match ancestry.compare_block(context.host, target) {
+            Comparison::TooOld => None,
+            Comparison::Certified => return self.insert_resolved(pending.certificate, pending.relay),
+            Comparison::Conflicting => self.highest.values().find(|known| known.target == ancestry.certified()),
+            Comparison::Descendant | Comparison::Incomparable => {
+                let mut unresolved = self.unresolved.values().map(|known| &known.certificate);
+                let rival = unresolved.find(|known| known.target.height == target.height && known.target != target);
+                if rival.is_none() {
+                    if let Some(known) = self.unresolved.remove(&key) {
+                        (pending.relay, pending.arrival_ms) = (pending.relay.min(known.relay), known.arrival_ms);
+                    }
+                    self.unresolved.insert(key, pending);
+                    if self.unresolved.len() > MAX_UNRESOLVED_COUNT {
+                        self.unresolved.pop_last();
+                    }
+                    return;
+                }
+                rival
+            }
+        };
+        if let Some(rival) = rival.cloned() {
+            let mut pair = [rival, pending.certificate];
+            pair.sort_by_key(|certificate| certificate.target.height);
+            let [lower, higher] = pair;
+            let headers = ancestry.list_headers(higher.target, lower.target.height).cloned().collect();
+            self.halt(context, Arc::new(Conflict { higher, lower, headers }));
+        }
+    }
+
+    fn is_highest(&self, certificate: &Certificate) -> bool {
+        let known = self.highest.get(&(certificate.set_id, certificate.is_lock_quorum()));
+        known.is_none_or(|known| (known.target.height, known.round) < (certificate.target.height, certificate.round))
+    }
+
+    fn insert_resolved(&mut self, certificate: Arc<Certificate>, relay: Relay) {
+        if self.is_highest(&certificate) {
+            self.highest.insert((certificate.set_id, certificate.is_lock_quorum()), certificate.clone());
+        }
+        self.highest.retain(|&(set_id, _), _| set_id + 1 >= self.voters.set_id);
+        self.resolved.insert_certificate(certificate, relay);
+    }
+
+    /// Halts if a peer's `conflict` is valid. It needs no block of either fork.
+    pub fn verify_conflict(&mut self, context: &mut Context, conflict: &Arc<Conflict>) -> Verdict {
+        if !conflict.is_fork_proven() {
+            return Verdict::Reject;
+        }
+        for certificate in [&conflict.higher, &conflict.lower] {
+            match self.find_voters(context, certificate.set_id).filter(|_| context.host.get_restart_height().is_none())
+            {
+                None => return Verdict::Ignore,
+                Some(voters) if !context.host.verify_certificate(certificate, &voters) => return Verdict::Reject,
+                Some(_) => {}
+            }
+        }
+        self.halt(context, conflict.clone());
         Verdict::Accept
     }
 
-    /// Returns whether a certificate for `target` is new, or replaces a relay that this node still owes.
-    fn is_useful(&self, target: BlockRef, relay: Relay) -> bool {
-        let mut pending = self.waiting.iter().chain(self.unresolved.values());
-        match pending.find(|pending| pending.certificate.target == target) {
-            Some(pending) => matches!((pending.relay, relay), (Relay::DueAt(_), Relay::DoneAt(_))),
-            None => {
-                self.certified_chain.range(..=target.height).next_back().is_some_and(|(_, hash)| *hash != target.hash)
-            }
+    fn halt(&mut self, context: &mut Context, conflict: Arc<Conflict>) {
+        if self.conflict.is_some() {
+            return;
         }
-    }
-
-    /// Keeps a valid certificate.
-    pub fn insert(&mut self, context: &mut Context, pending: PendingCertificate) {
-        let target = pending.certificate.target;
-        let rival = match (self.certified_chain.get(&target.height), self.unresolved.get(&target.height)) {
-            (Some(hash), _) if *hash == target.hash => return self.record_relay(target.height, pending.relay),
-            (Some(_), _) => self.highest.clone(),
-            (None, Some(known)) if known.certificate.target != target => Some(known.certificate.clone()),
-            (None, _) => None,
-        };
-        if let Some(rival) = rival {
-            return self.halt(context, rival, pending.certificate);
+        for certificate in [&conflict.higher, &conflict.lower] {
+            context.publish_message(FinalityMessage::Certificate(certificate.clone()));
         }
-        let relay = match self.unresolved.get(&target.height) {
-            Some(&PendingCertificate { relay: done @ Relay::DoneAt(_), .. }) => done,
-            _ => pending.relay,
-        };
-        self.unresolved.insert(target.height, PendingCertificate { relay, ..pending });
-        if self.unresolved.len() > MAX_UNRESOLVED_COUNT {
-            self.unresolved.pop_last();
+        if self.voters.has_lock_votes() {
+            context.publish_message(FinalityMessage::Conflict(conflict.clone()));
         }
-    }
-
-    /// A relayed certificate also shows its target's ancestors to every node.
-    fn record_relay(&mut self, height: Height, relay: Relay) {
-        for pending in self.waiting.iter_mut().filter(|pending| pending.certificate.target.height <= height) {
-            if matches!((pending.relay, relay), (Relay::DueAt(_), Relay::DoneAt(_))) {
-                pending.relay = relay;
-            }
-        }
-    }
-
-    fn halt(&mut self, context: &mut Context, first: Arc<Certificate>, second: Arc<Certificate>) {
-        for certificate in [&first, &second] {
-            context.actions.push_back(FinalityAction::Publish(FinalityMessage::Certificate(certificate.clone())));
-        }
-        let conflict = Arc::new(Conflict { first, second });
         context.actions.push_back(FinalityAction::Halt(conflict.clone()));
         self.conflict = Some(conflict);
-        self.waiting.clear();
-        self.unresolved.clear();
     }
 
-    /// Moves the certified block to the lowest certificate whose target the host has.
+    /// Compares the unresolved certificates again, and then moves the certified block to the lowest one of the current
+    /// set whose target the host has.
     pub fn resolve_next(&mut self, context: &mut Context, ancestry: &mut Ancestry) -> Option<Certification> {
         let host = context.host;
-        let (certificate, header) = self.unresolved.values().find_map(|pending| {
-            host.get_header(&pending.certificate.target.hash).map(|header| (pending.certificate.clone(), header))
+        for pending in std::mem::take(&mut self.unresolved).into_values() {
+            self.insert_certificate(context, ancestry, pending);
+        }
+        let (&key, _) = self.unresolved.iter().find(|(key, pending)| {
+            self.conflict.is_none()
+                && key.0 == self.voters.set_id
+                && ancestry.is_available(host, &pending.certificate.target)
         })?;
-        let target = certificate.target;
-        let path = match ancestry.relate(host, target) {
-            Relation::Descendant(path) => path,
-            Relation::Unknown => return None,
-            Relation::Excluded => {
-                self.halt(context, self.highest.clone()?, certificate);
-                return None;
-            }
-        };
-        // The host has all ancestors of the target, so a lower target that it lacks is on another fork.
-        let pending = self.unresolved.first_entry()?;
-        if *pending.key() < target.height {
-            let rival = pending.remove().certificate;
-            self.halt(context, rival, certificate);
-            return None;
-        }
+        let PendingCertificate { certificate, relay, .. } = self.unresolved.remove(&key)?;
+        let (target, previous) = (certificate.target, ancestry.certified());
+        let Relation::Descendant(path) = ancestry.relate(host, target) else { return None };
         if target.height == host.get_handover_height(certificate.set_id) {
-            self.previous_voters = Some(std::mem::replace(&mut self.voters, host.get_voter_set_after(&target)?));
-            self.last_handover = Some(certificate.clone());
+            let next_voters = host.get_voter_set_after(&target)?;
+            self.previous_voters = Some((std::mem::replace(&mut self.voters, next_voters), u64::MAX));
         }
-        let pending = pending.remove();
-        self.record_relay(target.height, pending.relay);
-        self.waiting.push_back(pending);
-        self.certified_chain.extend(path.iter().map(|block| (block.height, block.hash)));
-        while self.certified_chain.len() > CHAIN_WINDOW_LENGTH {
-            self.certified_chain.pop_first();
-        }
-        self.highest = Some(certificate.clone());
-        let previous = ancestry.certified();
-        ancestry.set_certified(target);
-        Some(Certification { certificate, timestamp_ms: header.timestamp_ms, previous, path })
+        ancestry.certify_path(&path);
+        self.insert_resolved(certificate.clone(), relay);
+        Some(Certification { certificate, previous, path })
     }
 
-    /// Publishes the certificates whose relay is due, and finalizes those whose wait has ended.
-    pub fn relay_and_count(&mut self, context: &mut Context) {
-        // A node that is catching up was not online for these blocks, so the wait could show it nothing.
-        let is_catching_up = !self.waiting.is_empty() && !context.host.is_synced();
-        let is_due =
-            |pending: &&PendingCertificate| matches!(pending.relay, Relay::DueAt(due) if due <= context.now_ms);
-        if !is_catching_up && let Some(pending) = self.waiting.iter().rfind(is_due) {
-            let certificate = pending.certificate.clone();
-            self.record_relay(certificate.target.height, Relay::DoneAt(context.now_ms));
-            context.actions.push_back(FinalityAction::Publish(FinalityMessage::Certificate(certificate)));
+    /// Publishes the certificates whose relay is due, and finalizes those that count.
+    pub fn relay_and_count(&mut self, context: &mut Context, ancestry: &mut Ancestry) {
+        let host = context.host;
+        let incomparable: Vec<_> = (self.unresolved.iter())
+            .filter(|(_, pending)| ancestry.compare_block(host, pending.certificate.target) == Comparison::Incomparable)
+            .map(|(key, pending)| (*key, pending.arrival_ms))
+            .collect();
+        if host.is_online() {
+            for pending in self.unresolved.values_mut().filter(|pending| matches!(pending.relay, Relay::DueAt(_))) {
+                pending.relay = Relay::DoneAt(context.now_ms);
+                context.publish_message(FinalityMessage::Certificate(pending.certificate.clone()));
+            }
+            // Some node may be waiting on the other certificate, and must learn in time what this one has locked on.
+            let is_urgent = incomparable.iter().any(|((_, _, is_lock_quorum), _)| !is_lock_quorum);
+            self.resolved.publish_due(context, if is_urgent { u64::MAX } else { context.now_ms });
         }
-        while (is_catching_up || self.get_count_time(context.config).is_some_and(|time| time <= context.now_ms))
-            && let Some(PendingCertificate { certificate, .. }) = self.waiting.pop_front()
-        {
-            self.set_finalized_height(certificate.target.height);
-            context.actions.push_back(FinalityAction::Finalize(certificate));
-        }
-    }
-
-    /// Records that the host has finalized the target of `certificate`, which is not above the certified block.
-    pub fn record_finalized(&mut self, context: &mut Context, certificate: Arc<Certificate>) {
-        let height = certificate.target.height;
-        if height > self.finalized_height {
-            self.insert(context, PendingCertificate { certificate, relay: Relay::DueAt(context.now_ms), source: None });
-            self.waiting.retain(|pending| pending.certificate.target.height > height);
-            self.set_finalized_height(height);
+        loop {
+            let count_times = self.list_count_times(context, &incomparable);
+            let Some((certificate, _)) = count_times.iter().rfind(|(_, time_ms)| *time_ms <= context.now_ms) else {
+                let relay_ms = self.resolved.poll_timeout().filter(|_| host.is_online());
+                self.timeout_ms = count_times.iter().map(|(_, time_ms)| *time_ms).chain(relay_ms).min();
+                return self.resolved.prune_entries(self.finalized_height);
+            };
+            self.finalized_height = certificate.target.height;
+            if let Some((voters, end_ms)) = &mut self.previous_voters
+                && self.finalized_height == host.get_handover_height(voters.set_id)
+            {
+                *end_ms = context.now_ms + context.compute_conflict_wait_ms(voters);
+            }
+            context.actions.push_back(FinalityAction::Finalize(certificate.clone()));
         }
     }
 
-    fn set_finalized_height(&mut self, height: Height) {
-        self.finalized_height = height;
-        if self.last_handover.as_ref().is_none_or(|handover| handover.target.height <= height) {
-            self.previous_voters = None;
-        }
+    /// Lists the certificates that will count unless a conflict appears, lowest first, each with that time.
+    /// `incomparable` has the keys and arrival times of the certificates that may conflict with them.
+    fn list_count_times(
+        &self,
+        context: &Context,
+        incomparable: &[(CertificateKey, u64)],
+    ) -> Vec<(Arc<Certificate>, u64)> {
+        let waiting =
+            self.resolved.list_entries().filter(|(certificate, _)| certificate.target.height > self.finalized_height);
+        // Nothing of a set counts until the set before it has finalized the handover.
+        let Some(voters) = waiting.clone().find_map(|(first, _)| self.find_voters(context, first.set_id)) else {
+            return Vec::new();
+        };
+        let cap_height = self.finalized_height + context.config.confirmation_depth;
+        let is_importable = |((_, height, _), _): &&(CertificateKey, u64)| *height <= cap_height;
+        // Nodes of version 1 serve no headers by which to compare a certificate above the cap.
+        let blockers = incomparable.iter().filter(|entry| voters.has_lock_votes() || is_importable(entry));
+        let blocked_since_ms = blockers.map(|(_, arrival_ms)| *arrival_ms).min().unwrap_or(u64::MAX);
+        let is_settling_blocked = incomparable.iter().any(|entry| is_importable(&entry));
+        let settled_height = if is_settling_blocked { 0 } else { context.host.get_settled_height() };
+        let wait_ms = context.compute_conflict_wait_ms(&voters);
+        let add_count_time = |(certificate, relay): &(Arc<Certificate>, Relay)| match *relay {
+            _ if certificate.set_id != voters.set_id => None,
+            _ if certificate.is_lock_quorum() || certificate.target.height <= settled_height => {
+                Some((certificate.clone(), 0))
+            }
+            Relay::DoneAt(time_ms) if time_ms + wait_ms < blocked_since_ms => {
+                Some((certificate.clone(), time_ms + wait_ms))
+            }
+            Relay::DoneAt(_) | Relay::DueAt(_) => None,
+        };
+        waiting.filter_map(add_count_time).collect()
     }
 
-    /// Returns when the lowest waiting certificate counts. `None` while it is not relayed, and while a certificate
-    /// that was relayed earlier may yet turn out to conflict, unless that one is too high for the host to import.
-    fn get_count_time(&self, config: &FinalityConfig) -> Option<u64> {
-        let Relay::DoneAt(relayed_ms) = self.waiting.front()?.relay else { return None };
-        let mut importable = self.unresolved.range(..=self.finalized_height + config.confirmation_depth);
-        let is_blocked = importable.any(|(_, other)| matches!(other.relay, Relay::DoneAt(time) if time < relayed_ms));
-        (!is_blocked).then_some(relayed_ms + 2 * config.compute_gossip_bound_ms(&self.voters))
-    }
-
-    pub fn poll_timeout(&self, config: &FinalityConfig) -> Option<u64> {
-        let relay_times = self.waiting.iter().filter_map(|pending| match pending.relay {
-            Relay::DueAt(time) => Some(time),
-            Relay::DoneAt(_) => None,
-        });
-        relay_times.chain(self.get_count_time(config)).min()
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.timeout_ms
     }
 }

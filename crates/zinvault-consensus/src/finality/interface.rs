@@ -25,8 +25,12 @@ pub trait FinalityHost {
     /// Returns the last height of set `set_id`. It is `Height::MAX` until the last final block determines it, which is
     /// before the host can import that block.
     fn get_handover_height(&self, set_id: u64) -> Height;
-    /// Converts the timestamp of a block to the clock of `now_ms`.
-    fn to_monotonic_ms(&self, unix_ms: u64) -> u64;
+    /// Returns the height of the base of a restart that is configured and not final yet. Certificates above it are void.
+    fn get_restart_height(&self) -> Option<Height>;
+    /// Returns the height of a certificate that the node has known for the whole conflict wait while it caught up.
+    fn get_settled_height(&self) -> Height;
+    /// Returns whether a published message reaches a peer. No conflict wait starts before that.
+    fn is_online(&self) -> bool;
     /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
     fn is_synced(&self) -> bool;
     /// Signs with `key`, one of [`FinalityConfig::signing_keys`].
@@ -46,14 +50,24 @@ pub struct FinalityConfig {
     pub delay_bound_ms: u64,
     /// The node votes with whichever of these a voter set lists. Empty on an observer.
     pub signing_keys: Vec<PublicKey>,
+    /// See [`crate::EngineConfig::sends_direct_votes`].
+    pub sends_direct_votes: bool,
 }
 
 impl FinalityConfig {
-    /// Computes the assumed bound on the time in which gossip reaches every online node: one link delay, and one more
-    /// for each factor of ten in the number of voters.
-    pub fn compute_gossip_bound_ms(&self, voters: &VoterSet) -> u64 {
+    /// Computes the unit of the timers that only liveness depends on: one link delay, and one more for each factor of
+    /// ten in the number of voters.
+    pub fn compute_step_timeout_ms(&self, voters: &VoterSet) -> u64 {
         self.delay_bound_ms * u64::from(voters.voters.len().saturating_sub(1).max(1).ilog10() + 1)
     }
+}
+
+/// Computes Δ, the bound on the time in which gossip reaches every online node when each link takes `delay_bound_ms`.
+///
+/// Each hop through the mesh at least triples the nodes that have a message. There may be as many observers as voters,
+/// and the last nodes need one more hop.
+pub fn compute_gossip_bound_ms(delay_bound_ms: u64, voter_count: usize) -> u64 {
+    delay_bound_ms * u64::from((2 * voter_count.max(1) - 1).ilog(3) + 2)
 }
 
 /// What a node has on disk when it starts.
@@ -62,6 +76,8 @@ pub struct FinalityStart {
     pub finalized: BlockRef,
     /// The certificate of `finalized`. `None` at genesis.
     pub certificate: Option<Arc<Certificate>>,
+    /// Consecutive headers that end at `finalized`, as far as the host has them.
+    pub final_headers: Vec<Header>,
     /// The set that finalizes the children of `finalized`.
     pub voters: Arc<VoterSet>,
     /// `None` makes the node abstain until it has seen a certificate newer than its own start.
@@ -92,12 +108,14 @@ pub enum Verdict {
 /// What the host must do, in the order given.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FinalityAction {
-    /// Make `block`, its ancestors and `snapshot` durable, then `mark`, before any later action.
-    Persist { block: BlockRef, mark: VoteMark, snapshot: RoundSnapshot },
+    /// Make the host's blocks and `snapshot` durable, then `mark`, before any later action.
+    Persist { mark: VoteMark, snapshot: RoundSnapshot },
     /// Gossip the message. Only voters need it if [`FinalityMessage::is_vote`] holds.
     Publish(FinalityMessage),
     /// Send the message to one peer.
     Send { peer: PublicKey, message: FinalityMessage },
+    /// Send the message directly to the members of `voters` at `indices`.
+    SendToVoters { voters: Arc<VoterSet>, indices: Vec<u16>, message: FinalityMessage },
     /// Send the message to a random connected peer, an operator if possible.
     SendToAnyPeer(FinalityMessage),
     /// Download `block` and its ancestors. `peer` is likely to have them.
@@ -114,7 +132,7 @@ pub enum FinalityAction {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct FinalityStatus {
     pub set_id: u64,
-    /// The highest block with a certificate. It is final once the wait after the relay has ended.
+    /// The highest block with a certificate. A lock quorum or the conflict wait makes it final.
     pub certified: BlockRef,
     /// The current round, or 0 on a node outside the voter set.
     pub round: u64,
@@ -129,8 +147,20 @@ pub struct FinalityStatus {
 /// The inputs and the output queue of one call into the component.
 pub(super) struct Context<'a> {
     pub now_ms: u64,
-    pub gossip_bound_ms: u64,
+    /// See [`FinalityConfig::compute_step_timeout_ms`].
+    pub step_timeout_ms: u64,
     pub config: &'a FinalityConfig,
     pub host: &'a dyn FinalityHost,
     pub actions: &'a mut std::collections::VecDeque<FinalityAction>,
+}
+
+impl Context<'_> {
+    pub fn publish_message(&mut self, message: FinalityMessage) {
+        self.actions.push_back(FinalityAction::Publish(message));
+    }
+
+    /// Computes 2Δ: a certificate of `voters` reaches every node, and a conflicting one comes back.
+    pub fn compute_conflict_wait_ms(&self, voters: &VoterSet) -> u64 {
+        2 * compute_gossip_bound_ms(self.config.delay_bound_ms, voters.voters.len())
+    }
 }

@@ -1,8 +1,15 @@
 //! The signing high-water mark, which keeps a restarted voter from contradicting itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind};
+use zinvault_ledger::certificate::{BlockRef, Certificate, LOCK_ROUND, VoteKind};
 use zinvault_ledger::ids::Height;
+use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
+
+use super::ancestry::Comparison;
+
+/// The marked lock of a set in which the node may have signed locks that it has forgotten.
+const UNKNOWN_LOCK: BlockRef = BlockRef { height: Height::MAX, hash: Hash::ZERO };
 
 /// A set id and a round number, ordered in time.
 pub(super) type RoundId = (u64, u64);
@@ -20,7 +27,8 @@ pub(super) struct MarkedVote {
 pub struct VoteMark {
     /// No new vote is signed in an earlier round.
     lowest_open_round: RoundId,
-    /// The votes of the last two rounds in which the node voted, so that it can repeat them after losing its disk.
+    /// The votes of the last two rounds in which the node voted, and its last locks of two consecutive sets, so that it
+    /// can repeat them after losing its disk.
     votes: Vec<MarkedVote>,
     /// The node may have signed votes that this mark does not cover.
     is_incomplete: bool,
@@ -32,16 +40,14 @@ pub(super) struct SigningGuard {
     mark: VoteMark,
     /// Whether an abstention has begun or ended since the mark was last stored.
     has_unsaved_change: bool,
-    /// When the mark was last found incomplete.
-    abstaining_since_ms: u64,
-    /// The tip height when the node was first synced after that. No clock can make a higher block look old.
-    abstaining_since_height: Option<Height>,
+    /// No honest node had a higher block when the abstention began.
+    old_height_bound: Option<Height>,
 }
 
 impl SigningGuard {
-    pub fn new(now_ms: u64, mark: Option<VoteMark>) -> Self {
+    pub fn new(mark: Option<VoteMark>) -> Self {
         let mark = mark.unwrap_or(VoteMark { is_incomplete: true, ..VoteMark::default() });
-        Self { mark, has_unsaved_change: false, abstaining_since_ms: now_ms, abstaining_since_height: None }
+        Self { mark, has_unsaved_change: false, old_height_bound: None }
     }
 
     pub fn has_unsaved_change(&self) -> bool {
@@ -54,20 +60,22 @@ impl SigningGuard {
         self.mark.clone()
     }
 
-    pub fn list_votes(&self) -> &[MarkedVote] {
-        &self.mark.votes
+    /// Lists the votes that the node repeats.
+    pub fn list_votes(&self) -> impl Iterator<Item = &MarkedVote> {
+        self.mark.votes.iter().filter(|vote| vote.target != UNKNOWN_LOCK)
+    }
+
+    fn list_locks(&self) -> impl Iterator<Item = (u64, BlockRef)> {
+        self.mark.votes.iter().filter(|vote| vote.kind == VoteKind::Lock).map(|vote| (vote.round_id.0, vote.target))
     }
 
     pub fn is_abstaining(&self) -> bool {
         self.mark.is_incomplete
     }
 
-    pub fn abstain(&mut self, now_ms: u64) {
+    pub fn abstain(&mut self) {
         if !self.mark.is_incomplete {
-            self.mark.is_incomplete = true;
-            self.has_unsaved_change = true;
-            self.abstaining_since_ms = now_ms;
-            self.abstaining_since_height = None;
+            (self.mark.is_incomplete, self.has_unsaved_change, self.old_height_bound) = (true, true, None);
         }
     }
 
@@ -77,32 +85,68 @@ impl SigningGuard {
             && !self.mark.votes.iter().any(|vote| vote.round_id == round_id && vote.kind == kind)
     }
 
-    /// Records a vote in an open step.
+    /// Returns whether `vote`, which this node's key has signed, is newer than the mark.
+    pub fn is_unmarked(&self, vote: &MarkedVote) -> bool {
+        if vote.kind != VoteKind::Lock {
+            return self.is_step_open(vote.round_id, vote.kind);
+        }
+        self.list_locks().all(|(set_id, lock)| (set_id, lock.height) < (vote.round_id.0, vote.target.height))
+    }
+
+    /// Returns whether the node may lock on the certified block `target` of set `set_id`.
+    ///
+    /// Within a set, the last lock must be a known ancestor. A lock of an earlier set may also be too old to compare,
+    /// because nothing of this set counts unless that set has finalized the handover.
+    pub fn can_lock(
+        &self,
+        set_id: u64,
+        target: BlockRef,
+        mut compare_block: impl FnMut(BlockRef) -> Comparison,
+    ) -> bool {
+        self.list_locks().all(|(lock_set_id, lock)| match lock {
+            UNKNOWN_LOCK => lock_set_id < set_id,
+            _ if lock_set_id > set_id || lock.height >= target.height => false,
+            _ => match compare_block(lock) {
+                Comparison::Certified => true,
+                Comparison::TooOld => lock_set_id < set_id,
+                Comparison::Descendant | Comparison::Conflicting | Comparison::Incomparable => false,
+            },
+        })
+    }
+
+    /// Records a vote in an open step, or a lock that [`Self::can_lock`] allows.
     pub fn record_vote(&mut self, vote: MarkedVote) {
-        if vote.round_id > self.mark.lowest_open_round {
-            let previous_round = self.mark.lowest_open_round;
-            self.mark.votes.retain(|earlier| earlier.round_id == previous_round);
+        let (votes, previous_round) = (&mut self.mark.votes, self.mark.lowest_open_round);
+        if vote.kind == VoteKind::Lock {
+            votes.retain(|earlier| earlier.kind != VoteKind::Lock || earlier.round_id.0 + 1 == vote.round_id.0);
+        } else if vote.round_id > previous_round {
+            votes.retain(|earlier| earlier.kind == VoteKind::Lock || earlier.round_id == previous_round);
             self.mark.lowest_open_round = vote.round_id;
         }
-        self.mark.votes.push(vote);
+        votes.push(vote);
+        self.has_unsaved_change = true;
     }
 
-    pub fn record_synced_tip(&mut self, tip_height: Height) {
-        self.abstaining_since_height.get_or_insert(tip_height);
+    pub fn lower_old_height_bound(&mut self, height: Height) {
+        self.old_height_bound = Some(height.min(self.old_height_bound.unwrap_or(Height::MAX)));
     }
 
-    /// Ends the abstention if the target of `certificate`, made at `timestamp_ms`, is newer than its start.
+    /// Ends the abstention if the target of `certificate`, which holds precommits of `voters`, is newer than its start.
     ///
     /// A quorum precommitted in that round after the start, so the round was not complete before it, and no
-    /// forgotten vote is in a later round.
-    pub fn resume_after(&mut self, certificate: &Certificate, timestamp_ms: u64) {
-        let is_newer = timestamp_ms > self.abstaining_since_ms
-            && self.abstaining_since_height.is_some_and(|height| certificate.target.height > height);
-        if self.mark.is_incomplete && is_newer {
+    /// forgotten vote is in a later round. A forgotten lock may be of this set, but of no later one.
+    pub fn resume_after(&mut self, certificate: &Certificate, voters: &VoterSet) {
+        if self.mark.is_incomplete && self.old_height_bound.is_some_and(|height| certificate.target.height > height) {
             let next_round = (certificate.set_id, certificate.round.saturating_add(1));
             self.mark.lowest_open_round = self.mark.lowest_open_round.max(next_round);
-            self.mark.is_incomplete = false;
-            self.has_unsaved_change = true;
+            (self.mark.is_incomplete, self.has_unsaved_change) = (false, true);
+            if voters.has_lock_votes() {
+                self.record_vote(MarkedVote {
+                    round_id: (voters.set_id, LOCK_ROUND),
+                    kind: VoteKind::Lock,
+                    target: UNKNOWN_LOCK,
+                });
+            }
         }
     }
 }

@@ -22,11 +22,11 @@ pub struct VoteBatch {
 /// Everything that a voter needs to join the sender's round. A node also stores one before each of its votes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundSnapshot {
-    /// The certificate of the last handover if the receiver may lack it, then the highest certificate.
+    /// The highest certificate and lock quorum of the previous set, then of the current one, if the receiver may lack them.
     pub certificates: Vec<Arc<Certificate>>,
     /// The votes of the last completed round, unless the certificate replaces them, and of the current round.
     pub votes: Vec<VoteBatch>,
-    /// The headers between the certified block and the targets of `votes`.
+    /// The headers between the certified block and the targets of `votes`, and certified ones that the receiver lacks.
     pub headers: Vec<Arc<Header>>,
 }
 
@@ -46,18 +46,35 @@ pub enum FinalityMessage {
     Certificate(Arc<Certificate>),
     RoundRequest(RoundRequest),
     RoundSnapshot(Arc<RoundSnapshot>),
+    /// Votes of other voters that the sender relays directly. Since version 2.
+    RelayedVotes(Arc<Vec<VoteBatch>>),
+    /// Since version 2.
+    Conflict(Arc<Conflict>),
 }
 
 impl FinalityMessage {
     /// Returns whether only voters need the message.
     pub fn is_vote(&self) -> bool {
-        matches!(self, Self::Votes(_))
+        matches!(self, Self::Votes(_) | Self::RelayedVotes(_))
     }
 }
 
 /// Two valid certificates whose targets are on different forks. At least a third of the weight is faulty.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Conflict {
-    pub first: Arc<Certificate>,
-    pub second: Arc<Certificate>,
+    pub higher: Arc<Certificate>,
+    pub lower: Arc<Certificate>,
+    /// From the target of `higher` down to the block just above the height of `lower`.
+    pub headers: Vec<Arc<Header>>,
+}
+
+impl Conflict {
+    /// Returns whether `headers` show that the targets are on different forks. The certificates are not verified.
+    pub fn is_fork_proven(&self) -> bool {
+        let ancestor = self.headers.iter().try_fold(self.higher.target, |block, header| {
+            let parent = BlockRef { height: block.height.checked_sub(1)?, hash: header.parent_hash };
+            (BlockRef::from(&**header) == block).then_some(parent)
+        });
+        ancestor.is_some_and(|block| block.height == self.lower.target.height && block != self.lower.target)
+    }
 }

@@ -1,19 +1,23 @@
 //! Finality by weighted votes: a host for the GRANDPA voter that does no I/O and reads no clock.
 //!
 //! A round starts when there is a block to finalize. Voters prevote their best block as it arrives and precommit as
-//! soon as a quorum agrees on a new one. A quorum of precommits makes the block *certified*. A few voters publish the
-//! certificate, and each node treats the block as *final* twice the gossip bound after it has relayed one, unless a
-//! conflicting certificate has arrived. Nodes outside the voter set follow certificates only. See `docs/finality.md`.
+//! soon as a quorum agrees on a new one. A quorum of precommits makes the block *certified*. Voters then lock on it, and
+//! the lock votes of three quarters of the weight make it *final*. Without those, a node treats the block as final
+//! twice the gossip bound after it has relayed a certificate, unless another one may conflict. Nodes outside the voter
+//! set follow the certificates and lock quorums that a few voters publish. See `docs/finality.md`.
 
 mod ancestry;
 mod certificates;
 mod grandpa;
+mod grid;
 mod interface;
+mod locks;
 mod mark;
+mod membership;
 mod message;
-mod next_set;
 mod protocol;
 mod recovery;
+mod relay;
 mod rounds;
 mod session;
 #[cfg(test)]
@@ -25,12 +29,15 @@ use std::sync::Arc;
 
 use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind};
 use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::Height;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
+pub use self::grid::{MERGE_WINDOW_DIVISOR, compute_row_length};
 use self::interface::Context;
 pub use self::interface::{
     Delivery, FinalityAction, FinalityConfig, FinalityHost, FinalityStart, FinalityStatus, Verdict,
+    compute_gossip_bound_ms,
 };
 pub use self::mark::VoteMark;
 pub use self::message::{Conflict, FinalityMessage, RoundRequest, RoundSnapshot, VoteBatch};
@@ -47,8 +54,8 @@ impl Finality {
     /// Restores the state in `start`. `host` must already have the stored blocks above `start.finalized`.
     pub fn new(config: FinalityConfig, now_ms: u64, host: &dyn FinalityHost, start: FinalityStart) -> Self {
         let mut actions = VecDeque::new();
-        let gossip_bound_ms = config.compute_gossip_bound_ms(&start.voters);
-        let mut context = Context { now_ms, gossip_bound_ms, config: &config, host, actions: &mut actions };
+        let step_timeout_ms = config.compute_step_timeout_ms(&start.voters);
+        let mut context = Context { now_ms, step_timeout_ms, config: &config, host, actions: &mut actions };
         let mut protocol = Protocol::new(&mut context, start);
         protocol.advance(&mut context);
         Self { config, protocol, actions }
@@ -73,7 +80,7 @@ impl Finality {
         self.run_and_advance(now_ms, host, |_, _| ());
     }
 
-    /// Continues from a block that the host has verified and finalized by itself while catching up.
+    /// Continues from the block of a snapshot that the host has installed.
     /// `voters` is the set that finalizes that block's children.
     pub fn skip_to(
         &mut self,
@@ -82,7 +89,7 @@ impl Finality {
         certificate: Arc<Certificate>,
         voters: Arc<VoterSet>,
     ) {
-        if self.protocol.certificates.conflict().is_none() {
+        if self.protocol.certificates.conflict.is_none() {
             self.run_and_advance(now_ms, host, |protocol, context| protocol.skip_to(context, certificate, voters));
         }
     }
@@ -93,8 +100,8 @@ impl Finality {
         host: &dyn FinalityHost,
         handle_input: impl FnOnce(&mut Protocol, &mut Context) -> T,
     ) -> T {
-        let gossip_bound_ms = self.config.compute_gossip_bound_ms(self.protocol.certificates.voters());
-        let mut context = Context { now_ms, gossip_bound_ms, config: &self.config, host, actions: &mut self.actions };
+        let step_timeout_ms = self.config.compute_step_timeout_ms(&self.protocol.certificates.voters);
+        let mut context = Context { now_ms, step_timeout_ms, config: &self.config, host, actions: &mut self.actions };
         let result = handle_input(&mut self.protocol, &mut context);
         self.protocol.advance(&mut context);
         result
@@ -107,7 +114,7 @@ impl Finality {
 
     /// Returns when [`Finality::advance`] must be called next.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.protocol.poll_timeout(&self.config)
+        self.protocol.poll_timeout()
     }
 
     /// Returns the block that the best chain must contain: the last round's estimate if the host has it, and
@@ -119,12 +126,17 @@ impl Finality {
         }
     }
 
-    /// Returns whether `hash` is the estimate or has a certificate, so that checks of arrival time must not hold back
-    /// that block or its ancestors.
+    /// Returns whether `hash` is the estimate, or has a certificate or an honest vote, so that no check of arrival time
+    /// or quota may keep that block or its ancestors out.
     pub fn is_required(&self, hash: &Hash) -> bool {
         self.protocol.estimate.is_some_and(|(estimate, _)| estimate.hash == *hash)
             || self.protocol.ancestry.certified().hash == *hash
             || self.protocol.certificates.list_unresolved().any(|known| known.certificate.target.hash == *hash)
+            || self
+                .protocol
+                .session
+                .as_ref()
+                .is_some_and(|it| it.has_unsigned_vote(hash) || it.rounds.has_honest_vote(hash))
     }
 
     /// Returns whether the node signs nothing because its mark was missing or stale.
@@ -132,14 +144,38 @@ impl Finality {
         self.protocol.guard.is_abstaining()
     }
 
-    /// Stops signing until a block newer than `now_ms` is certified.
-    pub fn abstain(&mut self, now_ms: u64) {
-        self.protocol.guard.abstain(now_ms);
+    /// Stops signing until a block is certified that no honest node has yet. See [`Finality::record_quorum_tip`].
+    pub fn abstain(&mut self) {
+        self.protocol.guard.abstain();
+    }
+
+    /// Records that a quorum has reported tips of at most `tip_height` since the abstention began.
+    ///
+    /// One of those voters is honest and had voted for the highest certified block. No honest node had a block more
+    /// than `confirmation_depth` above that one, whatever any clock says.
+    pub fn record_quorum_tip(&mut self, tip_height: Height) {
+        self.protocol.guard.lower_old_height_bound(tip_height.saturating_add(self.config.confirmation_depth));
+    }
+
+    /// Returns when a peer last showed a vote that another process has signed with this node's key.
+    pub fn get_foreign_vote_ms(&self) -> Option<u64> {
+        self.protocol.foreign_vote_ms
+    }
+
+    /// Returns the highest block with a certificate or a lock quorum.
+    pub fn get_certified(&self) -> BlockRef {
+        self.protocol.ancestry.certified()
+    }
+
+    /// Lists the highest certificates of each voter set above the last final block.
+    pub fn list_unfinalized_certificates(&self) -> Vec<Arc<Certificate>> {
+        let tracker = &self.protocol.certificates;
+        tracker.list_highest().filter(|known| known.target.height > tracker.finalized_height).cloned().collect()
     }
 
     /// Summarizes the state. This takes time linear in the number of voters.
     pub fn get_status(&self) -> FinalityStatus {
-        let voters = self.protocol.certificates.voters();
+        let voters = &self.protocol.certificates.voters;
         let rounds = self.protocol.session.as_ref().map(|session| &session.rounds);
         FinalityStatus {
             set_id: voters.set_id,
@@ -150,7 +186,7 @@ impl Finality {
             quorum_weight: voters.compute_quorum_weight(),
             total_weight: voters.compute_total_weight(),
             is_abstaining: self.is_abstaining(),
-            is_halted: self.protocol.certificates.conflict().is_some(),
+            is_halted: self.protocol.certificates.conflict.is_some(),
         }
     }
 }

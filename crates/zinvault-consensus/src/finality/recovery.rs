@@ -2,17 +2,28 @@
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::Height;
 
 use super::interface::{Context, FinalityAction};
 
-/// The first retry comes this many gossip bounds after the last progress: one each for the block and both votes.
-const FIRST_RETRY_FACTOR: u64 = 3;
-/// The interval grows by one gossip bound with each retry, up to this many.
+/// The first retry comes a round trip after the last progress. The second follows after two step timeouts, and the
+/// interval then grows by one with each retry, up to this many.
 const MAX_RETRY_FACTOR: u64 = 6;
 /// The number of blocks requested at a time.
 const MAX_FETCH_COUNT: usize = 4;
-/// The number of snapshots sent per gossip bound. Further requests are dropped, and their senders ask another peer.
+/// The number of snapshots sent per step timeout. Further requests are dropped, and their senders ask another peer.
 const MAX_REPLY_COUNT: u32 = 16;
+/// Votes are gossiped too when no block has become final for this many link delay bounds: one for each kind of vote.
+const GOSSIP_START_FACTOR: u64 = 3;
+/// They stay on gossip for this many, so that voters whose relays are faulty wait only once.
+const GOSSIP_DURATION_FACTOR: u64 = 30;
+
+/// What a node does when a round makes no progress.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Retry {
+    RequestRound,
+    RepeatVotesAndRequestRound,
+}
 
 /// Paces retries, block requests and replies.
 #[derive(Debug, Default)]
@@ -23,6 +34,10 @@ pub(super) struct RecoveryTimers {
     fetch_count: u64,
     reply_window_end_ms: u64,
     reply_count: u32,
+    next_catch_up_ms: u64,
+    /// The final height above which a block waits, and the time at which that counts as a stall.
+    stall: Option<(Height, u64)>,
+    gossip_end_ms: u64,
 }
 
 impl RecoveryTimers {
@@ -31,24 +46,53 @@ impl RecoveryTimers {
         (self.retry_due_ms, self.retry_count) = (None, 0);
     }
 
-    /// Returns whether a retry is due. The timer runs only while `has_pending_work`.
-    pub fn take_due_retry(&mut self, context: &Context, has_pending_work: bool) -> bool {
+    /// Returns the retry that is due. The timer runs only while `has_pending_work`.
+    pub fn take_due_retry(&mut self, context: &Context, has_pending_work: bool) -> Option<Retry> {
         if !has_pending_work {
             self.reset_retries();
-            return false;
+            return None;
         }
-        let is_due = self.retry_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some();
-        self.retry_count += u64::from(is_due);
-        let factor = (FIRST_RETRY_FACTOR + self.retry_count).min(MAX_RETRY_FACTOR);
-        self.retry_due_ms.get_or_insert(context.now_ms + factor * context.gossip_bound_ms);
+        if *self.retry_due_ms.get_or_insert(context.now_ms + 2 * context.config.delay_bound_ms) > context.now_ms {
+            return None;
+        }
+        self.retry_count += 1;
+        self.retry_due_ms =
+            Some(context.now_ms + (self.retry_count + 1).min(MAX_RETRY_FACTOR) * context.step_timeout_ms);
+        Some(if self.retry_count == 1 { Retry::RequestRound } else { Retry::RepeatVotesAndRequestRound })
+    }
+
+    /// Returns whether a peer that shows a later round may be asked for it now: once in a round trip.
+    pub fn admit_catch_up(&mut self, context: &Context) -> bool {
+        let is_due = self.next_catch_up_ms <= context.now_ms;
+        if is_due {
+            self.next_catch_up_ms = context.now_ms + 2 * context.config.delay_bound_ms;
+        }
         is_due
+    }
+
+    /// Returns whether votes that travel directly are gossiped too.
+    pub fn is_gossiping_votes(&self, context: &Context) -> bool {
+        context.now_ms < self.gossip_end_ms
+    }
+
+    /// Returns whether the gossip of votes starts now. `waiting_height` is the final height if a block waits above it.
+    pub fn poll_stall(&mut self, context: &Context, waiting_height: Option<Height>) -> bool {
+        let (was_gossiping, delay_bound_ms) = (self.is_gossiping_votes(context), context.config.delay_bound_ms);
+        self.stall.take_if(|(height, _)| Some(*height) != waiting_height);
+        if self.stall.take_if(|(_, due_ms)| *due_ms <= context.now_ms).is_some() {
+            self.gossip_end_ms = context.now_ms + GOSSIP_DURATION_FACTOR * delay_bound_ms;
+        }
+        let due_ms = context.now_ms + GOSSIP_START_FACTOR * delay_bound_ms;
+        self.stall = self.stall.or(waiting_height.map(|height| (height, due_ms)));
+        !was_gossiping && self.is_gossiping_votes(context)
     }
 
     /// Requests the first of `missing_blocks`, once gossip has had time to bring them and then periodically.
     pub fn fetch_blocks(&mut self, context: &mut Context, missing_blocks: &[(BlockRef, Option<PublicKey>)]) {
         if missing_blocks.is_empty() {
             (self.fetch_due_ms, self.fetch_count) = (None, 0);
-        } else if *self.fetch_due_ms.get_or_insert(context.now_ms + context.gossip_bound_ms / 2) <= context.now_ms {
+        } else if *self.fetch_due_ms.get_or_insert(context.now_ms + context.config.delay_bound_ms / 2) <= context.now_ms
+        {
             let mut requested = Vec::new();
             for &(block, source) in missing_blocks {
                 if requested.len() < MAX_FETCH_COUNT && !requested.contains(&block) {
@@ -59,20 +103,20 @@ impl RecoveryTimers {
                 }
             }
             self.fetch_count += 1;
-            self.fetch_due_ms = Some(context.now_ms + 2 * context.gossip_bound_ms);
+            self.fetch_due_ms = Some(context.now_ms + 2 * context.config.delay_bound_ms);
         }
     }
 
     /// Returns whether another snapshot may be sent now, and counts it.
     pub fn admit_reply(&mut self, context: &Context) -> bool {
         if context.now_ms >= self.reply_window_end_ms {
-            (self.reply_window_end_ms, self.reply_count) = (context.now_ms + context.gossip_bound_ms, 0);
+            (self.reply_window_end_ms, self.reply_count) = (context.now_ms + context.step_timeout_ms, 0);
         }
         self.reply_count = self.reply_count.saturating_add(1);
         self.reply_count <= MAX_REPLY_COUNT
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.retry_due_ms.into_iter().chain(self.fetch_due_ms).min()
+        self.retry_due_ms.into_iter().chain(self.fetch_due_ms).chain(self.stall.map(|(_, due_ms)| due_ms)).min()
     }
 }

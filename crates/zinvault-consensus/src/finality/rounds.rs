@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind, compute_vote_digest};
-use zinvault_ledger::crypto::{PublicKey, SignatureCheck, SigningDigest};
+use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind};
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::ancestry::{Ancestry, Relation};
-use super::interface::{Context, FinalityAction, FinalityConfig, FinalityHost, Verdict};
+use super::interface::{Context, FinalityAction, FinalityHost};
 use super::message::{RoundSnapshot, VoteBatch};
 use super::vote_log::RoundLog;
 
@@ -26,7 +26,6 @@ pub(super) struct Rounds {
     pub current_round: u64,
     /// The round of the highest certificate of this set, or 0.
     pub certified_round: u64,
-    voter_set_hash: Hash,
 }
 
 impl Rounds {
@@ -34,9 +33,8 @@ impl Rounds {
         Self {
             quorum_weight: voters.compute_quorum_weight(),
             logs: BTreeMap::new(),
-            current_round: 0,
+            current_round: 1,
             certified_round: 0,
-            voter_set_hash: voters.compute_hash(),
             voters,
         }
     }
@@ -56,41 +54,6 @@ impl Rounds {
     /// Returns the weight that has voted in a step of the current round.
     pub fn get_current_weight(&self, kind: VoteKind) -> u64 {
         self.logs.get(&self.current_round).map_or(0, |log| log.get_step(kind).weight())
-    }
-
-    pub fn compute_digest(&self, config: &FinalityConfig, batch: &VoteBatch) -> SigningDigest {
-        compute_vote_digest(&config.network_id, &self.voter_set_hash, batch.round, batch.kind, &batch.target)
-    }
-
-    /// Returns the votes of `batch` that are new, with their signatures verified, or else the verdict on the batch.
-    pub fn verify_new_votes(&self, context: &Context, batch: &VoteBatch) -> Result<VoteBatch, Verdict> {
-        let voters = &self.voters.voters;
-        if batch.round == 0 || batch.signatures.len() > voters.len() {
-            return Err(Verdict::Reject);
-        }
-        // The sender may not have known the handover height yet.
-        if batch.target.height > context.host.get_handover_height(batch.set_id) {
-            return Err(Verdict::Ignore);
-        }
-        if batch.kind == VoteKind::Lock {
-            return Err(Verdict::Reject);
-        }
-        let step = self.logs.get(&batch.round).map(|log| log.get_step(batch.kind));
-        let mut new_votes = batch.clone();
-        new_votes.signatures.retain(|&(index, _)| step.is_none_or(|step| step.is_new_vote(index, &batch.target)));
-        if new_votes.signatures.is_empty() {
-            return Err(Verdict::Ignore);
-        }
-        let digest = self.compute_digest(context.config, batch);
-        let mut checks = Vec::with_capacity(new_votes.signatures.len());
-        for &(index, signature) in &new_votes.signatures {
-            let voter = voters.get(usize::from(index)).ok_or(Verdict::Reject)?;
-            if batch.kind == VoteKind::PrimaryProposal && u64::from(index) != batch.round % voters.len() as u64 {
-                return Err(Verdict::Reject);
-            }
-            checks.push(SignatureCheck { key: voter.signing_key, digest, signature });
-        }
-        if context.host.verify_signatures(&checks) { Ok(new_votes) } else { Err(Verdict::Reject) }
     }
 
     /// Stores votes whose signatures are valid.
@@ -125,7 +88,7 @@ impl Rounds {
         let certified = ancestry.certified();
         for (&round, log) in self.logs.range(self.current_round.saturating_sub(1)..=self.current_round) {
             let is_decided = log.is_decided_at(certified, self.quorum_weight);
-            let is_in_certificate = snapshot.certificates.last().is_some_and(|certificate| {
+            let is_in_certificate = snapshot.certificates.iter().any(|certificate| {
                 (certificate.set_id, certificate.round) == (self.voters.set_id, round)
                     && certificate.groups.iter().all(|group| group.target == certified)
             });
@@ -141,6 +104,12 @@ impl Rounds {
             }
         }
         snapshot.headers.extend(blocks.iter().filter_map(|block| ancestry.get_header(block)).cloned());
+    }
+
+    /// Returns whether over a third of the weight, and thus an honest voter, has voted for the block `hash` itself.
+    pub fn has_honest_vote(&self, hash: &Hash) -> bool {
+        let mut groups = self.logs.values().flat_map(RoundLog::list_groups);
+        groups.any(|group| group.votes.target.hash == *hash && 2 * group.weight >= self.quorum_weight)
     }
 
     /// Lists the voted blocks above `certified` that the host lacks, by decreasing weight, each with a peer to ask.

@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::certificate::{BlockRef, VoteKind};
+use zinvault_ledger::certificate::{BlockRef, Certificate, VoteKind};
 use zinvault_ledger::voters::VoterSet;
+use zinvault_seal::Hash;
 
 use super::ancestry::{Ancestry, Relation};
 use super::certificates::Certification;
 use super::grandpa::{GrandpaVoter, VoteRequest, VoterWeights, build_voter_weights};
-use super::interface::{Context, FinalityConfig, FinalityHost};
+use super::interface::{Context, FinalityHost};
 use super::mark::{MarkedVote, SigningGuard};
-use super::message::VoteBatch;
 use super::rounds::Rounds;
 
-/// The wait for more prevotes grows by one gossip bound with each round without a certificate, up to this many.
-const MAX_PRECOMMIT_WAIT_FACTOR: u64 = 4;
+/// The wait for a proposal or for more prevotes starts at the link delay bound divided by this.
+const FIRST_WAIT_DIVISOR: u64 = 4;
+/// It doubles with each round without a certificate, up to this many step timeouts.
+const MAX_WAIT_FACTOR: u64 = 4;
 
 /// The state of one of the library's two timers in the current round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,7 +45,12 @@ impl StepTimer {
 /// The voting of a member of one voter set.
 pub(super) struct Session {
     pub rounds: Rounds,
-    pub own_index: u16,
+    /// The last round in which a quorum precommitted one block. Further votes of it change nothing.
+    pub decided_round: u64,
+    /// The round in which the certified block last changed.
+    progress_round: u64,
+    last_certificate: Option<Arc<Certificate>>,
+    own_index: u16,
     weights: VoterWeights,
     voter: GrandpaVoter,
     prevote_timer: StepTimer,
@@ -53,16 +60,16 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Starts round 1. Returns `None` if this node is not in `voters`.
-    pub fn new(config: &FinalityConfig, voters: &Arc<VoterSet>, certified: BlockRef) -> Option<Self> {
-        let own_index = voters.voters.iter().position(|voter| config.signing_keys.contains(&voter.signing_key))?;
-        let own_index = u16::try_from(own_index).ok()?;
+    /// Starts round 1.
+    pub fn new(voters: &Arc<VoterSet>, own_index: u16, certified: BlockRef) -> Option<Self> {
         let weights = build_voter_weights(voters)?;
         let mut voter = GrandpaVoter::new(own_index, certified);
         voter.start_after(0, &weights);
-        let mut rounds = Rounds::new(voters.clone());
-        rounds.current_round = voter.round();
+        let rounds = Rounds::new(voters.clone());
         Some(Self {
+            decided_round: 0,
+            progress_round: 0,
+            last_certificate: None,
             rounds,
             own_index,
             weights,
@@ -73,19 +80,32 @@ impl Session {
         })
     }
 
-    pub fn handle_certification(&mut self, context: &mut Context, certification: &Certification) {
+    pub fn handle_certification(&mut self, certification: &Certification) {
         self.voter.insert_path(certification.previous, &certification.path);
-        self.rounds.insert_certificate(context, &certification.certificate);
+        self.progress_round = self.rounds.current_round;
     }
 
-    /// Returns how long this node leaves the publishing of a certificate of `round` to other voters.
-    ///
-    /// Two voters publish at once, and four times as many after each gossip bound.
-    pub fn compute_relay_delay_ms(&self, context: &Context, round: u64) -> u64 {
-        let voter_count = self.rounds.voters.voters.len() as u64;
-        let first_index = round.wrapping_add(self.rounds.voters.set_id) % voter_count;
-        let rank = (u64::from(self.own_index) + voter_count - first_index) % voter_count;
-        u64::from((2 * rank).max(1).ilog(4)) * context.gossip_bound_ms
+    /// Stores the precommits of `certificate`, and returns `false` if they are those of the last call.
+    pub fn insert_certificate(
+        &mut self,
+        context: &mut Context,
+        ancestry: &mut Ancestry,
+        certificate: &Arc<Certificate>,
+    ) -> bool {
+        if self.last_certificate.as_ref().is_some_and(|last| Arc::ptr_eq(last, certificate)) {
+            return false;
+        }
+        self.last_certificate = Some(certificate.clone());
+        self.rounds.insert_certificate(context, certificate);
+        if certificate.round > self.rounds.current_round {
+            self.catch_up(context.host, ancestry);
+        }
+        true
+    }
+
+    /// Returns whether a vote of this node waits for the block `hash`.
+    pub fn has_unsigned_vote(&self, hash: &Hash) -> bool {
+        self.unsigned_votes.iter().any(|vote| vote.target.hash == *hash)
     }
 
     /// Returns the last round's estimate if it is above the certified block.
@@ -122,6 +142,7 @@ impl Session {
         if let Some((&round, _)) = logs.rfind(|(_, log)| log.is_decided_at(certified, self.rounds.quorum_weight)) {
             let mut voter = GrandpaVoter::new(self.own_index, certified);
             voter.start_after(round, &self.weights);
+            self.decided_round = round;
             self.replace_voter(voter);
         }
     }
@@ -165,11 +186,17 @@ impl Session {
     }
 
     fn update_timers(&mut self, context: &Context, ancestry: &mut Ancestry) {
-        let (host, gossip_bound_ms, certified) = (context.host, context.gossip_bound_ms, ancestry.certified());
+        let (host, certified) = (context.host, ancestry.certified());
+        let progress_round = self.progress_round.max(self.rounds.certified_round);
+        let failed_round_count = self.rounds.current_round.saturating_sub(progress_round + 1);
+        let wait_ms = ((context.config.delay_bound_ms.div_ceil(FIRST_WAIT_DIVISOR)) << failed_round_count.min(16))
+            .min(MAX_WAIT_FACTOR * context.step_timeout_ms);
         if self.prevote_timer != StepTimer::Fired && host.is_synced() {
             if self.voter.get_estimate().is_none() || self.get_estimate(host, ancestry).is_some() {
-                // Voters may differ on the estimate, so the primary's proposal gets time to arrive.
-                self.prevote_timer.schedule(context.now_ms + gossip_bound_ms);
+                // Voters may differ on the estimate, so after a failed round the primary's proposal gets time to arrive.
+                self.prevote_timer.schedule(
+                    context.now_ms + if failed_round_count > 0 { wait_ms.min(context.step_timeout_ms) } else { 0 },
+                );
             } else if host.find_best_descendant(&certified) != certified {
                 self.prevote_timer.schedule(context.now_ms);
             }
@@ -179,10 +206,9 @@ impl Session {
             && let Some(block) =
                 log.get_step(VoteKind::Prevote).find_quorum_block(host, ancestry, self.rounds.quorum_weight, true)
         {
-            let failed_round_count = self.rounds.current_round.saturating_sub(self.rounds.certified_round);
-            let factor = if block == certified { failed_round_count.min(MAX_PRECOMMIT_WAIT_FACTOR) } else { 0 };
-            self.precommit_timer.schedule(context.now_ms + factor * gossip_bound_ms);
-            self.prevote_timer.schedule(context.now_ms + factor * gossip_bound_ms);
+            let due_ms = context.now_ms + if block == certified { wait_ms } else { 0 };
+            self.precommit_timer.schedule(due_ms);
+            self.prevote_timer.schedule(due_ms);
         }
         let timers = [(&mut self.prevote_timer, VoteKind::Prevote), (&mut self.precommit_timer, VoteKind::Precommit)];
         for (timer, kind) in timers {
@@ -223,19 +249,6 @@ impl Session {
         let index = self.unsigned_votes.iter().position(|vote| ancestry.is_available(host, &vote.target))?;
         let VoteRequest { round, kind, target } = self.unsigned_votes.remove(index);
         Some(MarkedVote { round_id: (set_id, round), kind, target })
-    }
-
-    /// Signs `vote`, which must be in the mark, and adds it to the log.
-    pub fn sign_vote(&mut self, context: &mut Context, vote: &MarkedVote) -> VoteBatch {
-        let MarkedVote { round_id: (set_id, round), kind, target } = *vote;
-        let mut batch = VoteBatch { set_id, round, kind, target, signatures: Vec::new() };
-        let key = &self.rounds.voters.voters[usize::from(self.own_index)].signing_key;
-        let signature = context.host.sign(key, &self.rounds.compute_digest(context.config, &batch));
-        batch.signatures.push((self.own_index, signature));
-        if self.rounds.is_in_window(round) {
-            self.rounds.insert_votes(context, &batch, None);
-        }
-        batch
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {

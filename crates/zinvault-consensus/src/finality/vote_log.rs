@@ -58,6 +58,12 @@ impl StepLog {
         }
     }
 
+    /// Returns whether the only vote of `voter_index` is for `target`.
+    pub fn has_first_vote(&self, voter_index: u16, target: &BlockRef) -> bool {
+        let state = self.voter_states.get(usize::from(voter_index));
+        matches!(state, Some(VoterState::Voted { .. })) && !self.is_new_vote(voter_index, target)
+    }
+
     /// Stores verified votes, and returns the pairs that prove an equivocation.
     pub fn insert(&mut self, voters: &VoterSet, batch: &VoteBatch, source: Option<PublicKey>) -> Vec<[VoteBatch; 2]> {
         self.voter_states.resize(voters.voters.len(), VoterState::Silent);

@@ -6,8 +6,10 @@
 mod context;
 mod download;
 mod proofs;
+mod settling;
 mod snapshot;
 mod sources;
+mod tip_survey;
 mod voter_sample;
 
 use zinvault_ledger::certificate::{BlockRef, Certificate};
@@ -16,7 +18,9 @@ use zinvault_ledger::light::TrustedVoters;
 
 pub(crate) use self::context::SyncContext;
 use self::download::Download;
+use self::settling::Settling;
 use self::sources::Stall;
+use self::tip_survey::TipSurvey;
 use crate::action::PeerId;
 use crate::message::{MessageError, Request, Response, Status};
 use crate::storage::{FinalBlock, Snapshot};
@@ -37,6 +41,8 @@ pub(crate) enum Downloaded<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct Synchronizer {
     is_synced: bool,
+    pub settling: Settling,
+    pub tip_survey: TipSurvey,
     /// The highest block that a verified certificate or the configured checkpoint shows to be final.
     proven: Option<TrustedVoters>,
     /// When an unsynced node first heard from a peer, or last learned that it is far behind.
@@ -66,9 +72,17 @@ impl Synchronizer {
         self.is_synced
     }
 
-    /// Takes a downloaded snapshot that the engine must install.
+    /// Returns whether the node is synced or has the status of a connected peer.
+    pub fn is_online(&self) -> bool {
+        self.is_synced || self.listening_since_ms.is_some()
+    }
+
+    /// Takes a downloaded snapshot once a lock quorum or the conflict wait has made its block final.
     pub fn take_snapshot(&mut self) -> Option<Snapshot> {
-        self.verified_snapshot.take()
+        self.verified_snapshot.take_if(|snapshot| {
+            snapshot.anchor.proof.certificate.is_lock_quorum()
+                || snapshot.state.height() <= self.settling.settled_height
+        })
     }
 
     /// `marked_height` is the final height in the signing mark.
@@ -88,6 +102,7 @@ impl Synchronizer {
     /// `is_conflicting` says that the node has another final block at the height that `status` claims as final.
     pub fn receive_status(&mut self, context: &mut SyncContext, peer: PeerId, status: Status, is_conflicting: bool) {
         let (finalized_height, confirmation_depth) = (context.finalized_height(), context.confirmation_depth());
+        self.tip_survey.record_tip(context, peer, status.tip.height);
         // A status may arrive after the disconnect. One that precedes the connect is requested again then.
         let Some(entry) = context.peers.by_id.get_mut(&peer) else { return };
         if entry.claimed_height() <= finalized_height {
@@ -129,6 +144,7 @@ impl Synchronizer {
                 self.connect_sampled_voters(context);
             }
         }
+        self.settling.end_due_waits(context);
         self.advance_download(context);
         if !self.is_synced && self.poll_caught_up(context) {
             tracing::info!(finalized_height = context.finalized_height(), "the node is synced");
@@ -147,6 +163,7 @@ impl Synchronizer {
             self.listening_since_ms = None;
         } else if self.listening_since_ms.is_none() {
             self.listening_since_ms = Some(context.now_ms);
+            context.wake_now();
             // The host may not have known the voters' addresses at the start.
             self.connect_sampled_voters(context);
         }

@@ -9,6 +9,15 @@ use crate::action::PeerId;
 use crate::message::{LATEST_SET_ID, Message, MessageError, Request, Response};
 use crate::voter_sets::{find_voter_set, get_voters_at};
 
+/// Returns whether `proof` lies above the base of a restart and has a lost operator's key, as far as the node knows it.
+fn is_dropped_by_restart(context: &SyncContext, proof: &FinalityProof) -> bool {
+    let is_voter = |operator_id: &_| {
+        let operator = context.state.get_operator(operator_id);
+        operator.is_some_and(|operator| proof.voters.sum_weights(|key| *key == operator.keys.signing_key) > 0)
+    };
+    context.config.restarts.iter().any(|restart| restart.is_dropped(&proof.certificate.target, is_voter))
+}
+
 impl Synchronizer {
     /// Asks for a proof if the peer claims a final block above the cap or on another chain.
     pub(super) fn request_proof_of_claim(
@@ -85,13 +94,16 @@ impl Synchronizer {
         // Skipping sets trusts a third of the weight, but a synced node tolerates a dishonest share of up to half.
         let is_known_set = find_voter_set(context.state, proof.voters.set_id)
             .is_some_and(|known| proof.voters == known.as_ref().into());
-        if self.is_synced && !is_known_set && !self.has_majority_of_signers(context, proof) {
+        if is_dropped_by_restart(context, proof)
+            || (self.is_synced && !is_known_set && !self.has_majority_of_signers(context, proof))
+        {
             return Ok(());
         }
         let mut trusted = self.build_trusted_voters(context);
         match context.backend.verify_finality(&trusted, proof) {
             Ok(()) if proof.header.height > trusted.block.height => {
                 trusted.trust_verified(proof);
+                self.settling.start_wait(context, proof);
                 self.proven = Some(trusted);
                 self.listening_since_ms = Some(context.now_ms);
                 self.is_synced = false;

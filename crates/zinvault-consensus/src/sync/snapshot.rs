@@ -58,6 +58,7 @@ impl Synchronizer {
         if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
             return Err(BlockError::BadSignature.into());
         }
+        self.settling.start_wait(context, proof);
         let download = SnapshotDownload {
             start_ms: context.now_ms,
             info: info.clone(),
@@ -112,6 +113,11 @@ impl Synchronizer {
             &state.tip_hash(),
             &anchor.witness,
         )?;
+        let is_voter = |operator_id: &_| state.voters().find_voter(operator_id).is_some();
+        if context.config.restarts.iter().any(|restart| restart.is_dropped(&anchor.proof.certificate.target, is_voter))
+        {
+            return Ok(Progress::Failed);
+        }
         self.expired_snapshot_count = 0;
         if height > context.finalized_height() && !self.is_synced {
             self.verified_snapshot = Some(Snapshot { anchor, state });

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
-use zinvault_consensus::{Delivery, Engine, Message, Verdict};
+use zinvault_consensus::finality::FinalityMessage;
+use zinvault_consensus::{Action, Delivery, Engine, Message, Verdict};
 use zinvault_ledger::codec::DecodeError;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
@@ -77,10 +78,16 @@ impl Driver {
         peer_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut vote_groups = std::pin::pin!(stream_groups(&context, Topic::Votes));
         loop {
-            let output = EngineOutput {
-                actions: std::iter::from_fn(|| self.engine.poll_action()).collect(),
-                view: self.engine.poll_view(),
-            };
+            let mut output = EngineOutput { actions: Vec::new(), view: self.engine.poll_view() };
+            while let Some(action) = self.engine.poll_action() {
+                match action {
+                    // These carry no signature of this node, so they need not wait for its disk.
+                    Action::Send { peer, message: message @ Message::Finality(FinalityMessage::RelayedVotes(_)) } => {
+                        network.send(peer, message.encode());
+                    }
+                    other => output.actions.push(other),
+                }
+            }
             if (!output.actions.is_empty() || output.view.is_some()) && self.outputs.send(output).await.is_err() {
                 // The executor has stopped, and reports its own error.
                 return Ok(());

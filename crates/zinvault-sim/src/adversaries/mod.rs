@@ -7,6 +7,7 @@ mod junk_uploader;
 mod old_keys;
 mod private_chain;
 mod saboteurs;
+mod silent_voters;
 mod ticket_forger;
 
 pub use self::coalition::{Coalition, ShareMeter};
@@ -16,4 +17,5 @@ pub use self::junk_uploader::JunkUploader;
 pub use self::old_keys::OldKeyFork;
 pub use self::private_chain::PrivateChain;
 pub use self::saboteurs::Saboteurs;
+pub use self::silent_voters::SilentVoters;
 pub use self::ticket_forger::TicketForger;

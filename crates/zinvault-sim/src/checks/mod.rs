@@ -2,6 +2,7 @@
 
 mod agreement;
 mod ledger;
+mod locks;
 mod recovery;
 mod signing;
 mod usage;
@@ -13,6 +14,7 @@ use crate::simulation::Simulation;
 pub(crate) fn add_checks(simulation: &mut Simulation) {
     simulation.add_actor(agreement::AgreementCheck::default());
     simulation.add_actor(ledger::LedgerCheck::default());
+    simulation.add_actor(locks::LockCheck::default());
     simulation.add_actor(signing::SigningCheck::default());
     simulation.add_actor(usage::UsageMeter::default());
 }

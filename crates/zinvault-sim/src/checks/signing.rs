@@ -43,7 +43,7 @@ impl Actor for SigningCheck {
         let (Action::Publish(message) | Action::Send { message, .. }) = &action else { return Some(action) };
         match message {
             _ if !world.nodes[index].is_honest => {}
-            Message::Finality(FinalityMessage::Votes(votes)) => {
+            Message::Finality(FinalityMessage::Votes(votes)) if votes.kind != VoteKind::Lock => {
                 let step = (votes.set_id, votes.round, votes.kind, index);
                 if *self.vote_targets.entry(step).or_insert(votes.target) != votes.target {
                     world.report_violation(

@@ -4,8 +4,8 @@ use rand::Rng;
 use zinvault_ledger::test_utils::build_profile;
 
 use super::{ScenarioOptions, build_filing_load, build_light_load, start_under_load};
-use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults};
-use crate::adversaries::{Coalition, DoubleSigner, Grinder, JunkUploader, PrivateChain, ShareMeter, TicketForger};
+use crate::actors::{Load, MembershipChange, Owners};
+use crate::adversaries::{Coalition, Grinder, JunkUploader, PrivateChain, ShareMeter, TicketForger};
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::check_recovery;
 use crate::config::{Detail, WorldConfig};
@@ -35,7 +35,7 @@ fn run_baseline_attack(config: &WorldConfig, load: &Load, coalition: Coalition, 
     run_baseline(config, load, &Conditions { attacker_count, junk_rate, ..Conditions::default() })
 }
 
-fn start_attack(config: WorldConfig, load: &Load, coalition: Coalition) -> Simulation {
+pub(super) fn start_attack(config: WorldConfig, load: &Load, coalition: Coalition) -> Simulation {
     let mut simulation = start_under_load(config, load);
     let meter = ShareMeter::new(&mut simulation.world, coalition);
     simulation.add_actor(meter);
@@ -49,7 +49,7 @@ fn start_junk_attack(config: WorldConfig, load: &Load, coalition: Coalition) -> 
     simulation
 }
 
-fn finish_attack(mut simulation: Simulation, load: &Load) -> Metrics {
+pub(super) fn finish_attack(mut simulation: Simulation, load: &Load) -> Metrics {
     simulation.run_for(load.compute_duration_ms());
     check_recovery(&mut simulation);
     simulation.into_metrics()
@@ -113,26 +113,5 @@ pub(super) fn run_grinding(seed: u64, options: &ScenarioOptions) -> Metrics {
     let mut simulation = start_attack(config, &load, coalition);
     let grinder = Grinder::new(&mut simulation.world, coalition);
     simulation.add_actor(grinder);
-    finish_attack(simulation, &load)
-}
-
-/// Under a third of the weight, the coalition also controls the network. From a third on, delays stay bounded, and
-/// honest nodes may halt but must not disagree.
-pub(super) fn run_double_signing(seed: u64, options: &ScenarioOptions) -> Metrics {
-    let config = options.build_config(seed, 31, 31);
-    let duration_ms = options.compute_duration_ms(&config, 60);
-    let load = build_light_load(duration_ms);
-    let coalition = Coalition::with_weight(config.operator_count, options.attacker_weight.unwrap_or(0.33));
-    let is_under_a_third = 3 * coalition.member_count < config.operator_count;
-    let mut simulation = start_attack(config, &load, coalition);
-    simulation.add_actor(DoubleSigner::new(coalition));
-    simulation.add_actor(PrivateChain::new(coalition));
-    if !is_under_a_third {
-        simulation.run_for(duration_ms);
-        return simulation.into_metrics();
-    }
-    let mean_gap_ms = simulation.world.random.random_range(20_000..200_000);
-    let faults = &[Fault::Partition, Fault::Partition, Fault::LossyLinks, Fault::Heal];
-    simulation.add_actor(RandomFaults::new(faults, mean_gap_ms, duration_ms));
     finish_attack(simulation, &load)
 }

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod faults;
+mod finality;
 mod large_partition;
 mod load_swing;
 mod mass_failure;
@@ -48,6 +49,10 @@ pub enum Scenario {
     Grinding,
     /// 33% of the weight signs rival blocks and votes and releases backdated private chains, on 31 nodes
     DoubleSigning,
+    /// The same coalition first cuts off a third of the operators for 15 minutes, so that their weight goes
+    WeightShift,
+    /// 30% of the weight neither votes nor witnesses at peak load, on 1,000 nodes
+    SilentVoters,
     /// 33% of the weight releases backdated private chains after a stall of ten minutes, on 31 nodes
     Backdating,
     /// 20% of the capacity is split into 90 identities, which get junk steered to them, beside 30 founders
@@ -194,7 +199,9 @@ impl Scenario {
             Self::MassFailureSabotage => mass_failure::run_mass_failure(seed, options, Hindrance::Sabotage),
             Self::JunkMining => attacks::run_junk_mining(seed, options),
             Self::Grinding => attacks::run_grinding(seed, options),
-            Self::DoubleSigning => attacks::run_double_signing(seed, options),
+            Self::DoubleSigning => finality::run_double_signing(seed, options),
+            Self::WeightShift => finality::run_weight_shift(seed, options),
+            Self::SilentVoters => finality::run_silent_voters(seed, options),
             Self::Backdating => attacks::run_backdating(seed, options),
             Self::SmallIdentities => attacks::run_small_identities(seed, options),
             Self::OldKeys => old_keys::run_old_keys(seed, options),

@@ -172,3 +172,45 @@ fn block_larger_than_a_message_is_pulled_and_downloaded_in_parts() {
     let view = network.get_view(OBSERVER);
     assert!(view.recent_blocks.iter().flat_map(|block| &block.applied.appended).any(|deals| deals.entries.len() == 3));
 }
+
+#[test]
+fn node_without_a_mark_and_with_a_slow_clock_does_not_resume_on_old_certificates() {
+    let mut network = Network::start();
+    network.stop_nodes(5..OBSERVER);
+    network.wait_until_final(0..5, 9);
+    // The others have no quorum without node 0, so every certificate is older than its restart.
+    network.stop_nodes([0]);
+    network.run_for(5_000);
+    network.nodes[0].mark = None;
+    network.filter = Box::new(|from, to, message| match message {
+        _ if to != 0 => Some(message),
+        Message::Status { .. } if from == 1 => {
+            Some(Message::Status { status: Status::default(), expects_reply: false })
+        }
+        _ => None,
+    });
+    restart_with_empty_disk(&mut network, 0);
+    network.drive_node(0, |engine, _| engine.set_unix_offset(-3_600_000));
+    network.wait_for_views(0..1, ChainView::is_synced);
+    network.partition_at(0);
+    network.wait_until_final(0..1, network.get_view(1).finalized.block.height);
+    network.run_for(10_000);
+    assert!(network.get_view(0).is_abstaining);
+}
+
+#[test]
+fn node_that_catches_up_needs_a_lock_quorum_or_the_conflict_wait() {
+    for (online_count, prunes_blocks) in [(5, false), (5, true), (6, false), (6, true)] {
+        let mut network = Network::start();
+        network.nodes.iter_mut().for_each(|node| node.config.snapshot_interval = 1 + 15 * u64::from(!prunes_blocks));
+        network.start_nodes(ALL_NODES);
+        network.stop_nodes(online_count..ALL_NODES.end);
+        network.wait_until_final(0..online_count, 8);
+        network.nodes.iter_mut().for_each(|node| node.store.prune_blocks(u64::MAX));
+        network.start_nodes([OBSERVER]);
+        let delay_bound_ms = network.chain.genesis.parameters.delay_bound_ms;
+        network.run_for(2 * finality::compute_gossip_bound_ms(delay_bound_ms, OBSERVER));
+        assert_eq!(network.get_view(OBSERVER).finalized.block.height > 0, online_count == 6);
+        network.wait_until_final(OBSERVER..ALL_NODES.end, 8);
+    }
+}

@@ -6,7 +6,7 @@ use zinvault_ledger::test_utils::{derive_operator_id, derive_operator_keyring, d
 
 use super::network::{ALL_NODES, Network, OBSERVER};
 use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT};
-use crate::{ChainView, MemoryStore, Message, PauseReason};
+use crate::{ChainView, MemoryStore, Message, NodeFault, PauseReason};
 
 fn get_last_interval_ms(view: &ChainView) -> u64 {
     let [.., parent, tip] = view.recent_blocks.as_slice() else { return 0 };
@@ -131,4 +131,51 @@ fn correcting_three_of_seven_clocks_just_after_the_sync_does_not_pause_finality(
         network.wait_until_final(ALL_NODES, tip_height + 2);
         assert!(network.now_ms - start_ms < 15_000, "two blocks took {} ms", network.now_ms - start_ms);
     }
+}
+
+#[test]
+fn node_with_a_wrong_clock_follows_the_chain_and_reports_its_clock() {
+    let mut network = Network::start();
+    for (index, offset_ms) in [(0, 60_500), (1, -60_500)] {
+        network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms));
+    }
+    network.wait_until_final(ALL_NODES, 8);
+    let faults = [0, 1, 2].map(|index| network.get_view(index).fault);
+    assert!(
+        matches!(
+            faults,
+            [Some(NodeFault::ClockAhead { seconds: 60..=61 }), Some(NodeFault::ClockBehind { seconds: 59..=60 }), None]
+        ),
+        "{faults:?}"
+    );
+    network.drive_node(0, |engine, _| engine.set_unix_offset(0));
+    assert_eq!(network.get_view(0).fault, None);
+}
+
+#[test]
+fn node_whose_replies_go_to_another_process_reports_that() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 1);
+    network.filter = Box::new(|_, to, message| (to != 0 || message.get_topic().is_some()).then_some(message));
+    network.run_for(3 * network.chain.genesis.parameters.time_unit_ms());
+    assert_eq!([0, 1].map(|index| network.get_view(index).fault), [Some(NodeFault::NoReplies), None]);
+    network.partition_at(0);
+    network.wait_for_views(0..1, |view| view.fault.is_none());
+}
+
+#[test]
+fn node_that_sees_new_votes_of_its_key_abstains_and_reports_a_duplicate() {
+    let mut network = Network::start();
+    network.nodes[OBSERVER].config.keyrings = vec![derive_operator_keyring(0)];
+    network.start_nodes([OBSERVER]);
+    // The second process gets votes but no blocks, so the first one always signs earlier.
+    network.filter = Box::new(|from, to, message| {
+        let is_status = matches!(message, Message::Status { .. });
+        (is_status || (from != OBSERVER && (to != OBSERVER || matches!(message, Message::Finality(_)))))
+            .then_some(message)
+    });
+    network.stop_nodes(5..OBSERVER);
+    network.wait_for_views(OBSERVER..ALL_NODES.end, |view| {
+        view.is_abstaining && view.fault == Some(NodeFault::DuplicateKey)
+    });
 }

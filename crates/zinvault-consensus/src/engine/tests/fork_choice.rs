@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::probe::{Probe, build_delayed_block, get_block_ref, witness_block};
-use super::{CONFIRMATION_DEPTH, WITNESS_TIMEOUT_MS, start_chain};
+use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
+use crate::finality::compute_gossip_bound_ms;
 use crate::{Action, Message, UnsyncedReason};
 
 #[test]
@@ -52,7 +53,9 @@ fn block_above_the_cap_waits_until_a_certificate_counts() {
         probe.deliver_block(&chain, built, 0);
     }
     probe.deliver_certificate(&chain, &blocks[0]);
-    probe.advance_to(probe.now_ms + 2 * chain.genesis.parameters.delay_bound_ms - 1);
+    probe.advance_to(
+        probe.now_ms + 2 * compute_gossip_bound_ms(chain.genesis.parameters.delay_bound_ms, OPERATOR_COUNT) - 1,
+    );
     assert_eq!(probe.get_tip().height, CONFIRMATION_DEPTH);
     probe.advance_to(probe.now_ms + 1);
     assert_eq!(probe.get_tip().height, CONFIRMATION_DEPTH + 1);

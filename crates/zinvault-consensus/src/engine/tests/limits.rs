@@ -8,7 +8,7 @@ use zinvault_ledger::test_utils::derive_account_id;
 use zinvault_seal::Hash;
 
 use super::probe::{Probe, build_candidate_message, build_delayed_block, get_block_ref, witness_block};
-use super::{derive_peer_id, start_chain};
+use super::{WITNESS_TIMEOUT_MS, derive_peer_id, start_chain};
 use crate::engine::pending::PendingBlock;
 use crate::engine::pool::Pool;
 use crate::*;
@@ -56,6 +56,7 @@ fn pending_block_stops_collecting_batches_above_the_body_limit() {
 fn equivocating_witness_exceeds_its_limit_only_with_ancestors_of_a_certified_block() {
     let chain = start_chain();
     let mut probe = Probe::start(&chain, Vec::new());
+    probe.advance_to(probe.now_ms + 10_000);
     for delay_ms in 0..8 {
         let (mut fork, mut template) = (chain.clone(), chain.run_lottery());
         template.timestamp_ms += delay_ms;
@@ -92,4 +93,41 @@ fn equivocating_witness_does_not_block_the_download_of_a_final_block() {
         response: Arc::new(Response::FinalBlocks(vec![FinalBlock { stored, certificate: None }])),
     });
     assert!(probe.engine.chain.tree.get(&finalized).is_some());
+}
+
+#[test]
+fn block_of_a_late_rank_or_a_future_time_is_not_applied_stored_or_relayed_early() {
+    for (rank, delay_ms, wait_ms) in [(6, 0, 6 * WITNESS_TIMEOUT_MS), (0, 60_000, 60_000)] {
+        let mut chain = start_chain();
+        let mut probe = Probe::start(&chain, Vec::new());
+        let parent = chain.produce_block(Vec::new());
+        probe.advance_to(chain.run_lottery().timestamp_ms);
+        probe.deliver_block(&chain, &parent, 0);
+        probe.take_actions();
+        let built = build_delayed_block(&chain, delay_ms);
+        let message =
+            Message::Block { block: Arc::new(built.block.clone()), witness: witness_block(&chain, &built, rank) };
+        assert_eq!(probe.deliver_message(&message), Verdict::Ignore);
+        assert!(probe.engine.chain.tree.get(&get_block_ref(&built)).is_none());
+        assert!(probe.take_actions().is_empty());
+        probe.advance_to(probe.now_ms + wait_ms);
+        assert_eq!(probe.get_tip(), get_block_ref(&built));
+    }
+}
+
+#[test]
+fn incomplete_siblings_do_not_displace_a_block_that_a_vote_names() {
+    let mut chain = start_chain();
+    let mut probe = Probe::start(&chain, Vec::new());
+    let batch = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"content");
+    let siblings = [0, 1, 2, 3].map(|delay_ms| {
+        let mut template = chain.run_lottery();
+        template.timestamp_ms += delay_ms;
+        chain.build_block(template, vec![batch.clone()])
+    });
+    let voted_block = get_block_ref(&siblings[0]);
+    probe.engine.request_voted_block(derive_peer_id(1), voted_block.hash);
+    siblings.iter().for_each(|built| drop(probe.deliver_block(&chain, built, 0)));
+    probe.deliver_message(&Message::Batches { block_hash: voted_block.hash, batches: vec![batch.to_shared()] });
+    assert!(probe.engine.chain.tree.get(&voted_block).is_some());
 }

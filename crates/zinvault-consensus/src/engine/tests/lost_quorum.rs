@@ -1,9 +1,13 @@
 //! The restart from the last final block after three of seven operators are permanently lost.
 
+use zinvault_ledger::certificate::VoteKind;
+use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::test_utils::derive_operator_id;
 
+use super::derive_peer_id;
 use super::network::{ALL_NODES, Network, OBSERVER};
-use crate::{MemoryStore, PauseReason, Restart, RestoreError};
+use crate::finality::FinalityMessage;
+use crate::{Delivery, JournalRecord, MemoryStore, Message, PauseReason, Restart, RestoreError};
 
 const SURVIVORS: std::ops::Range<usize> = 3..ALL_NODES.end;
 
@@ -54,4 +58,85 @@ fn base_below_the_last_final_block_is_refused() {
     network.wait_until_final(ALL_NODES, base.height + 1);
     network.nodes[3].config.restarts.push(Restart { base, lost_operators: vec![derive_operator_id(0)] });
     assert!(matches!(network.restore_engine(3), Err(RestoreError::WrongRestartBase { .. })));
+}
+
+/// Configures the survivors to restart from their highest certified block, and returns that block's height.
+fn configure_restart(network: &mut Network) -> u64 {
+    let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
+    let base = running.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    let restart = Restart { base, lost_operators: (0..3).map(derive_operator_id).collect() };
+    network.nodes[SURVIVORS].iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
+    base.height
+}
+
+#[test]
+fn replayed_blocks_of_the_dropped_chain_make_no_survivor_abstain() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.stop_nodes(0..3);
+    network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
+    let journal = network.nodes[3].store.load_chain().journal;
+    let base_height = configure_restart(&mut network);
+    network.start_nodes(SURVIVORS);
+    for record in journal {
+        let JournalRecord::Block(stored) = record else { continue };
+        // No signature covers the rank.
+        for (index, rank) in SURVIVORS.flat_map(|index| (0..4).map(move |rank| (index, rank))) {
+            let witness = WitnessProof { rank, ..stored.witness };
+            let message = Message::Block { block: stored.block.clone(), witness };
+            network.drive_node(index, |engine, now_ms| {
+                engine.handle_message(now_ms, derive_peer_id(0), Delivery::Gossip, &message)
+            });
+        }
+    }
+    assert!(SURVIVORS.into_iter().all(|index| !network.get_view(index).is_abstaining));
+    network.wait_until_final(SURVIVORS, base_height + 2);
+}
+
+#[test]
+fn block_that_only_the_lost_operators_finalized_by_locks_stays_on_the_chain() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.filter = Box::new(|from, to, message| {
+        let has_locks = match &message {
+            Message::Finality(FinalityMessage::Votes(votes)) => votes.kind == VoteKind::Lock,
+            other => matches!(other, Message::Finality(_) | Message::Response { .. }),
+        };
+        (!has_locks || from >= 3 || to < 3).then_some(message)
+    });
+    let final_height = network.get_view(0).tip.block.height + 1;
+    network.wait_until_final(0..1, final_height);
+    let final_block = network.get_view(0).finalized.block;
+    assert!(SURVIVORS.into_iter().all(|index| network.get_view(index).finalized.block < final_block));
+    network.stop_nodes(0..3);
+    let base_height = configure_restart(&mut network);
+    network.start_nodes(SURVIVORS);
+    network.wait_until_final(SURVIVORS, base_height + 1);
+    assert_eq!(network.get_view(3).find_recent_block(final_block.height).unwrap().hash, final_block.hash);
+}
+
+#[test]
+fn survivor_takes_neither_blocks_nor_a_snapshot_of_the_dropped_chain() {
+    for prunes_blocks in [false, true] {
+        let mut network = Network::start();
+        network.nodes[0].config.snapshot_interval = 1;
+        network.start_nodes([0]);
+        network.wait_until_final(ALL_NODES, 2);
+        // The survivors come back from these backups, so the chain that node 0 keeps is dropped.
+        let backups: Vec<_> = network.nodes.iter().map(|node| (node.store.clone(), node.mark.clone())).collect();
+        let base_height = configure_restart(&mut network);
+        network.wait_until_final(ALL_NODES, base_height + 8);
+        network.stop_nodes(1..ALL_NODES.end);
+        SURVIVORS.for_each(|index| (network.nodes[index].store, network.nodes[index].mark) = backups[index].clone());
+        network.nodes[0].store.prune_blocks(if prunes_blocks { u64::MAX } else { 0 });
+        network.nodes[OBSERVER].store = MemoryStore::default();
+        network.start_nodes([OBSERVER]);
+        network.run_for(30_000);
+        assert!(network.get_view(OBSERVER).finalized.block.height <= base_height);
+
+        network.stop_nodes([0]);
+        network.nodes[..3].iter_mut().for_each(|node| node.store = MemoryStore::default());
+        network.start_nodes(3..OBSERVER);
+        network.wait_until_final(SURVIVORS, base_height + 2);
+    }
 }

@@ -1,6 +1,8 @@
 //! Tests of the finality component alone. The simulator tests it together with the engine.
 
+mod locks;
 mod network;
+mod transport;
 
 use std::sync::Arc;
 
@@ -90,11 +92,11 @@ fn only_a_side_with_two_thirds_of_the_weight_finalizes() {
 }
 
 #[test]
-fn certificate_counts_twice_the_delay_bound_after_its_relay() {
+fn certificate_counts_twice_the_gossip_bound_after_its_relay() {
     let (mut network, [block, _]) = start_lone_node(4);
     let certificate = make_certificate(&network, block, &[0, 1, 2]);
     assert_eq!(network.deliver(0, 0, Delivery::Direct, &certificate), Verdict::Accept);
-    network.run_for(2 * DELAY_BOUND_MS - 20);
+    network.run_for(CONFLICT_WAIT_MS - 20);
     assert_eq!((network.list_final_heights(), &network.published), (vec![0], &vec![certificate]));
     network.run_for(20);
     assert_eq!(network.list_final_heights(), [1]);
@@ -113,7 +115,7 @@ fn conflicting_certificate_during_the_wait_halts_the_node() {
         network.deliver(0, 0, Delivery::Gossip, &make_certificate(&network, rival, &[1, 2, 3]));
         network.run_for(5_000);
         assert!(network.nodes[0].finality.get_status().is_halted);
-        assert_eq!((network.list_final_heights(), network.published.len()), (vec![0], 2));
+        assert_eq!((network.list_final_heights(), network.published.len()), (vec![0], 3));
     }
 }
 
@@ -129,7 +131,7 @@ fn invalid_messages_are_rejected_and_unusable_ones_ignored() {
         (vote(1, VoteKind::Prevote, past_handover, 1), Verdict::Ignore),
         (vote(1, VoteKind::PrimaryProposal, block, 2), Verdict::Reject),
         (make_certificate(&network, block, &[1, 2]), Verdict::Reject),
-        (make_certificate(&network, past_handover, &[1, 2, 3]), Verdict::Reject),
+        (make_certificate(&network, past_handover, &[1, 2, 3]), Verdict::Ignore),
         (vote(u64::MAX, VoteKind::Prevote, block, 1), Verdict::Ignore),
         (vote(1, VoteKind::Prevote, block, 1), Verdict::Accept),
         (vote(1, VoteKind::Prevote, block, 1), Verdict::Ignore),
@@ -170,7 +172,7 @@ fn node_without_a_mark_abstains_until_a_newer_certificate() {
     network.run_for(5_000);
     assert!(network.nodes[0].finality.is_abstaining() && network.nodes[0].mark.is_none());
     network.producer_count = 1;
-    network.run_for(3_000);
+    network.run_for((CONFIRMATION_DEPTH + 3) * BLOCK_INTERVAL_MS);
     network.remove_last_node();
     assert_progress(&mut network, 8_000, "with the restarted node in the quorum");
 }
@@ -183,7 +185,7 @@ fn own_vote_that_the_mark_lacks_starts_an_abstention_that_survives_a_restart() {
     network.run_for(2_000);
     network.restart_node(0);
     network.run_for(2_000);
-    assert_eq!(network.published, []);
+    assert_eq!((network.published, network.sent_to_voters), (Vec::new(), Vec::new()));
 }
 
 /// Voter 0 runs on two nodes, so it equivocates. Every finalization is checked against all earlier ones.
@@ -192,6 +194,7 @@ fn random_faults_never_split_the_chain_or_stop_it_for_good() {
     for seed in 0..60 {
         let voter_count = 4 + seed as usize % 4;
         let mut network = TestNetwork::new(seed, &vec![1; voter_count], (0..=voter_count).chain([0]));
+        network.set_first_lock_set([0, 0, 1, 2, u64::MAX][seed as usize % 5]);
         network.producer_count = 3;
         for _ in 0..30 {
             inject_random_fault(&mut network);
@@ -234,15 +237,15 @@ fn certificate_from_the_keys_of_a_superseded_set_is_ignored() {
 #[test]
 fn start_and_end_of_an_abstention_are_stored_without_a_vote() {
     let (mut network, [parent, _]) = start_lone_node(0);
-    network.nodes[0].finality.abstain(0);
+    network.nodes[0].finality.abstain();
     network.run_for(20);
     network.restart_node(0);
     network.run_for(20);
     assert!(network.nodes[0].finality.is_abstaining());
 
-    let block = network.make_block(parent);
-    network.import_chain(0, block);
-    network.deliver(0, 0, Delivery::Gossip, &make_certificate(&network, block, &[1, 2, 3]));
+    let block = extend_certified_chain(&mut network, parent, CONFIRMATION_DEPTH + 1);
+    assert!(network.nodes[0].finality.is_abstaining());
+    certify_in_own_round(&mut network, block);
     network.run_for(20);
     network.restart_node(0);
     assert!(!network.nodes[0].finality.is_abstaining());
@@ -273,15 +276,21 @@ fn certify_in_own_round(network: &mut TestNetwork, block: BlockRef) {
     network.deliver(2, 0, Delivery::Gossip, &convert_to_certificate(precommits));
 }
 
+/// Finalizes `block` and new descendants by the conflict wait, and returns the uncertified descendant at `height`.
+fn extend_certified_chain(network: &mut TestNetwork, mut block: BlockRef, height: u64) -> BlockRef {
+    while block.height < height {
+        certify_in_own_round(network, block);
+        network.run_for(CONFLICT_WAIT_MS);
+        block = network.make_block(block);
+        network.import_chain(0, block);
+    }
+    block
+}
+
 /// Starts a lone node. Also returns its uncertified handover block, and the next set's precommits for a child of it.
 fn start_node_before_handover(key_index: usize) -> (TestNetwork, BlockRef, VoteBatch) {
-    let (mut network, [mut handover, _]) = start_lone_node(key_index);
-    while handover.height < EPOCH_LENGTH {
-        certify_in_own_round(&mut network, handover);
-        network.run_for(3 * DELAY_BOUND_MS);
-        handover = network.make_block(handover);
-        network.import_chain(0, handover);
-    }
+    let (mut network, [first, _]) = start_lone_node(key_index);
+    let handover = extend_certified_chain(&mut network, first, EPOCH_LENGTH);
     let child = network.make_block(handover);
     network.import_chain(0, child);
     let votes = make_votes_after(&network, handover, 1, VoteKind::Precommit, child, &[1, 2, 3]);
@@ -304,7 +313,7 @@ fn floods_for_the_next_voter_set_displace_neither_its_votes_nor_its_certificate(
         }
         let expected = votes.target;
         let message = if is_voter { FinalityMessage::Votes(votes) } else { convert_to_certificate(votes) };
-        assert_eq!(network.deliver(2, 0, Delivery::Gossip, &message), Verdict::Ignore);
+        assert_eq!(network.deliver(2, 0, Delivery::Gossip, &message), Verdict::Accept);
         certify_in_own_round(&mut network, handover);
         assert_eq!(network.nodes[0].finality.get_status().certified, expected, "is_voter = {is_voter}");
     }

@@ -15,6 +15,8 @@ use zinvault_seal::Hash;
 use crate::finality::*;
 
 pub const DELAY_BOUND_MS: u64 = 200;
+/// 2Δ with four voters.
+pub const CONFLICT_WAIT_MS: u64 = 6 * DELAY_BOUND_MS;
 pub const BLOCK_INTERVAL_MS: u64 = 1_000;
 pub const EPOCH_LENGTH: u64 = 8;
 pub const CONFIRMATION_DEPTH: u64 = 6;
@@ -34,6 +36,9 @@ pub struct TestHost {
     pub weights: Vec<u64>,
     pub headers: BTreeMap<Hash, Header>,
     pub finalized: BlockRef,
+    /// The sets before this one are of version 1.
+    pub first_lock_set_id: u64,
+    pub is_synced: bool,
 }
 
 impl TestHost {
@@ -63,7 +68,8 @@ impl FinalityHost for TestHost {
             weight,
         };
         let voters = self.weights.iter().enumerate().map(to_voter).collect();
-        Some(Arc::new(VoterSet { set_id: block.height / EPOCH_LENGTH, protocol_version: 2, voters }))
+        let set_id = block.height / EPOCH_LENGTH;
+        Some(Arc::new(VoterSet { set_id, protocol_version: 1 + u8::from(set_id >= self.first_lock_set_id), voters }))
     }
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
@@ -75,12 +81,20 @@ impl FinalityHost for TestHost {
         (set_id + 1) * EPOCH_LENGTH
     }
 
-    fn to_monotonic_ms(&self, unix_ms: u64) -> u64 {
-        unix_ms
+    fn get_restart_height(&self) -> Option<u64> {
+        None
+    }
+
+    fn get_settled_height(&self) -> u64 {
+        0
+    }
+
+    fn is_online(&self) -> bool {
+        true
     }
 
     fn is_synced(&self) -> bool {
-        true
+        self.is_synced
     }
 
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature {
@@ -100,6 +114,7 @@ impl FinalityHost for TestHost {
 pub struct Disk {
     host: TestHost,
     certificate: Option<Arc<Certificate>>,
+    final_headers: Vec<Header>,
     snapshot: Option<RoundSnapshot>,
 }
 
@@ -116,15 +131,23 @@ pub struct TestNode {
 
 impl TestNode {
     fn start(now_ms: u64, key_index: usize, disk: Disk, mark: Option<VoteMark>, side: usize) -> Self {
-        let Disk { host, certificate, snapshot } = disk.clone();
+        let Disk { host, certificate, final_headers, snapshot } = disk.clone();
         let config = FinalityConfig {
             network_id: Hash::ZERO,
             confirmation_depth: CONFIRMATION_DEPTH,
             delay_bound_ms: DELAY_BOUND_MS,
             signing_keys: vec![make_key(key_index)],
+            sends_direct_votes: true,
         };
         let (finalized, voters) = (host.finalized, host.get_voter_set_after(&host.finalized).unwrap());
-        let start = FinalityStart { finalized, certificate: certificate.clone(), voters, mark: mark.clone(), snapshot };
+        let start = FinalityStart {
+            finalized,
+            certificate: certificate.clone(),
+            final_headers,
+            voters,
+            mark: mark.clone(),
+            snapshot,
+        };
         Self { finality: Finality::new(config, now_ms, &host, start), host, side, mark, disk, key_index, certificate }
     }
 }
@@ -134,12 +157,16 @@ pub struct TestNetwork {
     pub nodes: Vec<TestNode>,
     pub random: ChaCha8Rng,
     pub loss_probability: f64,
+    pub max_delay_ms: u64,
     /// The nodes that each make a block on their own tip in every block interval.
     pub producer_count: usize,
     pub empty_disk: Disk,
+    /// The number of times that a node fell behind and took a peer's final block.
+    pub skip_count: usize,
     pub published: Vec<FinalityMessage>,
+    pub sent_to_voters: Vec<FinalityMessage>,
     pub equivocators: Vec<u16>,
-    headers: BTreeMap<Hash, Header>,
+    pub headers: BTreeMap<Hash, Header>,
     final_certificates: BTreeMap<u64, Arc<Certificate>>,
     final_hashes: BTreeMap<u64, Hash>,
     in_flight: Vec<(u64, usize, usize, Delivery, FinalityMessage)>,
@@ -148,17 +175,26 @@ pub struct TestNetwork {
 impl TestNetwork {
     /// Starts one node for each of `key_indices`. An index past `weights` is an observer, and a repeated one equivocates.
     pub fn new(seed: u64, weights: &[u64], key_indices: impl IntoIterator<Item = usize>) -> Self {
-        let host = TestHost { weights: weights.to_vec(), headers: BTreeMap::new(), finalized: GENESIS };
-        let empty_disk = Disk { host, certificate: None, snapshot: None };
+        let host = TestHost {
+            weights: weights.to_vec(),
+            headers: BTreeMap::new(),
+            finalized: GENESIS,
+            first_lock_set_id: 0,
+            is_synced: true,
+        };
+        let empty_disk = Disk { host, certificate: None, final_headers: Vec::new(), snapshot: None };
         let start_node = |key_index| TestNode::start(0, key_index, empty_disk.clone(), Some(VoteMark::default()), 0);
         Self {
             now_ms: 0,
             nodes: key_indices.into_iter().map(start_node).collect(),
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
+            max_delay_ms: DELAY_BOUND_MS,
             producer_count: 1,
             empty_disk,
+            skip_count: 0,
             published: Vec::new(),
+            sent_to_voters: Vec::new(),
             equivocators: Vec::new(),
             headers: BTreeMap::new(),
             final_certificates: BTreeMap::new(),
@@ -171,6 +207,15 @@ impl TestNetwork {
         let node = &self.nodes[index];
         self.nodes[index] =
             TestNode::start(self.now_ms, node.key_index, node.disk.clone(), node.mark.clone(), node.side);
+    }
+
+    /// Restarts all nodes from genesis, with version 1 in the sets before `set_id`.
+    pub fn set_first_lock_set(&mut self, set_id: u64) {
+        self.empty_disk.host.first_lock_set_id = set_id;
+        for index in 0..self.nodes.len() {
+            self.nodes[index].disk = self.empty_disk.clone();
+            self.restart_node(index);
+        }
     }
 
     pub fn remove_last_node(&mut self) {
@@ -229,7 +274,10 @@ impl TestNetwork {
                 if self.nodes[peer].side == self.nodes[index].side {
                     self.sync_from_peer(index, peer);
                 }
+                let certified_height =
+                    self.nodes.iter().map(|node| node.finality.get_certified().height).max().unwrap();
                 let node = &mut self.nodes[index];
+                node.finality.record_quorum_tip(certified_height);
                 node.finality.advance(self.now_ms, &node.host);
                 assert!(node.finality.poll_timeout().is_none_or(|timeout_ms| timeout_ms > self.now_ms));
                 self.perform_actions(index);
@@ -244,7 +292,8 @@ impl TestNetwork {
     fn sync_from_peer(&mut self, index: usize, peer: usize) {
         let (own_height, peer_height) =
             (self.nodes[index].host.finalized.height, self.nodes[peer].host.finalized.height);
-        if peer_height >= own_height + 2 {
+        if peer_height >= own_height + 2 && peer_height > self.nodes[index].finality.get_certified().height {
+            self.skip_count += 1;
             let certificate = self.final_certificates[&peer_height].clone();
             self.finalize(index, certificate.clone());
             let node = &mut self.nodes[index];
@@ -272,9 +321,10 @@ impl TestNetwork {
     }
 
     fn send(&mut self, sender: usize, receiver: usize, delivery: Delivery, message: FinalityMessage) {
-        let is_linked = sender != receiver && self.nodes[sender].side == self.nodes[receiver].side;
+        let is_linked =
+            sender != receiver && self.nodes.get(receiver).is_some_and(|node| node.side == self.nodes[sender].side);
         if is_linked && !self.random.random_bool(self.loss_probability) {
-            let due_ms = self.now_ms + self.random.random_range(0..DELAY_BOUND_MS);
+            let due_ms = self.now_ms + self.random.random_range(0..self.max_delay_ms);
             self.in_flight.push((due_ms, sender, receiver, delivery, message));
         }
     }
@@ -287,17 +337,32 @@ impl TestNetwork {
                     let node = &mut self.nodes[index];
                     node.mark = Some(mark);
                     let (host, certificate) = (node.host.clone(), node.certificate.clone());
-                    node.disk = Disk { host, certificate, snapshot: Some(snapshot) };
+                    let get_parent = |header: &&Header| self.headers.get(&header.parent_hash);
+                    let final_headers = std::iter::successors(self.headers.get(&host.finalized.hash), get_parent)
+                        .take(12)
+                        .cloned()
+                        .collect();
+                    node.disk = Disk { host, certificate, final_headers, snapshot: Some(snapshot) };
                 }
                 FinalityAction::Publish(message) => {
                     (0..self.nodes.len()).for_each(|peer| self.send(index, peer, Delivery::Gossip, message.clone()));
                     self.published.push(message);
                 }
                 FinalityAction::Send { peer, message } => self.send(index, peer.0[0].into(), Delivery::Direct, message),
+                FinalityAction::SendToVoters { indices, message, .. } => {
+                    for peer in 0..self.nodes.len() {
+                        if indices.contains(&(self.nodes[peer].key_index as u16)) {
+                            self.send(index, peer, Delivery::Direct, message.clone());
+                        }
+                    }
+                    self.sent_to_voters.push(message);
+                }
                 FinalityAction::SendToAnyPeer(message) => self.send(index, any_peer, Delivery::Direct, message),
                 FinalityAction::FetchBlock { block, peer } => {
-                    let peer = &self.nodes[peer.map_or(any_peer, |peer| peer.0[0].into())];
-                    if peer.side == self.nodes[index].side && peer.host.headers.contains_key(&block.hash) {
+                    let peer = self.nodes.get(peer.map_or(any_peer, |peer| peer.0[0].into()));
+                    if peer.is_some_and(|peer| {
+                        peer.side == self.nodes[index].side && peer.host.headers.contains_key(&block.hash)
+                    }) {
                         self.import_chain(index, block);
                     }
                 }

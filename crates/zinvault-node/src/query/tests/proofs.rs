@@ -36,6 +36,8 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
         upgrade: None,
         unsynced_reason: None,
         pause_reason: None,
+        fault: None,
+        certificates: Vec::new(),
         is_abstaining: false,
         tip: build_point(&blocks[blocks.len() - 1]),
         challenge: Hash::ZERO,
