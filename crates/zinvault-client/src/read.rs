@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -14,11 +15,13 @@ use zinvault_seal::content::{ContentError, Subtree, count_segments};
 use crate::lookup::DealState;
 use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
-use crate::wire::{SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation};
+use crate::wire::{RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation};
 use crate::{Client, ClientError};
 
 /// Selects the last segment of a file whose size is not known yet.
 const LAST_SEGMENT_INDEX: u64 = u64::MAX;
+/// Of the nodes that refer to holders, these are asked to recover the segment. The holders have been tried by then.
+const RECOVERING_REFERRALS: Range<usize> = 2..6;
 
 #[derive(Clone)]
 struct VerifiedSegment {
@@ -45,7 +48,12 @@ pub struct FileReader {
 impl Client {
     /// Opens a file by fetching its last segment, which proves the size. For most files that is the only one.
     pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<FileReader, ClientError> {
-        let source = Arc::new(SegmentSource { client: self.clone(), file_id, holders: Mutex::default() });
+        let source = Arc::new(SegmentSource {
+            client: self.clone(),
+            file_id,
+            holders: Mutex::default(),
+            is_recovering: false.into(),
+        });
         Ok(FileReader {
             last_segment: source.fetch_segment(LAST_SEGMENT_INDEX).await?,
             source,
@@ -108,6 +116,8 @@ struct SegmentSource {
     client: Arc<Client>,
     file_id: FileId,
     holders: Mutex<Vec<Arc<Node>>>,
+    /// Set once a node without a copy has supplied a segment.
+    is_recovering: AtomicBool,
 }
 
 enum SegmentAnswer {
@@ -130,9 +140,19 @@ impl SegmentSource {
     /// Asks the known holders, then those that other nodes name, then every node: a lone holder may be the only one up.
     async fn search_nodes(&self, segment_index: u64) -> Result<VerifiedSegment, ClientError> {
         let (file_id, directory) = (self.file_id, &self.client.light_client.directory);
+        let is_recovering = self.is_recovering.load(Ordering::Relaxed);
+        let referral_count = &AtomicUsize::new(if is_recovering { RECOVERING_REFERRALS.start } else { 0 });
         let call_node = |node: Arc<Node>| async move {
             match node.send_request(&SegmentRequest { file_id, segment_index }).await? {
-                SegmentResponse::NotHeld { volumes, .. } => Ok(SegmentAnswer::NotHeld(volumes)),
+                SegmentResponse::NotHeld { volumes, .. } => {
+                    if !volumes.is_empty()
+                        && RECOVERING_REFERRALS.contains(&referral_count.fetch_add(1, Ordering::Relaxed))
+                        && let Some(segment) = self.recover_segment(&node, segment_index).await
+                    {
+                        return Ok(SegmentAnswer::Segment(segment));
+                    }
+                    Ok(SegmentAnswer::NotHeld(volumes))
+                }
                 SegmentResponse::Segment(segment) => verify_segment(&file_id, segment_index, segment)
                     .map(SegmentAnswer::Segment)
                     .map_err(CallError::from_invalid),
@@ -163,6 +183,14 @@ impl SegmentSource {
             self.check_not_absent().await?;
         }
         Err(hedge.build_error(&format!("the bytes of file {file_id}")))
+    }
+
+    async fn recover_segment(&self, node: &Node, segment_index: u64) -> Option<VerifiedSegment> {
+        let request = RecoverSegmentRequest(SegmentRequest { file_id: self.file_id, segment_index });
+        let segment = Box::pin(node.send_long_poll(&request, self.client.network().time_unit())).await.ok()?;
+        let segment = verify_segment(&self.file_id, segment_index, segment).ok()?;
+        self.is_recovering.store(true, Ordering::Relaxed);
+        Some(segment)
     }
 
     fn add_holders(&self, nodes: &[Arc<Node>]) {

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::ingest::{Ingest, IngestState};
 use crate::outbox::Outbox;
 use crate::sealing::Sealing;
+use crate::shard_signer::ShardSigner;
 use crate::{Action, Event, Signer};
 
 /// The disk is reported as full below this fraction of a volume, and as free again at a whole volume.
@@ -45,6 +46,7 @@ pub struct Holder {
     spot_checks: SpotChecks,
     answers: Answers,
     inventory: Inventory,
+    shard_signer: ShardSigner,
     outbox: Outbox,
 }
 
@@ -73,6 +75,7 @@ impl Holder {
             spot_checks: SpotChecks::new(secret_seed),
             answers: Answers::default(),
             inventory: Inventory::default(),
+            shard_signer: ShardSigner::default(),
             outbox: Outbox::default(),
             context,
         }
@@ -110,6 +113,7 @@ impl Holder {
             Event::VersionsSearched { missing_versions } => {
                 self.inventory.handle_result(context, outbox, missing_versions);
             }
+            Event::ShardsEncoded { task, result } => self.shard_signer.handle_result(context, &task, result),
             Event::OperatorsProbed { reachable_ids } => sealing.handle_probe_result(context, &reachable_ids),
             Event::DiskMeasured { free_bytes } => {
                 context.free_disk_bytes = free_bytes;
@@ -171,6 +175,7 @@ impl Holder {
         self.sealing.take_new_records().into_iter().for_each(|record| self.seal_batcher.push_record(context, record));
         self.attester.advance(context, outbox, &mut self.seal_batcher);
         self.seal_batcher.advance(context, &self.attester);
+        self.shard_signer.advance(context, outbox);
         // It first drops the answers that no longer apply, so that they are built again.
         self.spot_checks.advance(context, outbox);
         outbox.advance(context);

@@ -9,9 +9,11 @@ use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::crypto::{Keyring, SigningDigest};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::obligation::{Obligation, ObligationId};
+use zinvault_ledger::parity::ShardDigests;
 use zinvault_ledger::records::{AuditAnswer, KeyedSignature};
 use zinvault_seal::Hash;
 
+use crate::EncodingTask;
 use crate::audit::{CheckFailure, SpotCheck};
 use crate::ingest::{IngestAction, IngestEvent};
 use crate::sealing::{SealedVersion, SealingTask, TicketOffer};
@@ -87,6 +89,8 @@ pub enum Action {
     FindVersions(Vec<(VolumeId, ReplicaVersion)>),
     /// Dial all other operators. Report [`Event::OperatorsProbed`] without waiting for the dials.
     ProbeOperators,
+    /// Run the task and report [`Event::ShardsEncoded`]. An earlier one that still runs may end without its event.
+    EncodeShards(EncodingTask),
 }
 
 /// The result of an [`Action`], or a measurement.
@@ -130,5 +134,10 @@ pub enum Event {
     /// The space left for staged files and replicas. The driver reports it at its start and twice a time unit.
     DiskMeasured {
         free_bytes: u64,
+    },
+    /// The task's shard is durably staged, unless `result` has the cause of a failure.
+    ShardsEncoded {
+        task: EncodingTask,
+        result: Result<ShardDigests, String>,
     },
 }

@@ -27,6 +27,8 @@ pub mod interim;
 mod outbox;
 pub mod retention;
 pub mod sealing;
+mod shard_signer;
 
 pub use self::holder::{Holder, HolderConfig};
 pub use self::interface::{Action, Event, Signer};
+pub use self::shard_signer::EncodingTask;

@@ -92,6 +92,7 @@ impl Driver {
             Action::StartSealing { task, view, is_retry } => {
                 self.spawn_job(sealer.start_task(task, view, is_retry, self.progress_sender.clone()));
             }
+            Action::EncodeShards(task) => self.spawn_job(sealer.start_encoding(task)),
             Action::CancelSealing { volume_id } => sealer.cancel_task(volume_id),
             Action::SealRefreshWindow { view } => self.spawn_job(sealer.seal_refresh_window(view)),
             Action::FinishRefresh { volume_id, recorded, salt } => {

@@ -100,3 +100,13 @@ pub struct Segment {
     pub path: Vec<Hash>,
     pub bytes: Vec<u8>,
 }
+
+/// Asks any node to fetch a segment of a saved file from an operator that it reaches, or to decode it from parity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoverSegmentRequest(pub SegmentRequest);
+
+/// Does the same for the saved deals of one volume. Their proofs lead to its last `Saved` outcome.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoverDealsRequest {
+    pub queries: Vec<DealQuery>,
+}

@@ -69,6 +69,8 @@ define_routes! {
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+    "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;
+    "/rpc/v1/recover-deals": RecoverDealsRequest => DealsResponse, 32;
     "/rpc/v1/history": HistoryRequest => HistoryResponse, 4;
     "/rpc/v1/chunk-proofs": ChunkProofRequest => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/state": StateRequest => StateResponse, 32;

@@ -15,7 +15,9 @@ use crate::chain::{ChainStatus, LightClient, ProofCache};
 use crate::receipt::{Receipt, VolumeProof};
 use crate::time::get_current_time_ms;
 use crate::transport::{Batch, CallError, Hedge, Node};
-use crate::wire::{ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
+use crate::wire::{
+    ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, RecoverDealsRequest, StoredDeal,
+};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 /// The number of holders that must agree that a volume has no live deal for a query. One alone could make an account
@@ -139,11 +141,23 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
             }
         }
     }
-    // Any node can prove the deals that were saved just before their holders failed.
+    // Any node can prove the deals that were saved just before their holders failed, and recover older ones.
+    let call_other_node = |node: Arc<Node>| async move {
+        let results = call_node(node.clone()).await?;
+        if results.iter().all(Option::is_some) {
+            return Ok(results);
+        }
+        let recovery = RecoverDealsRequest { queries: request.queries.clone() };
+        let Ok(response) = node.send_long_poll(&recovery, light_client.network.time_unit()).await else {
+            return Ok(results);
+        };
+        let recovered = parse_response(&node, &request.queries, response)?;
+        Ok(Vec::from_iter(results.into_iter().zip(recovered).map(|(result, recovered)| result.or(recovered))))
+    };
     let is_unanswered = |query: &OpenQuery| query.answer_count < ABSENCE_QUORUM;
     let others = open_queries.iter().flatten().any(is_unanswered).then(|| light_client.directory.list_operators());
     let others = others.into_iter().flatten().take(MAX_OTHER_NODES).collect();
-    let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_node);
+    let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_other_node);
     while open_queries.iter().flatten().any(is_unanswered)
         && let Some((_, results)) = other_hedge.wait_for_response().await
     {

@@ -62,7 +62,8 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
     // A repair's deadline allows only for the backlog assigned before it, so any other order would miss deadlines.
     let find_deadline_ms = |volume_id| state.get_volume(volume_id)?.find_replica(operator_id)?.seal_deadline_ms;
     tasks.sort_by_cached_key(|task| {
-        (task.kind, find_deadline_ms(task.volume_id).filter(|_| task.kind != TaskKind::Upload))
+        let has_copies = !state.get_volume(task.volume_id).is_some_and(Volume::needs_decoding);
+        (task.kind, has_copies, find_deadline_ms(task.volume_id).filter(|_| task.kind != TaskKind::Upload))
     });
     tasks
 }

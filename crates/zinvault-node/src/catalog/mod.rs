@@ -98,7 +98,7 @@ impl Catalog {
     }
 
     pub(crate) fn has_gaps(&self, volume: &Volume) -> bool {
-        !self.index.list_gaps(volume.id, volume.prefix.deal_count).is_empty()
+        !volume.is_shard() && !self.index.list_gaps(volume.id, volume.prefix.deal_count).is_empty()
     }
 
     /// Indexes consecutive final deals.

@@ -12,6 +12,7 @@ mod messages;
 mod peer_protocol;
 mod proof_recovery;
 mod proofs;
+mod recovery;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ struct QueryService {
     context: Arc<NodeContext>,
     trust_path: Mutex<TrustPath>,
     blocking_permits: Arc<Semaphore>,
+    recovery: recovery::Recovery,
 }
 
 /// Starts the tasks that maintain the file index.
@@ -53,6 +55,7 @@ pub fn build_router(context: &Arc<NodeContext>) -> axum::Router {
     routes::build_router().with_state(Arc::new(QueryService {
         context: context.clone(),
         trust_path: Mutex::new(TrustPath::new(context.genesis.build_trusted_voters())),
+        recovery: Default::default(),
         blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_QUERIES)),
     }))
 }

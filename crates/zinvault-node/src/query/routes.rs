@@ -15,7 +15,7 @@ use zinvault_wire::*;
 use super::history_sync::take_page;
 use super::indexer::KeptVolumes;
 use super::proofs::Prover;
-use super::{QueryService, events};
+use super::{QueryService, events, recovery};
 use crate::NodeContext;
 use crate::catalog::list_locations;
 use crate::context::report_store_error;
@@ -41,6 +41,8 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_lookup)
         .route_request(handle_deals)
         .route_request(handle_segment)
+        .route_request(recovery::handle_segment)
+        .route_request(recovery::handle_deals)
         .route_request(handle_history)
         .route_request(handle_chunk_proofs)
 }
@@ -201,7 +203,7 @@ async fn run_prover<T: Send + 'static>(
     service.run_query(move |service| work(Prover::new(&service.context.chain_store, &view)?)).await
 }
 
-fn check_batch_length<T>(field: &str, items: &[T]) -> Result<(), WireError> {
+pub(super) fn check_batch_length<T>(field: &str, items: &[T]) -> Result<(), WireError> {
     if items.len() <= MAX_BATCH_LENGTH {
         return Ok(());
     }

@@ -43,6 +43,11 @@ pub(super) async fn load_entries(
     let (stored_prefix, accumulator) =
         ledger_prefixes().filter_map(find_accumulator).max_by_key(|(prefix, _)| prefix.deal_count).unwrap_or_default();
 
+    if let Some(shard) = &volume.parity.shard {
+        let missing_entries = Vec::from_iter((stored_prefix.deal_count == 0).then_some(shard.entry));
+        return Ok(VolumeEntries { stored_prefix, missing_entries });
+    }
+
     // Walks back from the target for as long as blocks supply the entries. The result is in reverse order.
     let mut block_entries: Vec<DealEntry> = Vec::new();
     let mut first_known_index = target.deal_count;

@@ -9,6 +9,8 @@ use futures::StreamExt;
 use zinvault_consensus::ChainView;
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
 use zinvault_ledger::ids::{DealId, Height, VolumeId};
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::volume::ReplicaStatus;
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
 
@@ -61,8 +63,12 @@ pub(super) async fn run_maintenance(sealer: Arc<Sealer>) -> anyhow::Result<()> {
 
 /// Stores the peers' receipt proofs from `min_chunk_count` on. After a failure, a later pass tries again.
 pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_id: VolumeId, min_chunk_count: u64) {
-    let Some((volume, final_volume)) =
-        view.tip.state.get_volume(volume_id).zip(view.finalized.state.get_volume(volume_id))
+    let Some((volume, final_volume)) = view
+        .tip
+        .state
+        .get_volume(volume_id)
+        .filter(|it| !it.is_shard())
+        .zip(view.finalized.state.get_volume(volume_id))
     else {
         return;
     };
@@ -78,7 +84,24 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
     };
     if let Err(error) = copy_proofs.await {
         tracing::debug!(volume_id, "cannot copy receipt proofs: {error:#}");
-        crate::query::recover_saved_proofs(&sealer.context, &view.finalized.state, volume_id).await;
+        // The ledger's proof covers every file, but names a later block than the first receipts of most.
+        let is_original_holder = |proof: &SavedProof, id| proof.saved.seals.iter().any(|seal| seal.operator_id == id);
+        let has_original_holder = |proof: &SavedProof| {
+            volume.holders().iter().any(|it| {
+                it.status == ReplicaStatus::Active
+                    && it.last_loss_ms.is_none()
+                    && is_original_holder(proof, it.operator_id)
+            })
+        };
+        let Some(proof) = final_volume.parity.last_saved.clone().filter(|proof| !has_original_holder(proof)) else {
+            return crate::query::recover_saved_proofs(&sealer.context, &view.finalized.state, volume_id).await;
+        };
+        let replicas = sealer.context.replicas.clone();
+        let store_proof =
+            move || replicas.add_saved_proofs(volume_id, &[(*proof).clone()]).and_then(|()| replicas.sync());
+        if let Err(error) = run_blocking(store_proof).await {
+            tracing::warn!(%error, volume_id, "cannot store a receipt proof");
+        }
     }
 }
 
@@ -161,8 +184,9 @@ fn maintain_volume(
     let Some(stored) = stored else { return Ok(!retention.is_settled()) };
 
     let saved_chunk_count = volume.saved_prefix.chunk_count;
-    if stored.saved_chunk_count() < std::mem::replace(&mut watched.expected_saved_chunk_count, saved_chunk_count) {
-        proof_gaps.push((volume_id, stored.saved_chunk_count() + 1));
+    let proven_chunk_count = if volume.is_shard() { saved_chunk_count } else { stored.saved_chunk_count() };
+    if proven_chunk_count < std::mem::replace(&mut watched.expected_saved_chunk_count, saved_chunk_count) {
+        proof_gaps.push((volume_id, proven_chunk_count + 1));
     }
     // Without the recorded version, the others are what a rebuild starts from.
     let Some(final_version) = stored.find_version(&replica.version) else { return Ok(true) };
@@ -179,7 +203,7 @@ fn maintain_volume(
     })?;
     let has_refresh = retain_refresh_copy(sealer, retention, &stored)?;
 
-    let has_open_work = volume.has_waiting_receipts() || stored.saved_chunk_count() < saved_chunk_count || !is_complete;
+    let has_open_work = volume.has_waiting_receipts() || proven_chunk_count < saved_chunk_count || !is_complete;
     let is_recent = retention.finalized.height() <= watched.last_active_height + sealer.parameters().confirmation_depth;
     watched.is_waiting_to_settle = !has_open_work && !is_recent;
     Ok(has_open_work || has_refresh || !retention.is_settled() || stored.versions().len() > 1)

@@ -12,6 +12,7 @@ mod pool;
 mod refresh;
 mod sealing_job;
 mod sealing_plan;
+mod shards;
 #[cfg(any(test, feature = "test-utils"))]
 pub(crate) mod test_utils;
 #[cfg(test)]
@@ -47,6 +48,7 @@ pub(crate) struct Sealer {
     pool: SealingPool,
     /// One token for each running job.
     cancellations: Mutex<BTreeMap<VolumeId, CancellationToken>>,
+    encoding_cancellation: Mutex<CancellationToken>,
     /// For volumes with work since the last maintenance pass, the highest tip of that work.
     active_heights: Mutex<BTreeMap<VolumeId, Height>>,
     sealed_bytes: Counter,
@@ -66,6 +68,7 @@ impl Sealer {
             pool: SealingPool::start(context.config.threads.sealing.get())?,
             holder,
             cancellations: Mutex::default(),
+            encoding_cancellation: Mutex::default(),
             active_heights: Mutex::default(),
             sealed_bytes: metrics.register_counter("sealed_bytes", "Bytes sealed for uploads and repairs"),
             sealing_seconds: metrics.register_histogram("sealing_seconds", "Time to seal one block's part of a volume"),

@@ -54,7 +54,10 @@ impl SealingJob {
     /// Runs the job, and returns the bytes that it sealed for the next block's deadline.
     pub async fn run(self) -> anyhow::Result<u64> {
         let volume = self.view.tip.state.get_volume(self.task.volume_id).context("the volume is not on the ledger")?;
-        let source = self.sealer.build_source(&self.view.tip.state, volume, self.is_retry);
+        let mut source = self.sealer.build_source(&self.view.tip.state, volume, self.is_retry);
+        if self.is_retry || volume.needs_decoding() {
+            source = source.with_parity(&self.sealer.context, &self.view.tip.state, volume, true);
+        }
         let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, &source)).await else {
             return Ok(0);
         };

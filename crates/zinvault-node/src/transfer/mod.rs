@@ -4,6 +4,7 @@
 //! against the file id, and receipt proofs against final headers, and it asks another holder after any failure.
 
 mod messages;
+mod parity;
 mod request;
 mod segments;
 mod server;
@@ -12,6 +13,7 @@ mod source;
 pub(crate) mod tests;
 
 pub use messages::Refusal;
+pub(crate) use parity::Encoder;
 pub use request::PeerError;
 pub(crate) use request::send_request;
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};

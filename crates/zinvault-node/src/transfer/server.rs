@@ -59,6 +59,11 @@ impl BorshSerialize for Response {
     }
 }
 
+/// Returns the encoded value that `request` yields.
+pub(super) fn answer_locally(replicas: &ReplicaStore, request: Request) -> Result<Vec<u8>, Refusal> {
+    answer_request(replicas, request).map(|response| codec::encode(&response))
+}
+
 fn answer_request(replicas: &ReplicaStore, request: Request) -> Result<Response, Refusal> {
     let volume = replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored)?;
     Ok(match request.query {

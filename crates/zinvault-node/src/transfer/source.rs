@@ -7,24 +7,33 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::{DealEntry, VolumePrefix};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
 use zinvault_net::{Network, Protocol};
-use zinvault_seal::content::{get_outboard_length, verify_outboard};
+use zinvault_seal::content::{ContentError, Subtree, get_outboard_length, verify_outboard};
 use zinvault_seal::merkle::{self, Accumulator};
+use zinvault_store::replica::ReplicaStore;
+use zinvault_wire::Segment;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query, Refusal, Request};
+use super::parity::Decoder;
 use super::request::{PeerError, send_request};
-use crate::run_blocking;
+use super::server::answer_locally;
+use crate::{NodeContext, run_blocking};
 
 /// The time that a request may take beyond the link delays of the dial and of its own round trip.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pages of deal entries or of an outboard that are requested at a time.
 const PAGE_WINDOW: usize = 8;
+/// The wait for a first connection lasts at most this fraction of the timeout.
+const DIAL_WAIT_DIVISOR: u32 = 8;
+const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Why no holder supplied the requested data.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -35,12 +44,26 @@ pub enum TransferError {
     AllPeersFailed { volume_id: VolumeId, peer_count: usize, last_error: PeerError },
 }
 
+/// What answers queries.
+#[derive(Clone)]
+enum Origin {
+    Remote(PublicKey),
+    OwnCopy(Arc<ReplicaStore>),
+    Parity(Arc<Decoder>),
+}
+
 struct Peer {
-    key: PublicKey,
+    origin: Origin,
     /// A moving average of the response time. A failure counts as a timeout.
     latency: Option<Duration>,
     /// Has one more owner for each request in flight.
     in_flight: Arc<()>,
+}
+
+impl From<Origin> for Peer {
+    fn from(origin: Origin) -> Self {
+        Self { origin, latency: None, in_flight: Arc::default() }
+    }
 }
 
 /// The other holders of one volume. Clones share what is known of the holders' speed.
@@ -67,9 +90,54 @@ impl VolumeSource {
         timeout: Duration,
     ) -> Self {
         let keys = keys.filter(|key| *key != network.local_key());
-        let peers: Vec<Peer> = keys.map(|key| Peer { key, latency: None, in_flight: Arc::default() }).collect();
-        peers.iter().for_each(|peer| network.connect(peer.key));
+        let peers = keys.inspect(|key| network.connect(*key)).map(|key| Origin::Remote(key).into()).collect();
         Self { network: network.clone(), volume_id, timeout, peers: Arc::new(Mutex::new(peers)) }
+    }
+
+    /// Also reads this node's copy, if the ledger lists one.
+    pub(crate) fn with_own_copy(self, context: &NodeContext, volume: &Volume) -> Self {
+        let is_source = context.operator_id.is_some_and(|id| volume.list_source_ids().contains(&id));
+        self.peers.lock().extend(is_source.then(|| Origin::OwnCopy(context.replicas.clone()).into()));
+        self
+    }
+
+    /// Decodes from the volume's parity group what no connected holder serves. `reads_ahead` suits a whole volume.
+    pub(crate) fn with_parity(self, context: &NodeContext, state: &State, volume: &Volume, reads_ahead: bool) -> Self {
+        self.with_decoder(Decoder::from_state(context, state, volume, reads_ahead))
+    }
+
+    pub(super) fn with_decoder(self, decoder: Option<Decoder>) -> Self {
+        self.peers.lock().extend(decoder.map(|decoder| Origin::Parity(decoder.into()).into()));
+        self
+    }
+
+    /// Waits briefly for the first dial to succeed, so that no request waits for a dead holder while another is up.
+    pub(crate) async fn wait_for_connection(&self) {
+        let deadline = Instant::now() + self.timeout / DIAL_WAIT_DIVISOR;
+        while Instant::now() < deadline && !self.peers.lock().iter().any(|peer| self.rank_origin(&peer.origin) == 0) {
+            tokio::time::sleep(DIAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fetches one segment with its path.
+    pub(crate) async fn fetch_proven_segment(
+        &self,
+        deal_index: u32,
+        entry: DealEntry,
+        segment_index: u64,
+    ) -> Result<Segment, TransferError> {
+        let file = FileRef { deal_index, file_id: entry.file_id };
+        self.try_peers(|peer| async move {
+            let mut segments: Vec<(Vec<u8>, Vec<_>)> =
+                self.request(peer, Query::Segments(vec![(file, segment_index)])).await?;
+            let (bytes, path) = segments.pop().ok_or(Refusal::NotStored)?;
+            let verify = move || {
+                Subtree::for_segment(entry.size, segment_index)?.verify(&entry.file_id, &bytes, &path)?;
+                Ok::<_, ContentError>(Segment { file_size: entry.size, path, bytes })
+            };
+            run_blocking(verify).await.map_err(PeerError::invalid)
+        })
+        .await
     }
 
     /// Fetches the entries that extend the accumulator `known` to `target`.
@@ -134,28 +202,36 @@ impl VolumeSource {
         .await
     }
 
-    pub(super) async fn request<T: BorshDeserialize>(&self, peer: PublicKey, query: Query) -> Result<T, PeerError> {
+    pub(super) async fn request<T: BorshDeserialize>(&self, peer_index: usize, query: Query) -> Result<T, PeerError> {
         let request = Request { volume_id: self.volume_id, query };
-        send_request(&self.network, peer, Protocol::Replica, &request, self.timeout).await
+        let origin = self.peers.lock()[peer_index].origin.clone();
+        let bytes = match origin {
+            Origin::Remote(peer) => {
+                return send_request(&self.network, peer, Protocol::Replica, &request, self.timeout).await;
+            }
+            Origin::OwnCopy(replicas) => run_blocking(move || answer_locally(&replicas, request)).await?,
+            Origin::Parity(decoder) => decoder.answer_query(request.query).await.map_err(PeerError::invalid)?,
+        };
+        codec::decode(&bytes, bytes.len()).map_err(PeerError::invalid)
     }
 
-    /// Runs `fetch` on each peer in turn until it succeeds, starting with the one that should finish first.
+    /// Runs `fetch` on each peer's index until it succeeds, starting with the peer that should finish first.
     pub(super) async fn try_peers<T, F: Future<Output = Result<T, PeerError>>>(
         &self,
-        fetch: impl Fn(PublicKey) -> F,
+        fetch: impl Fn(usize) -> F,
     ) -> Result<T, TransferError> {
         let volume_id = self.volume_id;
         let mut failure = TransferError::NoPeers { volume_id };
         let mut tried_indices = Vec::new();
-        while let Some((index, key, _in_flight)) = self.select_peer(&tried_indices) {
+        while let Some((index, _in_flight)) = self.select_peer(&tried_indices) {
             tried_indices.push(index);
             let start = Instant::now();
-            let result = fetch(key).await;
+            let result = fetch(index).await;
             self.record_latency(index, if result.is_ok() { start.elapsed() } else { self.timeout });
             match result {
                 Ok(value) => return Ok(value),
                 Err(last_error) => {
-                    tracing::debug!(volume_id, peer = %key, error = %last_error, "a holder failed a request");
+                    tracing::debug!(volume_id, peer_index = index, error = %last_error, "a holder failed a request");
                     failure = TransferError::AllPeersFailed { volume_id, peer_count: tried_indices.len(), last_error };
                 }
             }
@@ -163,16 +239,23 @@ impl VolumeSource {
         Err(failure)
     }
 
-    fn select_peer(&self, tried_indices: &[usize]) -> Option<(usize, PublicKey, Arc<()>)> {
+    /// Decoding costs many times the traffic of a copy, but less time than a holder that may be dead.
+    fn rank_origin(&self, origin: &Origin) -> u8 {
+        match origin {
+            Origin::Remote(key) if !self.network.is_connected(key) => 2,
+            Origin::Parity(_) => 1,
+            Origin::Remote(_) | Origin::OwnCopy(_) => 0,
+        }
+    }
+
+    fn select_peer(&self, tried_indices: &[usize]) -> Option<(usize, Arc<()>)> {
         let estimate_cost = |peer: &Peer| {
             let queue_length = Arc::strong_count(&peer.in_flight) as u32;
-            (!self.network.is_connected(&peer.key), peer.latency.unwrap_or(Duration::from_millis(1)) * queue_length)
+            (self.rank_origin(&peer.origin), peer.latency.unwrap_or(Duration::from_millis(1)) * queue_length)
         };
         let peers = self.peers.lock();
         let untried = peers.iter().enumerate().filter(|(index, _)| !tried_indices.contains(index));
-        untried
-            .min_by_key(|(_, peer)| estimate_cost(peer))
-            .map(|(index, peer)| (index, peer.key, peer.in_flight.clone()))
+        untried.min_by_key(|(_, peer)| estimate_cost(peer)).map(|(index, peer)| (index, peer.in_flight.clone()))
     }
 
     fn record_latency(&self, peer_index: usize, sample: Duration) {
@@ -182,12 +265,12 @@ impl VolumeSource {
 
     async fn request_pages<T: BorshDeserialize>(
         &self,
-        peer: PublicKey,
+        peer_index: usize,
         queries: Vec<Query>,
         max_page_length: usize,
     ) -> Result<Vec<T>, PeerError> {
         let pages = stream::iter(queries).map(|query| async move {
-            let mut page: Vec<T> = self.request(peer, query).await?;
+            let mut page: Vec<T> = self.request(peer_index, query).await?;
             page.truncate(max_page_length);
             Ok(page)
         });

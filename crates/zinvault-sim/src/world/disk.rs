@@ -13,6 +13,8 @@ use zinvault_seal::Hash;
 pub struct HolderFiles {
     /// The `sequence` of each deal whose bytes the holder has acknowledged. Simulated clients make it unique.
     pub staged_deals: BTreeSet<u32>,
+    /// The file id of each parity shard that the holder has computed.
+    pub staged_shard_ids: BTreeSet<Hash>,
     /// The deal root of each volume prefix that the holder has sealed in full.
     pub sealed_prefixes: BTreeSet<Hash>,
     /// The root of each version that the holder has sealed.

@@ -46,7 +46,11 @@ pub struct SealedFile {
 impl SealedFile {
     /// Generates `size` bytes from `seed`, and seals them under a salt of repeated `salt_byte`.
     pub fn new(seed: u64, size: usize, salt_byte: u8) -> Self {
-        let content = generate_bytes(seed, size);
+        Self::from_content(generate_bytes(seed, size), salt_byte)
+    }
+
+    /// Seals `content` under a salt of repeated `salt_byte`.
+    pub fn from_content(content: Vec<u8>, salt_byte: u8) -> Self {
         let digest = hash_content(&content);
         let entry = DealEntry {
             account_id: Default::default(),

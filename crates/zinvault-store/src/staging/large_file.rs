@@ -48,6 +48,11 @@ impl LargeFileWriter {
         self.background_sync.record_write(self.file.as_file(), bytes.len()).with_path("sync", self.file.path())
     }
 
+    /// Replaces the deal, for a file whose hashes were unknown at its start.
+    pub fn with_deal(self, deal: Deal) -> Self {
+        Self { deal, ..self }
+    }
+
     /// Compares the appended bytes with the deal.
     pub fn verify(self) -> Result<VerifiedLargeFile, ContentMismatch> {
         let digest = self.hasher.finalize();

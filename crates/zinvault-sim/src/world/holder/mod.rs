@@ -2,6 +2,7 @@
 
 mod audits;
 mod ingest;
+mod parity;
 mod pool;
 mod sealing;
 mod tickets;
@@ -146,6 +147,7 @@ impl World {
             // Simulated disks delete nothing.
             Action::RetainVersions { .. } => {}
             Action::StartSealing { task, view, is_retry } => self.start_sealing(index, &task, &view, is_retry),
+            Action::EncodeShards(task) => self.encode_shards(index, task),
             Action::CancelSealing { volume_id } => self.cancel_sealing(index, volume_id),
             Action::SealRefreshWindow { view } => self.seal_refresh_window(index, &view),
             Action::FinishRefresh { volume_id, recorded, salt } => {

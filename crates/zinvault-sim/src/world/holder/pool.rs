@@ -126,8 +126,9 @@ impl World {
             |peer| self.can_exchange(index, peer) && self.find_missing_part(peer, &job.template.target).is_staged;
         let sources = job.sources.iter().copied().filter(|&peer| self.nodes[peer].serves_repairs && has_files(peer));
         let Some(source) = sources.min_by_key(|&peer| self.nodes[peer].served_fetches.len()) else {
-            job.result = Some(Err("no reachable peer has the files"));
-            return 0;
+            let rate = self.find_decoding_rate(index, job.template.volume_id);
+            job.result = rate.is_none().then_some(Err("no reachable peer has the files"));
+            return rate.unwrap_or(0);
         };
         let served_fetches = &mut self.nodes[source].served_fetches;
         served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.class));

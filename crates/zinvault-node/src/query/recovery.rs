@@ -1,0 +1,141 @@
+//! Serves saved files and their receipts to clients that reach no holder: from any other copy, or else from parity.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use zinvault_ledger::deal::{DealEntry, DealProof, VolumePrefix};
+use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
+use zinvault_seal::content::count_segments;
+use zinvault_seal::merkle::{Accumulator, MerkleTree};
+use zinvault_wire::{
+    DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest, Segment,
+    SegmentRequest, StoredDeal, WireError,
+};
+
+use super::QueryService;
+use super::routes::check_batch_length;
+use crate::context::report_store_error;
+use crate::transfer::VolumeSource;
+use crate::{NodeContext, run_blocking};
+
+/// Bounds the traffic that clients can cause, since a decoded byte is fetched from each volume of its group.
+const MAX_CONCURRENT_RECOVERIES: usize = 4;
+/// The volumes of one file that a request tries.
+const MAX_TRIED_VOLUMES: usize = 3;
+
+/// The saved part of one volume.
+struct RemoteVolume {
+    prefix: VolumePrefix,
+    source: VolumeSource,
+    entries: Vec<DealEntry>,
+    tree: MerkleTree,
+}
+
+pub(super) struct Recovery {
+    permits: Semaphore,
+    /// The newest is first.
+    volumes: Mutex<VecDeque<Arc<RemoteVolume>>>,
+}
+
+impl Default for Recovery {
+    fn default() -> Self {
+        Self { permits: Semaphore::new(MAX_CONCURRENT_RECOVERIES), volumes: Mutex::default() }
+    }
+}
+
+fn build_error(cause: impl std::fmt::Display) -> WireError {
+    WireError::new(ErrorCode::Unavailable, format!("cannot recover the data: {cause}"))
+}
+
+impl Recovery {
+    async fn open_volume(
+        &self,
+        context: &NodeContext,
+        state: &State,
+        volume: &Volume,
+    ) -> Result<Arc<RemoteVolume>, WireError> {
+        let prefix = volume.saved_prefix;
+        if let Some(cached) = self.volumes.lock().iter().find(|cached| cached.prefix == prefix) {
+            return Ok(cached.clone());
+        }
+        let source = VolumeSource::new(&context.network, state, volume.id, &volume.list_source_ids());
+        let source = source.with_own_copy(context, volume).with_parity(context, state, volume, false);
+        source.wait_for_connection().await;
+        let entries = source.fetch_deal_entries(Accumulator::default(), prefix).await.map_err(build_error)?;
+        let build_volume = move || {
+            let tree = entries.iter().map(DealEntry::compute_leaf).collect();
+            Arc::new(RemoteVolume { prefix, source, entries, tree })
+        };
+        let remote = run_blocking(build_volume).await;
+        let mut volumes = self.volumes.lock();
+        volumes.push_front(remote.clone());
+        volumes.truncate(MAX_CONCURRENT_RECOVERIES);
+        Ok(remote)
+    }
+}
+
+pub(super) async fn handle_segment(
+    service: Arc<QueryService>,
+    request: RecoverSegmentRequest,
+) -> Result<Segment, WireError> {
+    let (QueryService { context, recovery, .. }, SegmentRequest { file_id, segment_index }) = (&*service, request.0);
+    let _permit = recovery.permits.acquire().await;
+    let look_up =
+        move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);
+    let (candidates, view) = (service.run_query(look_up).await?, context.chain.get_view());
+    let mut result = Err(build_error(format_args!("no saved deal of file {file_id} is indexed")));
+    for candidate in candidates.iter().rev().take(MAX_TRIED_VOLUMES) {
+        let Some(volume) = view.finalized.state.get_volume(candidate.volume_id) else { continue };
+        let fetch_segment = async {
+            let remote = recovery.open_volume(context, &view.finalized.state, volume).await?;
+            let entry = remote.entries.get(candidate.deal_index as usize).filter(|entry| entry.file_id == file_id);
+            let entry = entry.ok_or_else(|| build_error(format_args!("volume {} lacks file {file_id}", volume.id)))?;
+            let segment_index = segment_index.min(count_segments(entry.size) - 1);
+            remote.source.fetch_proven_segment(candidate.deal_index, *entry, segment_index).await.map_err(|error| {
+                // The operators of the cached sources may have been replaced.
+                recovery.volumes.lock().retain(|cached| cached.prefix != remote.prefix);
+                build_error(error)
+            })
+        };
+        result = fetch_segment.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+pub(super) async fn handle_deals(
+    service: Arc<QueryService>,
+    request: RecoverDealsRequest,
+) -> Result<DealsResponse, WireError> {
+    check_batch_length("queries", &request.queries)?;
+    let Some(&DealQuery { volume_id, .. }) = request.queries.first() else { return Ok(DealsResponse::default()) };
+    let _permit = service.recovery.permits.acquire().await;
+    let view = service.context.require_synced()?;
+    let volume = view.finalized.state.get_volume(volume_id);
+    let (volume, saved_proof) = (volume.and_then(|volume| Some((volume, volume.parity.last_saved.clone()?))))
+        .ok_or_else(|| build_error(format_args!("the ledger has no receipt proof for volume {volume_id}")))?;
+    let remote = service.recovery.open_volume(&service.context, &view.finalized.state, volume).await?;
+    let prove_deals = move |service: &QueryService| {
+        let mut results = Vec::new();
+        for query in request.queries {
+            let prove_deal = |deal_index: u32| {
+                let entry = *remote.entries.get(deal_index as usize)?;
+                let proof = DealProof { entry, deal_index, path: remote.tree.build_path(deal_index.into())? };
+                let is_match =
+                    entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id);
+                (is_match && query.volume_id == volume_id).then_some(StoredDeal::Saved { proof, saved_proof_index: 0 })
+            };
+            let candidates = service.context.catalog.index.look_up(&query.file_id).map_err(report_store_error)?;
+            let indices = candidates.iter().filter(|it| it.volume_id == volume_id).map(|it| it.deal_index);
+            let deals = Vec::from_iter(indices.filter_map(prove_deal).take(MAX_QUERY_DEALS));
+            results.push((!deals.is_empty()).then_some(deals));
+        }
+        Ok(DealsResponse { saved_proofs: vec![Arc::unwrap_or_clone(saved_proof)], results })
+    };
+    service.run_query(prove_deals).await
+}

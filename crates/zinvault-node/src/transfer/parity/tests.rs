@@ -1,0 +1,90 @@
+//! Encodes three volumes over loopback, and decodes each of them without a second volume.
+
+use futures::TryStreamExt;
+use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, compute_shard_size};
+use zinvault_seal::content::{count_segments, get_outboard_length};
+use zinvault_store::replica::test_utils::{SealedFile, seal_files};
+
+use super::input::GroupInput;
+use super::{Decoder, Encoder};
+use crate::transfer::tests::TestHolder;
+use crate::transfer::{SegmentRange, TransferError};
+
+struct TestGroup {
+    reader: TestHolder,
+    members: Vec<GroupMember>,
+    /// Those of the members, and then those of the shards.
+    holders: Vec<TestHolder>,
+}
+
+impl TestGroup {
+    async fn start(edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
+        let sizes: [&[usize]; 3] = [&[0, 1, 1_025, (5 << 20) + 7, 16_385], &[1 << 20, (1 << 20) + 1, 300_000], &[9]];
+        let holders =
+            Vec::from_iter((1..).zip(sizes).map(|(seed, sizes)| TestHolder::start(seed, &seal_files(sizes, 0))));
+        let members = holders.iter().map(|it| GroupMember { volume_id: 0, prefix: get_prefix(it) }).collect();
+        let mut group = Self { reader: TestHolder::start(10, &seal_files(&[1], 0)), members, holders };
+        let inputs = (0..sizes.len()).map(|index| group.create_input(index)).collect();
+        let encoder = Encoder { members: group.members.clone(), inputs };
+        let stripes: Vec<_> = encoder.stream_stripes().try_collect().await.unwrap();
+        for shard_index in 0..2 {
+            let mut shard = Vec::from_iter(stripes.iter().map(|stripe| &stripe[shard_index][..])).concat();
+            assert_eq!(shard.len() as u64, compute_shard_size(&group.members));
+            edit_shard(&mut shard);
+            group.holders.push(TestHolder::start(20 + shard_index as u8, &[SealedFile::from_content(shard, 0)]));
+        }
+        group
+    }
+
+    fn create_input(&self, index: usize) -> GroupInput {
+        GroupInput::new(self.reader.create_source(&[&self.holders[index].network]), get_prefix(&self.holders[index]))
+    }
+
+    /// Decodes all files of one member without the volumes at `lost_indices`, and compares them with its copy.
+    async fn decode_member(&self, lost_indices: &[usize], reads_ahead: bool) -> Result<(), TransferError> {
+        let indices = (0..self.holders.len()).filter(|index| !lost_indices.contains(index));
+        let (inputs, target_index) =
+            (indices.map(|index| (index, self.create_input(index))).collect(), lost_indices[0]);
+        let decoder = Decoder::new(self.members.clone(), target_index, inputs, reads_ahead);
+        let source = self.reader.create_source(&[]).with_decoder(Some(decoder));
+        let entries = source.fetch_deal_entries(Default::default(), self.members[target_index].prefix).await?;
+        let mut segments = source.fetch_segments((0..).zip(entries).map(|(deal_index, entry)| SegmentRange {
+            deal_index,
+            entry,
+            segments: 0..count_segments(entry.size),
+            needs_outboard: true,
+        }));
+        while let Some(segment) = segments.next_segment().await? {
+            let expected = self.holders[target_index].version.read_segment(segment.deal_index, segment.segment_index);
+            assert!(segment.content == expected.unwrap().content, "deal_index {} differs", segment.deal_index);
+        }
+        Ok(())
+    }
+}
+
+fn get_prefix(holder: &TestHolder) -> zinvault_ledger::deal::VolumePrefix {
+    holder.version.deals().get_prefix(holder.version.deals().deal_count()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_decodes_without_any_second_volume_but_not_without_a_third() {
+    let group = TestGroup::start(|_| ()).await;
+    for (index, lost_indices) in [[0, 1], [0, 4], [1, 3], [1, 2], [2, 0], [2, 2]].iter().enumerate() {
+        group.decode_member(lost_indices, index % 2 == 0).await.unwrap();
+    }
+    group.decode_member(&[1, 2, 3], true).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_shard_yields_an_error() {
+    let group = TestGroup::start(|shard| shard[5_000] ^= 1).await;
+    group.decode_member(&[1], true).await.unwrap_err();
+}
+
+#[test]
+fn entries_and_outboards_fit_their_regions() {
+    assert_eq!(zinvault_ledger::codec::encode(&seal_files(&[1], 0)[0].entry).len() as u64, ENTRY_BYTES);
+    for chunk_count in (1_025..20_000).chain((11..30).map(|exponent| (1 << exponent) + 1)) {
+        assert!(get_outboard_length(chunk_count << 10) <= chunk_count * OUTBOARD_BYTES_PER_CHUNK, "{chunk_count}");
+    }
+}

@@ -1,0 +1,42 @@
+//! How long it takes to compute parity shards, and to decode a volume from its group.
+
+use zinvault_holder::{EncodingTask, Event};
+use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
+use zinvault_ledger::test_utils::derive_shard_digests;
+use zinvault_ledger::volume::Volume;
+
+use crate::world::{NodeIndex, World};
+
+/// The rate at which a node fetches the volumes of a group: what 1 Gbit/s leaves beside 48 MiB/s of other repairs,
+/// less a fifth for the segments that cross a stripe's ends.
+const GROUP_FETCH_BYTES_PER_MS: u64 = 60_000;
+
+impl World {
+    fn can_fetch_volume(&self, index: NodeIndex, volume: &Volume) -> bool {
+        volume.list_source_ids().iter().map(|id| self.get_operator_index(id)).any(|peer| {
+            (peer == index || self.can_exchange(index, peer))
+                && self.find_missing_part(peer, &volume.saved_prefix).is_staged
+        })
+    }
+
+    pub(super) fn encode_shards(&mut self, index: NodeIndex, task: EncodingTask) {
+        let mut volumes = task.members.iter().map(|member| self.final_state.get_volume(member.volume_id));
+        let (delay_ms, result) = if volumes.all(|volume| volume.is_some_and(|it| self.can_fetch_volume(index, it))) {
+            let digests = derive_shard_digests(&task.group_hash);
+            self.nodes[index].disk.files.staged_shard_ids.insert(digests[task.shard_index].file_id);
+            let input_bytes: u64 = task.members.iter().map(|member| member.prefix.chunk_count * CHUNK_BYTES).sum();
+            (input_bytes / GROUP_FETCH_BYTES_PER_MS, Ok(digests))
+        } else {
+            (self.final_state.parameters().time_unit_ms(), Err("no reachable peer has one of the members".to_owned()))
+        };
+        self.schedule_holder_event(index, delay_ms, Event::ShardsEncoded { task, result });
+    }
+
+    /// Returns the bytes per millisecond at which node `index` decodes the volume, if enough of its group is reachable.
+    pub(super) fn find_decoding_rate(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
+        let (state, volume) = (&self.final_state, self.final_state.get_volume(volume_id)?);
+        let input_count = state.find_group_members(volume.parity.coverage?.group_id)?.len() as u64 + 1;
+        let can_decode = state.can_decode(volume, |other| self.can_fetch_volume(index, other));
+        can_decode.then_some(GROUP_FETCH_BYTES_PER_MS / input_count)
+    }
+}
