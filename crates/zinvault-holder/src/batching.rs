@@ -6,10 +6,10 @@ use zinvault_ledger::state::State;
 const NETWORK_BATCHES_PER_SECOND: u64 = 80;
 const MIN_BATCH_INTERVAL_MS: u64 = 100;
 /// Bounds the latency that batching adds in a large network.
-const MIN_BATCHES_PER_BLOCK: u64 = 3;
+const MIN_BATCHES_PER_TIME_UNIT: u64 = 3;
 
 /// Computes the least time between two of an operator's batches that are not full.
 pub fn compute_batch_interval_ms(state: &State) -> u64 {
     let interval_ms = (state.voters().voters.len() as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND;
-    interval_ms.min(state.parameters().time_unit_ms() / MIN_BATCHES_PER_BLOCK).max(MIN_BATCH_INTERVAL_MS)
+    interval_ms.min(state.parameters().time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT).max(MIN_BATCH_INTERVAL_MS)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use zinvault_holder::batching::compute_batch_interval_ms;
 use zinvault_holder::ingest::{IngestAction, IngestEvent, OfferRefusal, UploadId};
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
@@ -96,7 +97,7 @@ fn a_first_upload_does_not_wait_and_those_behind_it_share_a_batch() {
         fixture.perform_actions(actions);
         assert_eq!(fixture.batches.len(), 1);
     }
-    let actions = fixture.entry.advance_time(100);
+    let actions = fixture.entry.advance_time(compute_batch_interval_ms(&fixture.viewed.chain.state));
     fixture.perform_actions(actions);
     assert_eq!((fixture.batches.len(), fixture.count_recorded_deals()), (2, 5));
 }

@@ -63,8 +63,8 @@ impl World {
     pub(super) fn seal_refresh_window(&mut self, index: NodeIndex, view: &ChainView) {
         let (node, state, challenge) = (&self.nodes[index], &view.tip.state, view.challenge);
         let Some(operator) = node.operator_id.and_then(|operator_id| state.get_operator(&operator_id)) else { return };
-        let replica = operator.refresh.and_then(|job| state.get_volume(job.volume_id)?.find_replica(&operator.id));
-        let proof = if replica.is_some_and(|replica| !node.disk.files.has_version(&replica.version)) {
+        let sealed_prefixes = &node.disk.files.sealed_prefixes;
+        let proof = if operator.refresh.is_some_and(|job| !sealed_prefixes.contains(&job.prefix.deal_root)) {
             self.deliver_holder_event(index, Event::RefreshWindowFailed { challenge });
             state.seal_founding_ticket(&operator.id, challenge)
         } else {
