@@ -55,7 +55,9 @@ impl WorldConfig {
     /// Returns a network with production timing and link delays of 0 to 2 s.
     pub fn new(seed: u64, node_count: usize, operator_count: usize) -> Self {
         // An operator's odds do not depend on its number of tickets, so a few really sealed ones stand for all.
-        let parameters = Parameters { upload_ticket_limit: 2, refresh_window_chunks: 1, ..Parameters::production() };
+        // The time that sealing takes is modelled, so it does not depend on the rounds either.
+        let parameters =
+            Parameters { upload_ticket_limit: 2, refresh_window_chunks: 1, seal_rounds: 1, ..Parameters::production() };
         Self {
             seed,
             operator_count,
