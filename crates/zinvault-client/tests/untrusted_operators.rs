@@ -75,6 +75,7 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
             }
             assert_eq!(network.count_deals(), 30, "{behavior:?}");
         }
+        println!("{behavior:?} has passed");
     };
     let behaviors = [
         Frozen,

@@ -2,50 +2,32 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use zinvault_client::config::GatewayAccount;
-use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_client::wire::WireError;
 use zinvault_client::{AccountKey, Client, FileDigest};
 use zinvault_ledger::ids::AccountId;
 
 use crate::GatewayError;
 
 /// After this time an upload is accepted unchecked. The holders and the ledger check the balance in any case.
-const BALANCE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One paying account.
 pub(crate) struct Account {
     pub key: Arc<AccountKey>,
-    /// The last proven balance, less the price of the uploads that were accepted since.
-    estimated_balance: AtomicU64,
 }
 
 impl Account {
-    /// Refuses an upload that the account provably cannot pay for. The network is asked only if the estimate is short.
+    /// Refuses an upload that the account provably cannot pay for.
     pub async fn check_balance(&self, client: &Client, digest: &FileDigest) -> Result<(), WireError> {
-        let (account_id, price) = (self.key.id, client.network().compute_price(digest.size));
-        let subtract_price = |balance: u64| balance.checked_sub(price);
-        if self.estimated_balance.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_price).is_ok() {
-            return Ok(());
+        let Err(refusal) = client.check_funds(&self.key, digest.size).await else { return Ok(()) };
+        // A file that the account has stored before costs nothing.
+        match tokio::time::timeout(QUOTE_TIMEOUT, Box::pin(client.quote_price(self.key.id, digest))).await {
+            Ok(Ok(1..)) => Err(refusal),
+            _ => Ok(()),
         }
-        let check = async {
-            let Ok(account) = client.get_account(account_id).await else { return Ok(()) };
-            let balance = account.balance;
-            self.estimated_balance.store(subtract_price(balance).unwrap_or(balance), Ordering::Relaxed);
-            // A file that the account has stored before costs nothing.
-            if balance >= price || client.quote_price(account_id, digest).await != Ok(price) {
-                return Ok(());
-            }
-            if let Err(zinvault_client::ClientError::Refused(refusal)) = client.check_account_id(&self.key).await {
-                return Err(refusal);
-            }
-            let message =
-                format!("account {account_id} has a balance of {balance} credits, below the price of {price}");
-            Err(WireError::new(ErrorCode::InsufficientBalance, message))
-        };
-        tokio::time::timeout(BALANCE_CHECK_TIMEOUT, Box::pin(check)).await.unwrap_or(Ok(()))
     }
 }
 
@@ -65,8 +47,7 @@ impl Accounts {
         let mut accounts = Self::default();
         for (index, config) in configs.iter().enumerate() {
             let key = AccountKey::read_file(&config.key_file, config.account_id)?;
-            let account = (accounts.by_id.entry(key.id))
-                .or_insert_with(|| Arc::new(Account { key, estimated_balance: AtomicU64::new(0) }));
+            let account = (accounts.by_id.entry(key.id)).or_insert_with(|| Arc::new(Account { key }));
             let token_hash = blake3::hash(config.token.as_bytes());
             if config.token.is_empty() || accounts.by_token_hash.insert(token_hash, account.clone()).is_some() {
                 return Err(GatewayError::InvalidToken { index });

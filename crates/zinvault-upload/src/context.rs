@@ -6,6 +6,7 @@ use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 
 use crate::LatencyEstimate;
+use crate::suspects::Suspects;
 
 /// How far the answer to a look-up may lag behind the client's last final block.
 pub const MAX_LAG_BLOCKS: u64 = 3;
@@ -37,13 +38,14 @@ pub struct Context {
     pub(crate) rng: ChaCha8Rng,
     /// The time from sending a small file to its acknowledgement.
     pub(crate) small_file_latency: LatencyEstimate,
+    pub(crate) suspects: Suspects,
 }
 
 impl Context {
     /// `seed` selects operators and back-off delays.
     pub fn new(parameters: Parameters, seed: u64) -> Self {
-        let (chain, small_file_latency) = Default::default();
-        Self { now_ms: 0, chain, parameters, rng: ChaCha8Rng::seed_from_u64(seed), small_file_latency }
+        let (chain, small_file_latency, suspects) = Default::default();
+        Self { now_ms: 0, chain, parameters, rng: ChaCha8Rng::seed_from_u64(seed), small_file_latency, suspects }
     }
 
     pub(crate) fn time_unit_ms(&self) -> u64 {

@@ -18,6 +18,7 @@
 mod context;
 mod health;
 mod pass;
+mod suspects;
 mod upload;
 
 pub use self::context::{ChainPosition, Context, MAX_LAG_BLOCKS, compute_quorum};

@@ -86,6 +86,8 @@ pub struct SendPass {
     last_failure: Option<String>,
     /// Whether a transfer has ended after which the operator may have accepted the deal.
     may_be_accepted: bool,
+    /// The operator that has reported three acknowledgements.
+    pub(crate) entry_holder_id: Option<OperatorId>,
     result: Option<Result<(), UploadError>>,
 }
 
@@ -105,6 +107,7 @@ impl SendPass {
             missing_refusal_count: compute_quorum(candidates.len()).min(MAX_REFUSAL_QUORUM),
             last_failure: None,
             may_be_accepted: false,
+            entry_holder_id: None,
             result: None,
         }
     }
@@ -135,6 +138,7 @@ impl SendPass {
                     context.small_file_latency.record_latency(context.now_ms.saturating_sub(transfer.start_ms));
                 }
                 (self.may_be_accepted, self.result) = (true, Some(Ok(())));
+                self.entry_holder_id = Some(*operator_id);
             }
             Err(failure) => self.handle_failure(&transfer, failure),
         }
@@ -182,8 +186,9 @@ impl SendPass {
         }
         self.may_be_accepted |= match &error {
             TransferError::NotSent => false,
-            TransferError::Refused(it) => matches!(it.code, ErrorCode::AlreadyRecorded | ErrorCode::Unavailable),
-            // No holder acknowledges a deal without all of its bytes.
+            // A dishonest operator may refuse the deal and submit it anyway.
+            TransferError::Refused(_) => true,
+            // No honest holder acknowledges a deal without all of its bytes.
             TransferError::Interrupted | TransferError::Local(_) => transfer.sent_bytes >= self.deal.size,
         };
         match error {

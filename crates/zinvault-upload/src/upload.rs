@@ -1,11 +1,11 @@
 //! One upload, from the look-up for an earlier deal to the receipt.
 //!
-//! Every failure leads back to the look-up. That one path serves deduplication, resends, reorgs, voided deals and
-//! the resumption of an upload after a crash.
+//! Every failure leads back to the look-up. That one path serves deduplication, resends, reorgs, ended deals and
+//! the resumption of an upload after a crash. Only a released deal is sent again without it.
 
 use rand::Rng;
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{DealId, Height, Tick};
+use zinvault_ledger::ids::{DealId, Height, OperatorId, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::WireError;
 
@@ -22,7 +22,7 @@ const SAVE_TIMEOUT_HALF_UNITS: u64 = 6;
 /// The back-off after a failure doubles this many times, up to one time unit.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
 /// How long an upload waits for the holders of a volume that may contain the account's earlier deal. After that it
-/// stores the file anew, since the earlier replicas may be lost.
+/// stores the file anew, since the earlier replicas may be lost. An upload that may have paid waits without limit.
 const UNREACHABLE_HOLDERS_TIMEOUT_TICKS: u64 = 90;
 /// Counts from the last final block, which on an idle chain is several ticks behind the tip.
 const SHORT_DEAL_LIFETIME_TICKS: u64 = 30;
@@ -74,7 +74,7 @@ pub enum Step {
     /// Watch blocks for `deal_id`, wait for a free transfer slot, and call [`Upload::start_pass`].
     Send { deal_id: DealId },
     /// Watch blocks for the deal, which is the one at `deal_index` if that is set. Call [`Upload::handle_recording`]
-    /// when a block records it, and [`Upload::handle_timeout`] at [`Upload::poll_timeout`]. When a final block saves
+    /// when a block records it, [`Upload::handle_release`] when the block after its release arrives, and [`Upload::handle_timeout`] at [`Upload::poll_timeout`]. When a final block saves
     /// it, ask its holders and call [`Upload::handle_saved_deals`].
     Wait { deal_index: Option<usize> },
     /// Wait at most `timeout_ms` until the deal's block is confirmed, and verify the receipt, which ends the upload.
@@ -110,6 +110,13 @@ pub struct Upload {
     expired_height: Option<Height>,
     /// See [`UNREACHABLE_HOLDERS_TIMEOUT_TICKS`].
     holders_deadline_tick: Option<Tick>,
+    /// Whether a look-up has found a live deal.
+    has_found_deal: bool,
+    /// The operator that last reported three acknowledgements.
+    entry_holder_id: Option<OperatorId>,
+    is_recorded: bool,
+    /// The permanent error to report once no sent deal can be recorded. Until then, passes keep `live_expiry_tick`.
+    failure: Option<UploadError>,
     wait_end_ms: u64,
     wait_end_height: Height,
 }
@@ -129,6 +136,10 @@ impl Upload {
             live_expiry_tick: None,
             expired_height: None,
             holders_deadline_tick: None,
+            has_found_deal: false,
+            entry_holder_id: None,
+            is_recorded: false,
+            failure: None,
             wait_end_ms: 0,
             wait_end_height: 0,
         }
@@ -146,21 +157,48 @@ impl Upload {
     /// Continues with an earlier deal, or sends a new one if there certainly is none.
     pub fn handle_lookup(&mut self, context: &mut Context, result: LookupResult) -> Step {
         if let Some(step) = self.adopt_deal(context, &result.deals) {
-            self.holders_deadline_tick = None;
+            (self.holders_deadline_tick, self.has_found_deal) = (None, true);
             return step;
         }
-        let tick = self.lookup_position.finalized_tick;
-        let deadline_tick = tick.saturating_add(UNREACHABLE_HOLDERS_TIMEOUT_TICKS);
-        let find_holder_error =
-            || result.holder_error.filter(|_| tick < *self.holders_deadline_tick.get_or_insert(deadline_tick));
-        match result.index_error.or_else(find_holder_error) {
-            Some(cause) => self.back_off(context, cause),
-            None => Step::Send { deal_id: self.deal.compute_id() },
+        let ChainPosition { finalized_height, finalized_tick, .. } = self.lookup_position;
+        if result.holder_error.is_some() && self.live_expiry_tick.is_none() && !self.has_found_deal {
+            self.holders_deadline_tick.get_or_insert(finalized_tick.saturating_add(UNREACHABLE_HOLDERS_TIMEOUT_TICKS));
+        } else if result.holder_error.is_none() && result.index_error.is_none() {
+            self.holders_deadline_tick = None;
         }
+        let holder_error =
+            result.holder_error.filter(|_| self.holders_deadline_tick.is_none_or(|it| finalized_tick < it));
+        if let Some(cause) = result.index_error.or(holder_error) {
+            return self.back_off(context, cause);
+        }
+        let Some(failure) = self.failure.clone().filter(|_| self.live_expiry_tick < Some(finalized_tick)) else {
+            if !self.is_recorded {
+                self.blame_entry_holder(context);
+            }
+            return Step::Send { deal_id: self.deal.compute_id() };
+        };
+        // The failure is certain only if the look-up covered every block that could record the deal.
+        let expired_height = *self.expired_height.get_or_insert(finalized_height);
+        if expired_height.saturating_add(MAX_LAG_BLOCKS) <= finalized_height.saturating_add(1) {
+            return Step::Fail(failure);
+        }
+        self.start_wait(context, RECORD_TIMEOUT, 1);
+        Step::Wait { deal_index: None }
+    }
+
+    /// Takes the news, during [`Step::Wait`], that a block has released the deal. That block need not be final: on
+    /// every chain, the ledger records the same deal again only after a release.
+    pub fn handle_release(&mut self, context: &mut Context) -> Step {
+        self.blame_entry_holder(context);
+        (self.send_count, self.is_recorded) = (0, false);
+        Step::Send { deal_id: self.deal.compute_id() }
     }
 
     /// Takes what the holders answer after a final block has saved the deal. `deals` is empty if they did not.
-    pub fn handle_saved_deals(&mut self, context: &Context, deals: &[KnownDeal]) -> Step {
+    pub fn handle_saved_deals(&mut self, context: &mut Context, deals: &[KnownDeal]) -> Step {
+        if let Some(operator_id) = self.entry_holder_id.take() {
+            context.suspects.record_saved_upload(context.now_ms, operator_id);
+        }
         self.adopt_deal(context, deals).unwrap_or(Step::LookUp)
     }
 
@@ -172,6 +210,10 @@ impl Upload {
         let max_lag_ticks = MAX_LAG_BLOCKS.saturating_mul(parameters.max_ticks_per_block());
         let margin_ticks = max_lag_ticks.saturating_sub(lifetime).max(MAX_LAG_BLOCKS);
         let expiry_tick = lookup_tick.saturating_add(lifetime).saturating_sub(margin_ticks);
+        let candidates = &context.suspects.mark_candidates(context.now_ms, candidates);
+        if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
+            return SendPass::new(Deal { expiry_tick, ..self.deal }, candidates);
+        }
         let mut pass = SendPass::new(Deal { expiry_tick, ..self.deal }, candidates);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
@@ -184,27 +226,26 @@ impl Upload {
         let expiry_tick = pass.deal().expiry_tick;
         let (result, may_be_accepted) = pass.into_result();
         self.live_expiry_tick = self.live_expiry_tick.max(may_be_accepted.then_some(expiry_tick));
-        let ChainPosition { finalized_height, finalized_tick, .. } = self.lookup_position;
-        let has_expired = self.live_expiry_tick < Some(finalized_tick);
-        self.expired_height = has_expired.then(|| self.expired_height.unwrap_or(finalized_height));
-        // A failure is certain only if the look-up covered every block that could record the deal.
-        let is_covered = |height: Height| height.saturating_add(MAX_LAG_BLOCKS) <= finalized_height.saturating_add(1);
-        let is_failure_certain = self.live_expiry_tick.is_none() || self.expired_height.is_some_and(is_covered);
         let is_acknowledged = result.is_ok();
         match result {
             Ok(()) => {
                 self.start_wait(context, RECORD_TIMEOUT, 2u64.pow((self.send_count / 2).min(MAX_RESEND_DOUBLINGS)));
                 (self.send_count, self.retry_count) = (self.send_count.saturating_add(1), 0);
+                (self.failure, self.expired_height) = (None, None);
             }
             Err(UploadError::Unavailable(cause)) => return (self.back_off(context, cause), false),
-            Err(error) if is_failure_certain => return (Step::Fail(error), false),
-            Err(_) => self.start_wait(context, RECORD_TIMEOUT, 3),
+            Err(error) if self.live_expiry_tick.is_none() => return (Step::Fail(error), false),
+            Err(error) => {
+                self.failure.get_or_insert(error);
+                self.start_wait(context, RECORD_TIMEOUT, 2);
+            }
         }
         (Step::Wait { deal_index: None }, is_acknowledged)
     }
 
     /// Notes during [`Step::Wait`] that a block has recorded the deal, or that a reorg has dropped it.
     pub fn handle_recording(&mut self, context: &Context, is_recorded: bool) {
+        self.is_recorded = is_recorded;
         let block_count = context.parameters.confirmation_depth.saturating_add(1);
         let save_timeout = Timeout { block_count, half_unit_count: SAVE_TIMEOUT_HALF_UNITS };
         self.start_wait(context, if is_recorded { save_timeout } else { RECORD_TIMEOUT }, 1);
@@ -246,6 +287,8 @@ impl Upload {
                 None
             }
             DealStatus::Pending => {
+                // If it is released, it is sent again under its own id.
+                self.deal.sequence = best.sequence;
                 self.start_wait(context, PENDING_TIMEOUT, 1);
                 Some(Step::Wait { deal_index: Some(deal_index) })
             }
@@ -254,6 +297,12 @@ impl Upload {
                 let unit_count = context.parameters.confirmation_depth.saturating_mul(2);
                 Some(Step::Verify { deal_index, timeout_ms: context.time_unit_ms().saturating_mul(unit_count) })
             }
+        }
+    }
+
+    fn blame_entry_holder(&mut self, context: &mut Context) {
+        if let Some(operator_id) = self.entry_holder_id.take() {
+            context.suspects.record_loss(context.now_ms, context.time_unit_ms(), operator_id);
         }
     }
 

@@ -117,14 +117,28 @@ fn a_resend_needs_both_blocks_and_time() {
 #[test]
 fn a_refusal_is_final_only_when_no_sent_deal_can_be_recorded() {
     let refusals = || repeat_refusal(ErrorCode::InsufficientBalance);
-    assert!(matches!(Fixture::new(1).run_pass(refusals()).0, Step::Fail(_)));
-
     let mut fixture = Fixture::new(1);
-    assert_eq!(fixture.run_pass([TransferError::Interrupted].into_iter().chain(refusals())).0, WAIT);
-    fixture.add_blocks(40);
+    let expiry_tick = fixture.start_pass().deal().expiry_tick;
     assert_eq!(fixture.run_pass(refusals()).0, WAIT);
+    fixture.add_blocks(expiry_tick);
+    assert_eq!(fixture.start_pass().deal().expiry_tick, expiry_tick);
+    fixture.add_blocks(1);
+    assert_eq!(fixture.look_up(LookupResult::default()), WAIT);
     fixture.add_blocks(MAX_LAG_BLOCKS);
-    assert!(matches!(fixture.run_pass(refusals()).0, Step::Fail(_)));
+    assert!(matches!(fixture.look_up(LookupResult::default()), Step::Fail(_)));
+}
+
+#[test]
+fn only_an_upload_that_has_sent_nothing_gives_up_on_unreachable_holders() {
+    let results = [false, true].map(|has_sent| {
+        let mut fixture = Fixture::new(1);
+        has_sent.then(|| fixture.run_pass([]));
+        let result = LookupResult { holder_error: Some("timeout".to_owned()), ..LookupResult::default() };
+        fixture.look_up(result.clone());
+        fixture.add_blocks(1_000);
+        matches!(fixture.look_up(result), Step::Send { .. })
+    });
+    assert_eq!(results, [true, false]);
 }
 
 #[test]

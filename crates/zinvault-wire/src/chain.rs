@@ -46,7 +46,7 @@ pub struct BlockEvents {
     pub parent_hash: Hash,
     /// The deals that the block recorded. Skipped deals are left out.
     pub deals: Vec<DealEvent>,
-    /// The seal records that the block applied.
+    /// The seal records that the block applied, and its releases.
     pub seals: Vec<SealEvent>,
     /// The block's `Saved` outcomes.
     pub saved: Vec<Saved>,
@@ -67,6 +67,18 @@ pub struct SealEvent {
     pub volume_id: VolumeId,
     pub operator_id: OperatorId,
     pub sealed_chunk_count: u64,
+}
+
+impl SealEvent {
+    /// Describes the release of a volume's deals after its first `chunk_count` chunks. It names no operator.
+    pub fn from_release(volume_id: VolumeId, chunk_count: u64) -> Self {
+        Self { volume_id, operator_id: OperatorId::ZERO, sealed_chunk_count: chunk_count }
+    }
+
+    /// Returns whether the event releases the deal that ends at `end_chunk`.
+    pub fn releases_deal(&self, end_chunk: u64) -> bool {
+        self.operator_id == OperatorId::ZERO && self.sealed_chunk_count < end_chunk
+    }
 }
 
 /// Asks for the figures of the final blocks from `first_height` on that the node still has in memory.

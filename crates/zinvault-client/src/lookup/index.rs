@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{FileId, Height};
 
-use super::MAX_LAG_BLOCKS;
 use crate::ClientError;
 use crate::chain::LightClient;
 use crate::transport::{Batch, CallError, Hedge, Node};
 use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, VolumeLocation};
+
+/// One certificate can finalize several blocks, and the client may get it just before a healthy node does.
+const MAX_LAG_RETRIES: u32 = 3;
 
 /// The volumes that may contain a file, newest first.
 pub(super) struct FileVolumes {
@@ -17,11 +19,16 @@ pub(super) struct FileVolumes {
     pub error: Option<ClientError>,
 }
 
-pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<FileId, FileVolumes>) {
-    let request = &LookupRequest { file_ids: batch.iter().map(|(file_id, _)| *file_id).collect() };
-    let min_height = light_client.get_finalized_height().saturating_sub(MAX_LAG_BLOCKS);
+pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(FileId, Height), FileVolumes>) {
+    let request = &LookupRequest { file_ids: batch.iter().map(|((file_id, _), _)| *file_id).collect() };
+    let min_height = batch.iter().map(|((_, min_height), _)| *min_height).max().unwrap_or(0);
+    let retry_delay = light_client.network.time_unit() / 50;
     let call_node = |node: Arc<Node>| async move {
-        let response = node.send_request(request).await?;
+        let (mut response, mut retries) = (node.send_request(request).await?, 0..MAX_LAG_RETRIES);
+        while response.indexed_height < min_height && retries.next().is_some() {
+            tokio::time::sleep(retry_delay).await;
+            response = node.send_request(request).await?;
+        }
         if response.indexed_height < min_height {
             let found = response.indexed_height;
             return Err(CallError::Invalid(format!("indexed_height is {found}, expected at least {min_height}")));

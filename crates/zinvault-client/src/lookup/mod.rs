@@ -40,7 +40,7 @@ impl DealSearch {
 /// The batch queues of both steps.
 pub(crate) struct Lookup {
     light_client: Arc<LightClient>,
-    index_batcher: Batcher<FileId, FileVolumes>,
+    index_batcher: Batcher<(FileId, Height), FileVolumes>,
     holder_batcher: Batcher<HolderQuery, Vec<FoundDeal>>,
 }
 
@@ -68,8 +68,29 @@ impl Lookup {
         account_id: Option<AccountId>,
         max_saved_count: usize,
     ) -> DealSearch {
+        let finalized_height = self.light_client.get_recent_final_block().await.height;
+        // The deal of every file with a receipt lies below a final block that has k others on top.
+        let tip_height = self.light_client.status.borrow().tip_height;
+        let confirmed_height =
+            tip_height.saturating_sub(self.light_client.network.confirmation_depth()).min(finalized_height);
+        let min_height = finalized_height.saturating_sub(MAX_LAG_BLOCKS).max(confirmed_height.saturating_sub(1));
+        self.search_final_deals(file_id, account_id, max_saved_count, min_height).await
+    }
+
+    /// Like [`Self::find_deals`], for an upload. It may omit the newest deals, whose ids the ledger still remembers.
+    pub async fn find_duplicates(&self, file_id: FileId, account_id: AccountId) -> DealSearch {
         let min_height = self.light_client.get_recent_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
-        let FileVolumes { volumes, error } = (self.index_batcher.run_query(file_id).await)
+        self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await
+    }
+
+    async fn search_final_deals(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        max_saved_count: usize,
+        min_height: Height,
+    ) -> DealSearch {
+        let FileVolumes { volumes, error } = (self.index_batcher.run_query((file_id, min_height)).await)
             .unwrap_or_else(|error| FileVolumes { volumes: Vec::new(), error: Some(error) });
         let mut search = DealSearch { index_error: error, ..DealSearch::default() };
         let mut results = futures::stream::iter(volumes)

@@ -1,6 +1,7 @@
 //! Performs the steps of one [`Upload`]: its look-ups, its transfers, its wait for blocks and its receipt.
 
 mod content;
+mod funds;
 mod progress;
 mod sender;
 mod table;
@@ -61,7 +62,8 @@ impl Client {
         let deal = Deal { account_id, file_id, sha256, size, sequence: request.min_sequence, expiry_tick: 0 };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
         let (upload, registration) = (Upload::new(deal, request.is_resumed), self.tracker.register_deal(tracked));
-        let mut driver = Driver { client: self, request, upload, registration, found_deals: Vec::new() };
+        let mut driver =
+            Driver { client: self, request, upload, registration, found_deals: Vec::new(), has_checked_funds: false };
         // The steps are boxed so that an upload occupies little memory while it waits for blocks.
         let mut step = Step::LookUp;
         loop {
@@ -95,6 +97,7 @@ struct Driver<'a> {
     registration: Registration<'a>,
     /// The deals to which the next step's `deal_index` refers.
     found_deals: Vec<FoundDeal>,
+    has_checked_funds: bool,
 }
 
 impl Driver<'_> {
@@ -102,7 +105,7 @@ impl Driver<'_> {
         let (client, request) = (self.client, self.request);
         client.light_client.wait_for_status(|_| true).await;
         self.upload.start_lookup(&client.sender.lock_context());
-        let search = client.lookup.find_deals(request.digest.file_id, Some(request.account.id)).await;
+        let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id).await;
         let [index_error, holder_error] = [search.index_error, search.holder_error].map(|it| Some(it?.to_string()));
         let result = LookupResult { deals: self.store_deals(search.deals), index_error, holder_error };
         self.upload.handle_lookup(&mut client.sender.lock_context(), result)
@@ -115,7 +118,18 @@ impl Driver<'_> {
                 (deal.deal_id, deal.position) = (deal_id, None);
             }
         });
-        let pass = self.client.sender.run_pass(self.request, &self.upload).await;
+        let funds = match std::mem::replace(&mut self.has_checked_funds, true) {
+            false => self.client.check_funds(&self.request.account, self.request.digest.size).await,
+            true => Ok(()),
+        };
+        let pass = match funds {
+            Ok(()) => self.client.sender.run_pass(self.request, &self.upload).await,
+            Err(refusal) => {
+                let mut pass = self.upload.start_pass(&self.client.sender.lock_context(), &[]);
+                pass.abort_with(UploadError::Refused(refusal));
+                pass
+            }
+        };
         let (step, is_acknowledged) = self.upload.finish_pass(&mut self.client.sender.lock_context(), pass);
         self.registration.update_deal(|deal| {
             if is_acknowledged && deal.position.is_none() {
@@ -132,6 +146,7 @@ impl Driver<'_> {
             Some(Wakeup::RecordingChanged { is_recorded }) => {
                 self.upload.handle_recording(&self.client.sender.lock_context(), is_recorded);
             }
+            Some(Wakeup::Released) => return self.upload.handle_release(&mut self.client.sender.lock_context()),
             None => {}
         }
         self.upload.handle_timeout(&self.client.sender.lock_context())
@@ -143,7 +158,7 @@ impl Driver<'_> {
         let (file_id, account_id) = (self.request.digest.file_id, Some(self.request.account.id));
         let deals = self.client.lookup.find_deals_in_volume(file_id, account_id, location, outcome.outcome_height);
         let deals = self.store_deals(deals.await.unwrap_or_default());
-        self.upload.handle_saved_deals(&self.client.sender.lock_context(), &deals)
+        self.upload.handle_saved_deals(&mut self.client.sender.lock_context(), &deals)
     }
 
     async fn verify_receipt(&mut self, deal_index: usize, timeout: Duration) -> Result<Receipt, ClientError> {

@@ -9,14 +9,16 @@ use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
-use zinvault_ledger::deal::SignedDeal;
+use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_upload::{
     Candidate, Context, MAX_SMALL_FILE_SIZE, PassAction, SendPass, TransferError, TransferFailure, Upload, UploadError,
 };
 
+use super::funds::BalanceEstimates;
 use super::{Content, UploadRequest};
 use crate::chain::LightClient;
 use crate::transport::{CallError, Node, clock};
+use crate::wire::{ErrorCode, WireError};
 
 const MAX_MEDIUM_FILE_SIZE: u64 = 16 << 20;
 /// Small files take one permit for each started unit of this size, which bounds both memory and connections.
@@ -27,6 +29,7 @@ const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
 pub(crate) struct Sender {
     light_client: Arc<LightClient>,
     context: Mutex<Context>,
+    pub(super) balance_estimates: BalanceEstimates,
     small_file_permits: Semaphore,
     medium_file_permits: Semaphore,
     large_file_permits: Semaphore,
@@ -38,6 +41,7 @@ impl Sender {
         Self {
             context: Mutex::new(Context::new(light_client.network.parameters().clone(), rand::random())),
             light_client,
+            balance_estimates: BalanceEstimates::default(),
             small_file_permits: Semaphore::new(3072),
             medium_file_permits: Semaphore::new(32),
             large_file_permits: Semaphore::new(4),
@@ -71,9 +75,10 @@ impl Sender {
         // A small file is read once for all of its transfers.
         let bytes =
             if size <= MAX_SMALL_FILE_SIZE { Some(request.content.read_range(0, size as usize).await) } else { None };
-        match bytes.transpose() {
+        let check_bytes = |bytes: Bytes| check_file_id(pass.deal(), blake3::hash(&bytes)).map(|()| bytes);
+        match bytes.map(|result| result.map_err(|error| convert_read_error(&error)).and_then(check_bytes)).transpose() {
             Ok(bytes) => self.run_transfers(&mut pass, request, bytes).await,
-            Err(error) => pass.abort_with(convert_read_error(&error)),
+            Err(error) => pass.abort_with(error),
         }
         pass
     }
@@ -126,6 +131,15 @@ fn convert_read_error(error: &std::io::Error) -> UploadError {
     }
 }
 
+/// Content that has changed is never sent in full, so that the upload can fail at once.
+fn check_file_id(deal: &Deal, hash: blake3::Hash) -> Result<(), UploadError> {
+    if deal.file_id == hash.into() {
+        return Ok(());
+    }
+    let message = format!("the content has changed: it hashes to {hash}, expected file id {}", deal.file_id);
+    Err(UploadError::Refused(WireError::new(ErrorCode::DigestMismatch, message)))
+}
+
 /// One request to one operator.
 #[derive(Default)]
 struct Transfer {
@@ -148,7 +162,7 @@ impl Transfer {
         };
         node.record_attempt();
         self.sent_length.store(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64), Ordering::Relaxed);
-        let body = bytes.map_or_else(|| self.clone().stream_content(content.clone(), deal.deal.size), Into::into);
+        let body = bytes.map_or_else(|| self.clone().stream_content(content.clone(), deal.deal), Into::into);
         let Err(call_error) = node.send_upload(deal, body).await else {
             node.record_success();
             return Ok(());
@@ -166,10 +180,11 @@ impl Transfer {
         Err(TransferFailure { error, description })
     }
 
-    fn stream_content(self: Arc<Self>, content: Content, size: u64) -> reqwest::Body {
+    fn stream_content(self: Arc<Self>, content: Content, deal: Deal) -> reqwest::Body {
+        let size = deal.size;
         reqwest::Body::wrap_stream(futures::stream::try_unfold(
-            (self, content),
-            move |(transfer, content)| async move {
+            (self, content, Box::new(blake3::Hasher::new())),
+            move |(transfer, content, mut hasher)| async move {
                 let position = transfer.sent_length.load(Ordering::Relaxed);
                 let length = STREAM_CHUNK_LENGTH.min(size - position);
                 if length == 0 {
@@ -177,8 +192,14 @@ impl Transfer {
                 }
                 let chunk = (content.read_range(position, length as usize).await)
                     .inspect_err(|error| *transfer.content_error.lock() = Some(convert_read_error(error)))?;
+                hasher.update(&chunk);
+                if position + length == size
+                    && let Err(error) = check_file_id(&deal, hasher.finalize())
+                {
+                    return Err(std::io::Error::other(transfer.content_error.lock().insert(error).clone()));
+                }
                 transfer.sent_length.store(position + length, Ordering::Relaxed);
-                Ok(Some((chunk, (transfer, content))))
+                Ok(Some((chunk, (transfer, content, hasher))))
             },
         ))
     }

@@ -35,6 +35,8 @@ pub(super) enum Wakeup {
     Saved(Arc<SavedEvent>),
     /// A block has recorded the deal, or a reorg has dropped it.
     RecordingChanged { is_recorded: bool },
+    /// A block below the tip has released the deal, so operators will accept it again.
+    Released,
 }
 
 /// One pending deal.
@@ -42,6 +44,8 @@ pub(super) struct TrackedDeal {
     pub deal_id: DealId,
     pub account_id: AccountId,
     pub position: Option<DealPosition>,
+    /// The position that a release has ended, with the release's height. A reorg restores it.
+    released_position: Option<(DealPosition, Height)>,
     /// What the upload's task was last told.
     pub is_reported_as_recorded: bool,
     pub waker: Option<oneshot::Sender<Wakeup>>,
@@ -53,7 +57,16 @@ impl TrackedDeal {
     /// Creates a deal that has not been sent.
     pub fn new(deal_id: DealId, account_id: AccountId, observer: Option<Arc<dyn ProgressObserver>>) -> Self {
         let progress = Progress::Sending;
-        Self { deal_id, account_id, position: None, is_reported_as_recorded: false, waker: None, observer, progress }
+        Self {
+            deal_id,
+            account_id,
+            position: None,
+            released_position: None,
+            is_reported_as_recorded: false,
+            waker: None,
+            observer,
+            progress,
+        }
     }
 
     /// Reports `progress` to the observer if it is a change.
@@ -74,20 +87,14 @@ struct VolumeEvents {
 }
 
 impl VolumeEvents {
-    /// Counts the holders whose seals cover `end_chunk`, and returns the height at which that count was reached.
-    fn count_seals(&self, end_chunk: u64) -> (usize, Height) {
-        let mut operator_ids = [OperatorId::ZERO; REPLICA_COUNT];
-        let (mut seal_count, mut last_height) = (0, 0);
-        for (height, seal) in self.seals.iter().filter(|(_, seal)| seal.sealed_chunk_count >= end_chunk) {
-            if seal_count == REPLICA_COUNT {
-                break;
-            }
-            if !operator_ids[..seal_count].contains(&seal.operator_id) {
-                operator_ids[seal_count] = seal.operator_id;
-                (seal_count, last_height) = (seal_count + 1, *height);
-            }
-        }
-        (seal_count, last_height)
+    fn find_release(&self, position: &DealPosition) -> Option<Height> {
+        self.seals.iter().find(|(_, seal)| seal.releases_deal(position.end_chunk)).map(|(height, _)| *height)
+    }
+
+    /// Counts the holders whose seals cover `end_chunk`.
+    fn count_seals(&self, end_chunk: u64) -> usize {
+        let seals = self.seals.iter().filter(|(_, seal)| seal.sealed_chunk_count >= end_chunk);
+        HashSet::<_>::from_iter(seals.map(|(_, seal)| seal.operator_id)).len().min(REPLICA_COUNT)
     }
 }
 
@@ -144,6 +151,8 @@ impl DealTable {
         self.new_positions.retain(|_, position| position.height < first_height);
         for deal in self.deals.values_mut() {
             deal.position.take_if(|position| position.height >= first_height);
+            let restored = deal.released_position.take_if(|(_, release_height)| *release_height >= first_height);
+            deal.position = restored.map(|(position, _)| position).or(deal.position);
         }
     }
 
@@ -162,19 +171,29 @@ impl DealTable {
         let new_positions = std::mem::take(&mut self.new_positions);
         let no_events = VolumeEvents::default();
         for deal in self.deals.values_mut() {
+            if let Some(position) = deal.position
+                && let Some(height) = self.volumes.get(&position.volume_id).and_then(|it| it.find_release(&position))
+            {
+                // Another batch with the same deal may have been waiting.
+                let is_recorded_again = new_positions.contains_key(&deal.deal_id);
+                let waker = deal.waker.take_if(|_| height < tip_height && !is_recorded_again);
+                if is_recorded_again || waker.is_some_and(|waker| waker.send(Wakeup::Released).is_ok()) {
+                    (deal.position, deal.released_position) = (None, Some((position, height)));
+                    deal.set_progress(Progress::Sending);
+                }
+            }
             deal.position = deal.position.or_else(|| new_positions.get(&deal.deal_id).copied());
             let mut final_outcome = None;
             if let Some(DealPosition { volume_id, end_chunk, .. }) = deal.position {
                 let volume = self.volumes.get(&volume_id).unwrap_or(&no_events);
                 let outcome = volume.outcomes.iter().find(|outcome| outcome.saved_chunk_count >= end_chunk);
-                let seals = outcome.map_or_else(|| volume.count_seals(end_chunk), |it| (REPLICA_COUNT, it.seal_height));
-                deal.set_progress(match seals {
-                    (0, _) => Progress::Recorded,
-                    (REPLICA_COUNT, seal_height) => Progress::Buried {
-                        depth: tip_height.saturating_sub(seal_height).min(confirmation_depth) as u16,
+                deal.set_progress(match outcome.ok_or_else(|| volume.count_seals(end_chunk)) {
+                    Ok(outcome) => Progress::Buried {
+                        depth: tip_height.saturating_sub(outcome.seal_height).min(confirmation_depth) as u16,
                         confirmation_depth: confirmation_depth as u16,
                     },
-                    (replica_count, _) => Progress::Sealed { replica_count: replica_count as u8 },
+                    Err(0) => Progress::Recorded,
+                    Err(replica_count) => Progress::Sealed { replica_count: replica_count as u8 },
                 });
                 final_outcome = outcome.filter(|outcome| outcome.outcome_height <= finalized_height);
             }
@@ -258,5 +277,20 @@ mod tests {
         table.revert_blocks(1);
         table.update_deals(3, 0);
         assert_eq!(receiver.try_recv(), Ok(Wakeup::RecordingChanged { is_recorded: false }));
+    }
+
+    #[test]
+    fn release_wakes_the_upload_one_block_later_and_a_reorg_restores_its_position() {
+        let (mut table, _) = make_table();
+        let (position, (sender, mut receiver)) = (table.deals[&0].position, oneshot::channel());
+        let deal = table.deals.get_mut(&0).unwrap();
+        (deal.waker, deal.is_reported_as_recorded) = (Some(sender), true);
+        table.apply_block(BlockEvents { seals: vec![SealEvent::from_release(7, 9)], ..make_block(2) });
+        table.update_deals(2, 0);
+        assert!(receiver.try_recv().is_err());
+        table.update_deals(3, 0);
+        assert_eq!((receiver.try_recv(), table.deals[&0].position), (Ok(Wakeup::Released), None));
+        table.revert_blocks(2);
+        assert_eq!(table.deals[&0].position, position);
     }
 }

@@ -135,7 +135,10 @@ impl TestChain {
     pub fn produce_block_from(&mut self, mut template: BlockTemplate, batches: Vec<VerifiedBatch>) -> BuiltBlock {
         let batches = self.record_ticket(&mut template).into_iter().chain(batches).collect();
         let built = self.build_block(template, batches);
-        self.adopt_block(&apply_block(&self.state, &built.block, &built.batches).expect("the built block is valid"));
+        self.adopt_block(
+            &apply_block(&self.state, &built.block, &built.batches)
+                .unwrap_or_else(|error| panic!("the built block is invalid: {error}; it skips {:?}", built.skipped)),
+        );
         built
     }
 

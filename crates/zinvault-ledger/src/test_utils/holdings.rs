@@ -90,11 +90,13 @@ impl Holdings {
     /// Keeps `chunks`, whether correctly sealed or not, and builds the record that claims them.
     pub fn store_copy(&mut self, operator_id: &OperatorId, volume: &Volume, chunks: Vec<SealedChunk>) -> SealRecord {
         let tree: MerkleTree = chunks.iter().map(SealedChunk::compute_leaf).collect();
+        let recorded = volume.find_replica(operator_id).map(|replica| replica.version).unwrap_or_default();
+        let has_released_chunks = chunks.len() as u64 > volume.prefix.chunk_count;
         let record = SealRecord {
             volume_id: volume.id,
-            prefix: volume.prefix,
+            prefix: if has_released_chunks { recorded.prefix } else { volume.prefix },
             sealed_chunk_count: chunks.len() as u64,
-            previous_root: volume.find_replica(operator_id).map_or(Hash::ZERO, |replica| replica.version.replica_root),
+            previous_root: recorded.replica_root,
             replica_root: tree.compute_root(),
         };
         self.copies_by_root.insert(record.replica_root, Arc::new((chunks, tree)));

@@ -13,7 +13,7 @@ const REQUIRED_ATTESTER_COUNT: usize = REPLICA_COUNT - 1;
 /// The most attestations of one holder in one volume that wait for a record or a second attester.
 const MAX_WAITING_ATTESTATIONS: usize = 64;
 /// The time units for which a rebuilt copy waits for attesters before it gets a scan audit.
-const SCAN_DELAY_UNITS: u64 = 4;
+const SCAN_DELAY_UNITS: u64 = 3;
 
 /// Returns the ledger time at which `replica` gets a scan audit, if only missing attesters keep it from counting.
 ///

@@ -8,8 +8,8 @@ use crate::ids::CHUNK_BYTES;
 use crate::outcome::Outcome;
 use crate::volume::{Append, ProgressMark, Volume};
 
-/// A released deal keeps a time that is at most this many time units before the block that buries its first block.
-const MAX_BURIAL_UNITS: u64 = 3;
+/// A released deal keeps its first time if that block was confirmed within this many time units, or at half the pace.
+const MAX_CONFIRMATION_UNITS: u64 = 3;
 
 impl Transition<'_> {
     /// Releases the unsaved deals once attested bytes have not grown at `min_sealing_rate` for both `release_ms` and
@@ -42,10 +42,12 @@ impl Transition<'_> {
     /// Dishonest holders can vouch for a block that is backdated across a stall. A release must not carry that time
     /// into a receipt that names honest holders.
     fn limit_first_recorded_times(&self, volume: &mut Volume) {
-        let earliest_ms = self.state.timestamp_ms().saturating_sub(MAX_BURIAL_UNITS * self.parameters.time_unit_ms);
+        let block_count = self.parameters.confirmation_depth + 1;
+        let max_age_ms = (MAX_CONFIRMATION_UNITS * self.parameters.time_unit_ms)
+            .max(2 * block_count * self.state.pace().block_interval_ms());
+        let earliest_ms = self.state.timestamp_ms().saturating_sub(max_age_ms);
         for append in &mut volume.appends {
-            let was_buried = append.height + self.parameters.confirmation_depth + 1 < self.height();
-            if !was_buried && append.first_recorded_ms < earliest_ms {
+            if self.height() <= append.height + block_count && append.first_recorded_ms < earliest_ms {
                 Arc::make_mut(append).first_recorded_ms = earliest_ms;
             }
         }

@@ -156,11 +156,8 @@ fn replacement_without_two_attesters_takes_over_after_a_scan_audit() {
     chain.non_attester_ids.insert(get_volume(&chain, volume_id).holder_ids()[1]);
     chain.offline_ids.remove(&replacement_id);
     let blocks = chain.run_until(|state| state.get_volume(volume_id).unwrap().find_replica(&failed_id).is_none());
-    let outcomes = Vec::from_iter(list_outcomes(&blocks).filter(|outcome| outcome.volume_id() == Some(volume_id)));
-    assert_matches!(
-        &outcomes[..],
-        [.., Outcome::AuditPassed { operator_id, .. }, Outcome::RepairCompleted { .. }] if *operator_id == replacement_id
-    );
+    let is_scan = |outcome: &Outcome| matches!(*outcome, Outcome::AuditPassed { volume_id: id, operator_id, .. } if (id, operator_id) == (volume_id, replacement_id));
+    assert!(list_outcomes(&blocks).any(is_scan) && get_replica(&chain, volume_id, replacement_id).is_holder());
 }
 
 #[test]

@@ -10,7 +10,7 @@ use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, Opera
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::execute_block;
-use zinvault_ledger::volume::ReplicaStatus;
+use zinvault_ledger::volume::{ReplicaStatus, Volume};
 
 use crate::support::*;
 
@@ -63,7 +63,10 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
 }
 
 fn find_bad_chunk(chain: &TestChain) -> Option<BadChunkReport> {
-    let volumes = chain.state.list_volumes().filter(|volume| !volume.is_founding());
+    // A report would void the tickets of its own block's producer.
+    let has_tickets =
+        |volume: &Volume| volume.appends.last().is_some_and(|append| append.height == chain.state.height());
+    let volumes = chain.state.list_volumes().filter(|volume| !volume.is_founding() && !has_tickets(volume));
     let copies =
         volumes.flat_map(|volume| volume.replicas.iter().map(|copy| (volume.id, copy.operator_id, copy.version)));
     copies.filter(|(.., version)| version.sealed_chunk_count > 0).find_map(|(volume_id, holder_id, version)| {

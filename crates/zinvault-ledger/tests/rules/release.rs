@@ -15,6 +15,14 @@ use zinvault_ledger::volume::Volume;
 
 use crate::support::*;
 
+/// Starts a chain whose blocks are as fast, in time units, as those of the production profile on slow links.
+fn start_fast_chain() -> TestChain {
+    start_chain_with(
+        Parameters { min_delay_ms: 200, lottery_mean_ms: 100, delay_bound_ms: 100, ..build_parameters() },
+        7,
+    )
+}
+
 fn run_until_resolved(chain: &mut TestChain, volume_id: VolumeId) -> Vec<BuiltBlock> {
     chain.run_until(|state| !state.get_volume(volume_id).is_some_and(Volume::has_waiting_receipts))
 }
@@ -38,8 +46,7 @@ fn upload_with_a_dead_holder_waits_for_no_penalty() {
 
 #[test]
 fn release_restores_the_saved_volume_and_the_same_deal_is_paid_once_elsewhere() {
-    let parameters = Parameters { min_delay_ms: 200, lottery_mean_ms: 100, ..build_parameters() };
-    let (mut chain, account_id) = (start_chain_with(parameters, 7), derive_account_id(0));
+    let (mut chain, account_id) = (start_fast_chain(), derive_account_id(0));
     let (volume_id, holder_ids @ [staller_id, audited_id, demander_id]) = save_upload(&mut chain, 2_000);
     let describe = |chain: &TestChain| {
         let copies = holder_ids
@@ -209,7 +216,7 @@ fn two_honest_holders_keep_a_deal_out_of_a_backdated_block() {
 
 #[test]
 fn release_carries_no_backdated_time_to_honest_holders() {
-    let mut chain = start_chain();
+    let mut chain = start_fast_chain();
     let (upload_ms, built) = record_backdated_upload(&mut chain, 2);
     let volume_id = built.applied.appended[0].volume_id;
     chain.offline_ids.insert(get_volume(&chain, volume_id).holder_ids()[0]);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zinvault_consensus::{ChainBlock, Message};
-use zinvault_ledger::batch::Batch;
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::TicketKind;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::OperatorId;
@@ -88,15 +88,20 @@ impl Coalition {
     }
 
     /// Builds a block that omits every record but the one that its ticket needs, and witnesses it at the best rank.
-    pub(super) fn build_own_block(
+    pub(super) fn build_own_block(self, world: &World, parent: &State, template: BlockTemplate) -> Option<OwnBlock> {
+        self.build_own_block_with(world, parent, template, Vec::new())
+    }
+
+    /// Like [`Self::build_own_block`], with those of `batches` that apply.
+    pub(super) fn build_own_block_with(
         self,
         world: &World,
         parent: &State,
         mut template: BlockTemplate,
+        mut batches: Vec<VerifiedBatch>,
     ) -> Option<OwnBlock> {
         let operator_id = template.producer_id;
         let keyring = &world.nodes[world.get_operator_index(&operator_id)].keyring;
-        let mut batches = Vec::new();
         if template.ticket.kind == TicketKind::Upload {
             let volume = parent.get_volume(template.ticket.volume_id)?;
             let mut records = vec![SealRecord {

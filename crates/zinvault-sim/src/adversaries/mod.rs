@@ -1,6 +1,7 @@
 //! Misbehaving operators, one kind of misbehaviour per actor. Their engines do everything else honestly.
 
 mod coalition;
+mod dishonest_holders;
 mod double_signer;
 mod grinder;
 mod junk_uploader;
@@ -11,6 +12,7 @@ mod silent_voters;
 mod ticket_forger;
 
 pub use self::coalition::{Coalition, ShareMeter};
+pub use self::dishonest_holders::{DishonestHolders, HolderStrategy};
 pub use self::double_signer::DoubleSigner;
 pub use self::grinder::Grinder;
 pub use self::junk_uploader::JunkUploader;

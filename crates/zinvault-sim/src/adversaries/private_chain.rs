@@ -3,29 +3,35 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zinvault_consensus::ChainBlock;
+use zinvault_consensus::{ChainBlock, Message};
+use zinvault_holder::Action;
+use zinvault_holder::ingest::IngestAction;
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::test_utils::GENESIS_TIMESTAMP_MS;
 use zinvault_seal::Hash;
 
 use super::coalition::{Coalition, Parent};
 use crate::report::to_seconds;
 use crate::simulation::Actor;
-use crate::world::World;
+use crate::world::{NodeIndex, World, trust_batch};
 
 const RELEASE_INTERVAL_MS: u64 = 40_000;
 
 /// Periodically publishes the longest chain that its members can produce and witness on the last final block, with
-/// every timestamp as early as the lottery allows. After a stall, that chain reaches the cap.
+/// every timestamp as early as the lottery allows. After a stall, that chain reaches the cap. It records the
+/// latest uploads, in whose acknowledgements the members state the time zero.
 pub struct PrivateChain {
     coalition: Coalition,
     /// For each block, the time from its timestamp until the coalition first built it.
     backdatings_ms: BTreeMap<Hash, u64>,
+    /// The deals that were acknowledged since the last final block.
+    deal_batches: Vec<VerifiedBatch>,
 }
 
 impl PrivateChain {
     /// Creates the actor, which releases its first chain at once.
     pub fn new(coalition: Coalition) -> Self {
-        Self { coalition, backdatings_ms: BTreeMap::new() }
+        Self { coalition, backdatings_ms: BTreeMap::new(), deal_batches: Vec::new() }
     }
 
     fn release_chain(&mut self, world: &mut World) -> Option<()> {
@@ -41,8 +47,13 @@ impl PrivateChain {
             if template.timestamp_ms > GENESIS_TIMESTAMP_MS + world.now_ms() {
                 break;
             }
-            let block = self.coalition.build_own_block(world, &parent.state, template)?;
-            (0..self.coalition.member_count).for_each(|member| world.publish_message(member, block.message.clone()));
+            let block =
+                self.coalition.build_own_block_with(world, &parent.state, template, self.deal_batches.clone())?;
+            for member in 0..self.coalition.member_count {
+                let batches = self.deal_batches.iter().filter(|_| parent.state.tip_hash() == final_hash);
+                batches.for_each(|batch| world.publish_message(member, Message::Batch(batch.to_shared())));
+                world.publish_message(member, block.message.clone());
+            }
             *world.metrics.extra_figures.entry("private_blocks").or_default() += 1.0;
             parent = block.as_parent;
             let backdating_ms = GENESIS_TIMESTAMP_MS + world.now_ms() - parent.state.timestamp_ms();
@@ -58,7 +69,23 @@ impl Actor for PrivateChain {
         world.set_timer(RELEASE_INTERVAL_MS, token);
     }
 
+    fn filter_holder_action(&mut self, world: &mut World, _: NodeIndex, mut action: Action) -> Option<Action> {
+        if let Action::Ingest(IngestAction::AcceptUploads { batch, .. }) = &mut action
+            && let Batch::Deals(mut deals) = batch.batch().clone()
+        {
+            for member in
+                deals.acknowledgements.iter_mut().filter(|it| self.coalition.has_operator(world, &it.operator_id))
+            {
+                member.clock_ms = member.clock_ms.map(|_| 0);
+            }
+            *batch = trust_batch(Batch::Deals(deals));
+            self.deal_batches.push(batch.clone());
+        }
+        Some(action)
+    }
+
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
+        self.deal_batches.clear();
         let max_backdating_s = world.metrics.extra_figures.entry("max_backdating_s").or_default();
         *max_backdating_s = max_backdating_s.max(to_seconds(self.backdatings_ms.remove(&block.hash).unwrap_or(0)));
         let has_succeeded = *max_backdating_s > to_seconds(RELEASE_INTERVAL_MS);

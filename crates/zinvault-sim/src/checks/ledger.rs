@@ -18,10 +18,13 @@ use crate::world::World;
 pub(super) struct LedgerCheck {
     /// The longest sealed chunk count among the final seal records, by volume, operator and height.
     sealed_counts: BTreeMap<(VolumeId, OperatorId, Height), u64>,
+    recorded_deal_count: usize,
+    released_deal_count: u32,
 }
 
 impl LedgerCheck {
-    /// A receipt needs three distinct operators whose final seal records cover the file.
+    /// A receipt needs three distinct operators whose final seal records cover the file. If one of them is honest,
+    /// all three must really have sealed it.
     fn check_saved(&self, world: &mut World, saved: &Saved) {
         let [first, second, third] = saved.seals.map(|seal| seal.operator_id);
         let are_recorded = saved.seals.iter().all(|seal| {
@@ -31,7 +34,29 @@ impl LedgerCheck {
         if first == second || second == third || first == third || !are_recorded {
             world.report_violation(Property::Receipt, format!("three recorded copies do not back {saved:?}"));
         }
+        let holders =
+            saved.seals.map(|seal| (&world.nodes[world.get_operator_index(&seal.operator_id)], seal.replica_root));
+        if holders.iter().any(|(node, _)| node.is_honest)
+            && !holders
+                .iter()
+                .all(|(node, root)| node.sealing_log.has_sealed(saved.volume_id, root, saved.saved_chunk_count))
+        {
+            world.report_violation(Property::Receipt, format!("a holder has not sealed all chunks of {saved:?}"));
+        }
     }
+}
+
+/// A replacement that takes over must really have sealed its copy, unless two dishonest holders have attested it.
+fn check_promotion(world: &mut World, state: &State, volume_id: VolumeId, operator_id: &OperatorId) -> Option<()> {
+    let get_node = |operator_id: &OperatorId| &world.nodes[world.get_operator_index(operator_id)];
+    let holder_ids = world.final_state.get_volume(volume_id)?.holder_ids();
+    let version = state.get_volume(volume_id)?.find_replica(operator_id)?.attested().version;
+    if holder_ids.iter().filter(|id| !get_node(id).is_honest).count() < 2
+        && !get_node(operator_id).sealing_log.has_sealed(volume_id, &version.replica_root, version.sealed_chunk_count)
+    {
+        world.report_violation(Property::Durability, format!("volume {volume_id} has promoted a faked copy"));
+    }
+    Some(())
 }
 
 /// The block's ticket must be one that an honest sealer derives from the parent's state and the real file bytes.
@@ -100,10 +125,18 @@ impl Actor for LedgerCheck {
                 Outcome::DealsAppended { .. } => {}
                 _ => tracing::debug!("{} final at height {}: {outcome:?}", world.format_time(), header.height),
             }
+            match *outcome {
+                Outcome::RepairCompleted { volume_id, operator_id, .. } => {
+                    check_promotion(world, state, volume_id, &operator_id);
+                }
+                Outcome::DealsReleased { deal_count, .. } => self.released_deal_count += deal_count,
+                _ => {}
+            }
             if let Some(volume_id) = outcome.volume_id() {
                 check_volume(world, state, volume_id);
             }
         }
+        self.recorded_deal_count += block.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>();
         let credits = state.sum_credits();
         if credits != expected_credits || state.supply() != expected_credits {
             let description = format!("height {} has {credits} credits, expected {expected_credits}", header.height);
@@ -112,5 +145,10 @@ impl Actor for LedgerCheck {
         if !world.final_state.is_idle() && header.height > 1 {
             world.metrics.block_intervals_ms.push(header.timestamp_ms - world.final_state.timestamp_ms());
         }
+    }
+
+    fn finish_run(&mut self, world: &mut World) {
+        let released_share = f64::from(self.released_deal_count) / self.recorded_deal_count.max(1) as f64;
+        world.metrics.extra_figures.insert("released_deal_share", released_share);
     }
 }

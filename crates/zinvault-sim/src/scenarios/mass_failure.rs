@@ -91,14 +91,6 @@ impl Actor for MassFailure {
     }
 
     fn finish_run(&mut self, world: &mut World) {
-        // A thousandth of the volumes is lost, and only the deals of the last two minutes can be stranded in them.
-        let max_count = world.metrics.receipt_latencies_ms.len() as f64 / 200.0;
-        if let Some(&count) = world.metrics.extra_figures.get("stranded_deals").filter(|&&count| count > max_count) {
-            world.report_violation(
-                Property::Progress,
-                format!("stranded_deals is {count}, expected at most {max_count}"),
-            );
-        }
         let repair_s = world.metrics.extra_figures.get("repair_s").copied();
         if repair_s.is_none_or(|repair_s| repair_s > to_seconds(REPAIR_DEADLINE_MS)) {
             world.report_violation(

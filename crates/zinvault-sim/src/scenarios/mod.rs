@@ -1,6 +1,7 @@
 //! The named scenarios. Each builds a world, adds its actors and runs to its end.
 
 mod attacks;
+mod dishonest_holders;
 mod faults;
 mod finality;
 mod large_partition;
@@ -13,6 +14,7 @@ use zinvault_ledger::parameters::Parameters;
 
 use self::mass_failure::Hindrance;
 use crate::actors::{Clients, Load};
+use crate::adversaries::HolderStrategy;
 use crate::config::{WorldConfig, convert_to_version1};
 use crate::report::Metrics;
 use crate::simulation::Simulation;
@@ -59,6 +61,8 @@ pub enum Scenario {
     SmallIdentities,
     /// Founders that have left certify another chain, against online, restarted and joining nodes
     OldKeys,
+    /// 25% of the operators fake seals, or never attest or acknowledge, at peak load on 40 nodes
+    DishonestHolders,
 }
 
 /// Overrides of a scenario's defaults.
@@ -97,6 +101,9 @@ pub struct ScenarioOptions {
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
     pub attacker_weight: Option<f64>,
+    /// What the members of `dishonest-holders` do, in equal groups [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub strategies: Vec<HolderStrategy>,
     /// Set a ledger parameter of that version, unless the scenario sets it itself
     #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
     pub overrides: Vec<(String, String)>,
@@ -204,6 +211,7 @@ impl Scenario {
             Self::SilentVoters => finality::run_silent_voters(seed, options),
             Self::Backdating => attacks::run_backdating(seed, options),
             Self::SmallIdentities => attacks::run_small_identities(seed, options),
+            Self::DishonestHolders => dishonest_holders::run_dishonest_holders(seed, options),
             Self::OldKeys => old_keys::run_old_keys(seed, options),
             Self::Membership => faults::run_membership(seed, options),
         }

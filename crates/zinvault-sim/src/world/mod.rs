@@ -10,6 +10,7 @@ mod inbox;
 mod machine;
 mod network;
 mod node;
+mod sealing_log;
 mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};

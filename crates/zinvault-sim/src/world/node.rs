@@ -14,6 +14,7 @@ use super::events::Event;
 use super::holder::HolderProcess;
 use super::inbox::Inbox;
 use super::machine::Machine;
+use super::sealing_log::SealingLog;
 use super::{NodeIndex, SimBackend, World};
 use crate::config::WorldConfig;
 use crate::report::Property;
@@ -52,6 +53,7 @@ pub struct Node {
     /// Returns whether a message is passed to the engine. Votes and batches in bulk bypass it.
     pub inbound_filter: fn(&Message) -> bool,
     pub disk: Disk,
+    pub sealing_log: SealingLog,
     /// The signing mark, which lies beside the keys and thus survives the loss of `disk`.
     pub mark: Option<SigningMark>,
     /// The `chain.checkpoint` setting for the next start.
@@ -81,6 +83,7 @@ impl Node {
             is_honest: true,
             is_destroyed: false,
             inbound_filter: |_| true,
+            sealing_log: SealingLog::default(),
             disk: Disk::default(),
             mark: Some(SigningMark::default()),
             checkpoint: None,

@@ -205,7 +205,8 @@ impl Network {
         }
         let (operator_id, challenge) = (derive_operator_id(index), view.challenge);
         self.chain.state = view.tip.state.clone();
-        for batch in self.chain.perform_duties(operator_id, challenge) {
+        let attestations = self.chain.attest_versions(operator_id, &[]);
+        for batch in self.chain.perform_duties(operator_id, challenge).into_iter().chain(attestations) {
             engine.submit_batch(self.now_ms, batch).ok();
         }
         if let Some(mut template) = self.chain.draw_ticket(operator_id, engine.tip_node().witness) {

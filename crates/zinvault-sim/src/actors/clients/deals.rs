@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::test_utils::GENESIS_TIMESTAMP_MS;
 use zinvault_upload::{DealStatus, KnownDeal, LookupResult, compute_quorum};
 
-use super::{SEQUENCES_PER_UPLOAD, UploadIndex};
-use crate::report::Property;
+use super::{Arrival, SEQUENCES_PER_UPLOAD, UploadIndex};
+use crate::report::{Property, to_seconds};
 use crate::world::{Node, World};
 
 /// The holders that must agree that a volume has no live deal.
@@ -18,6 +19,7 @@ pub(super) struct FinalDeal {
     pub volume_id: VolumeId,
     pub end_chunk: u64,
     pub status: DealStatus,
+    recorded_at_ms: u64,
     /// Once it is saved, the heights of its last seal record and of the outcome.
     pub saved_heights: Option<(Height, Height)>,
 }
@@ -35,6 +37,13 @@ pub(super) struct FinalDeals {
     deals: BTreeMap<u32, FinalDeal>,
     /// The sequences of each volume's pending deals.
     pending_sequences: BTreeMap<VolumeId, Vec<u32>>,
+    /// The first recorded time of each released deal, by sequence.
+    first_recorded_ms: BTreeMap<u32, u64>,
+}
+
+fn raise_figure(world: &mut World, name: &'static str, duration_ms: u64) {
+    let figure = world.metrics.extra_figures.entry(name).or_default();
+    *figure = figure.max(to_seconds(duration_ms));
 }
 
 impl FinalDeals {
@@ -42,8 +51,9 @@ impl FinalDeals {
         self.deals.range(index * SEQUENCES_PER_UPLOAD..(index + 1) * SEQUENCES_PER_UPLOAD)
     }
 
-    /// Records the deals of `block` whose sequence is below `end_sequence`, and their outcomes.
-    pub fn apply_block(&mut self, world: &mut World, block: &ChainBlock, end_sequence: u32) {
+    /// Records the deals of `block` that belong to `arrivals`, and their outcomes.
+    pub fn apply_block(&mut self, world: &mut World, block: &ChainBlock, arrivals: &[Arrival]) {
+        let end_sequence = arrivals.len() as u32 * SEQUENCES_PER_UPLOAD;
         for appended in &block.applied.appended {
             for entry in appended.entries.iter().filter(|entry| entry.sequence < end_sequence) {
                 let earlier_deals = self.list_deals(entry.sequence / SEQUENCES_PER_UPLOAD);
@@ -51,7 +61,17 @@ impl FinalDeals {
                     world.report_violation(Property::Credits, format!("deal {} is charged twice", entry.sequence));
                 }
                 let (volume_id, end_chunk) = (appended.volume_id, entry.end_chunk());
-                let deal = FinalDeal { volume_id, end_chunk, status: DealStatus::Pending, saved_heights: None };
+                let recorded_at_ms = entry.recorded_at_ms;
+                if let Some(first_ms) = self.first_recorded_ms.get(&entry.sequence) {
+                    raise_figure(world, "max_lost_filing_time_s", recorded_at_ms.saturating_sub(*first_ms));
+                }
+                let deal = FinalDeal {
+                    volume_id,
+                    end_chunk,
+                    recorded_at_ms,
+                    status: DealStatus::Pending,
+                    saved_heights: None,
+                };
                 self.deals.insert(entry.sequence, deal);
                 self.pending_sequences.entry(volume_id).or_default().push(entry.sequence);
             }
@@ -66,11 +86,24 @@ impl FinalDeals {
                     Outcome::Saved(saved) if deal.end_chunk <= saved.saved_chunk_count => {
                         deal.status = DealStatus::Saved;
                         deal.saved_heights = Some((saved.seal_height(), block.header().height));
+                        let holders = saved.seals.map(|seal| &world.nodes[world.get_operator_index(&seal.operator_id)]);
+                        if holders.iter().filter(|node| node.is_honest).count() >= 2 {
+                            let upload_ms =
+                                GENESIS_TIMESTAMP_MS + arrivals[(sequence / SEQUENCES_PER_UPLOAD) as usize].time_ms;
+                            raise_figure(
+                                world,
+                                "max_receipt_backdating_s",
+                                upload_ms.saturating_sub(deal.recorded_at_ms),
+                            );
+                        }
                     }
-                    Outcome::DealsVoided { prefix, .. } | Outcome::DealsReleased { prefix, .. }
-                        if deal.end_chunk > prefix.chunk_count =>
-                    {
-                        deal.status = DealStatus::Ended;
+                    Outcome::DealsVoided { prefix, .. } if deal.end_chunk > prefix.chunk_count => {
+                        deal.status = DealStatus::Ended
+                    }
+                    Outcome::DealsReleased { prefix, .. } if deal.end_chunk > prefix.chunk_count => {
+                        self.first_recorded_ms.entry(*sequence).or_insert(deal.recorded_at_ms);
+                        self.deals.remove(sequence);
+                        return false;
                     }
                     _ => {}
                 }
@@ -87,7 +120,12 @@ impl FinalDeals {
         let index_error = (index_count < quorum).then(|| "too few indexes answer".to_owned());
         let mut result = LookupResult { index_error, ..LookupResult::default() };
         for (&sequence, deal) in self.list_deals(index) {
-            let holder_quorum = if deal.status == DealStatus::Ended { ABSENCE_QUORUM } else { 1 };
+            let holder_quorum = match deal.status {
+                DealStatus::Ended => ABSENCE_QUORUM,
+                DealStatus::Pending => 1,
+                // Any node proves a recently saved deal from its blocks.
+                DealStatus::Saved => usize::from(index_count == 0),
+            };
             if deal.list_holders(world).filter(is_synced).count() >= holder_quorum {
                 result.deals.push(KnownDeal { sequence, status: deal.status, expires_at_ms: 0 });
             } else if world.final_state.get_volume(deal.volume_id).is_some() {

@@ -180,7 +180,7 @@ impl Clients {
             Task::Step(step) => step,
             Task::FinishLookup => machine.handle_lookup(&mut self.context, self.final_deals.look_up(world, index)),
             Task::FinishHolderQuery => {
-                machine.handle_saved_deals(&self.context, &self.final_deals.look_up(world, index).deals)
+                machine.handle_saved_deals(&mut self.context, &self.final_deals.look_up(world, index).deals)
             }
             Task::WaitTimeout => match machine.handle_timeout(&self.context) {
                 Step::Wait { .. } => {
@@ -213,7 +213,14 @@ impl Clients {
         let chain = self.context.chain;
         match &mut upload.phase {
             Phase::Waiting { is_recorded } => {
-                let is_on_chain = view.tip.state.has_recent_deal(&upload.deal_id);
+                let depth_count = if *is_recorded { usize::MAX } else { 1 };
+                let mut blocks = view.recent_blocks.iter().rev().take(depth_count);
+                let last_depth = blocks.position(|block| block.state().has_recent_deal(&upload.deal_id));
+                if last_depth > Some(1) {
+                    let step = upload.machine.handle_release(&mut self.context);
+                    return self.request_after_block(world, index, Task::Step(step));
+                }
+                let is_on_chain = last_depth.is_some();
                 if std::mem::replace(is_recorded, is_on_chain) != is_on_chain {
                     upload.machine.handle_recording(&self.context, is_on_chain);
                 }
@@ -223,7 +230,7 @@ impl Clients {
                 }
             }
             &mut Phase::Confirming { tip_height, finalized_height }
-                if tip_height <= chain.tip_height && finalized_height <= chain.finalized_height =>
+                if tip_height <= view.get_certified_block().height && finalized_height <= chain.finalized_height =>
             {
                 self.request_after_block(world, index, Task::FinishReceipt);
             }
@@ -244,23 +251,6 @@ impl Clients {
         if self.follower.update_view(world) {
             self.context.chain = self.follower.get_position();
             Vec::from_iter(self.uploads.keys().copied()).into_iter().for_each(|index| self.follow_chain(world, index));
-        }
-    }
-
-    /// Gives up on the uploads whose three holders were destroyed after a seal record and before the receipt.
-    fn abandon_stranded_uploads(&mut self, world: &mut World) {
-        let is_stranded = |&index: &UploadIndex| {
-            self.final_deals.list_deals(index).any(|(_, deal)| {
-                let Some(volume) = world.final_state.get_volume(deal.volume_id) else { return false };
-                // Version 2 releases every deal that is not saved.
-                let is_kept = deal.saved_heights.is_some() || world.final_state.protocol_version() == 1;
-                let is_sealed = volume.holders().iter().any(|it| it.version.sealed_chunk_count >= deal.end_chunk);
-                is_kept && is_sealed && deal.list_holders(world).all(|node| node.is_destroyed)
-            })
-        };
-        for index in Vec::from_iter(self.uploads.keys().copied().filter(is_stranded)) {
-            self.remove_upload(world, index);
-            *world.metrics.extra_figures.entry("stranded_deals").or_default() += 1.0;
         }
     }
 }
@@ -292,9 +282,6 @@ impl Actor for Clients {
     }
 
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
-        self.final_deals.apply_block(world, block, self.arrivals.len() as u32 * SEQUENCES_PER_UPLOAD);
-        if world.nodes.iter().any(|node| node.is_destroyed) {
-            self.abandon_stranded_uploads(world);
-        }
+        self.final_deals.apply_block(world, block, &self.arrivals);
     }
 }

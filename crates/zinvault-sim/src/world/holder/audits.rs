@@ -17,6 +17,7 @@ use crate::world::{NodeIndex, World};
 const SCAN_BYTES_PER_MS: u64 = 200_000;
 /// The time to read the chunk proofs of one check or answer.
 const PROOF_READ_MS: u64 = 3;
+const PROOF_BYTES: u64 = 1_700;
 const ANNOUNCEMENT_BYTES: u64 = 100;
 
 impl World {
@@ -35,13 +36,22 @@ impl World {
         }
     }
 
+    fn can_prove(&self, index: NodeIndex, volume_id: VolumeId, version: &ReplicaVersion, positions: &[u64]) -> bool {
+        self.nodes[index].disk.files.has_version(version)
+            && self.nodes[index].sealing_log.has_chunks(volume_id, positions)
+    }
+
     pub(super) fn run_spot_check(&mut self, index: NodeIndex, check: SpotCheck, timeout_ms: u64) {
         let holder = self.get_operator_index(&check.holder_id);
-        let round_trip_ms = 2 * self.network.get_delay_ms(index, holder) + PROOF_READ_MS;
-        let (delay_ms, cause) = if !self.can_exchange(index, holder) || round_trip_ms > timeout_ms {
+        let proof_bytes = check.positions.len() as u64 * PROOF_BYTES;
+        let response_ms =
+            self.can_exchange(index, holder).then(|| self.send_bytes(holder, index, proof_bytes)).flatten();
+        let round_trip_ms =
+            response_ms.map_or(u64::MAX, |it| self.network.get_delay_ms(index, holder) + PROOF_READ_MS + it);
+        let (delay_ms, cause) = if round_trip_ms > timeout_ms {
             (timeout_ms, Some("the request timed out"))
         } else {
-            let is_stored = self.nodes[holder].disk.files.has_version(&check.version);
+            let is_stored = self.can_prove(holder, check.volume_id, &check.version, &check.positions);
             (round_trip_ms, (!is_stored).then_some("the version is not stored"))
         };
         let result = cause.map_or(Ok(()), |cause| Err(CheckFailure { cause: cause.to_owned(), report: None }));
@@ -56,7 +66,7 @@ impl World {
             samples: Vec::new(),
             hits: vec![self.build_stand_in_proof(index, obligation)],
         };
-        let is_stored = self.nodes[index].disk.files.has_version(&obligation.version);
+        let is_stored = self.can_prove(index, volume_id, &obligation.version, &obligation.positions);
         let result = is_stored.then_some(answer).ok_or_else(|| "the version is not stored".to_owned());
         let scanned_count = obligation.scan.as_ref().map_or(0, |scan| scan.chunk_count());
         let delay_ms = PROOF_READ_MS + scanned_count * CHUNK_BYTES / SCAN_BYTES_PER_MS;
