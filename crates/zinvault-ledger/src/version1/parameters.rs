@@ -217,6 +217,7 @@ impl From<&CurrentParameters> for Parameters {
             demander_limit: 16,
             audit_expected_hits: 64,
             audit_required_hits: 24,
+            epoch_length: current.to_ticks(current.epoch_ms).max(current.confirmation_depth + 1),
             ..Self::read_shared(current)
         }
     }

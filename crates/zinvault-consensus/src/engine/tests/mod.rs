@@ -11,6 +11,7 @@ mod network;
 mod pool;
 mod probe;
 mod snapshots;
+mod upgrade;
 mod witnessing;
 
 use std::sync::Arc;

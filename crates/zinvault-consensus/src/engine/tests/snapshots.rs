@@ -7,7 +7,7 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::GenesisAccount;
 use zinvault_ledger::test_utils::Holdings;
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{Network, OBSERVER};
 use super::probe::Probe;
 use super::{derive_peer_id, start_chain};
 use crate::message::TARGET_MESSAGE_LENGTH;
@@ -34,7 +34,14 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     chain.genesis.accounts.extend(keys.take(105_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
-    network.wait_until_final(ALL_NODES, 17);
+    // The chain ends at a snapshot.
+    for height in 17.. {
+        network.wait_until_final(0..1, height);
+        let info = network.nodes[0].store.read_snapshot_info().unwrap();
+        if info.is_some_and(|info| info.anchor.proof.certificate.target == network.get_view(0).finalized.block) {
+            break;
+        }
+    }
     let archive_store = network.nodes[0].store.clone();
     let mut store = archive_store.clone();
     store.prune_blocks(u64::MAX);

@@ -68,8 +68,10 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     wait_for_status(&devnet, LAGGARD, "follows the mixed network", |it| {
         it["finalized_height"].as_u64() >= Some(height)
     });
-    let log = std::fs::read_to_string(&devnet.cluster.nodes[LAGGARD].process.log).unwrap();
-    assert!(!log.contains("rejected a message"), "the old binary rejected a message of the new one");
+    for node in &devnet.cluster.nodes {
+        let log = std::fs::read_to_string(&node.process.log).unwrap();
+        assert!(!log.contains("rejected a"), "node {} rejected a message in the mixed network", node.index);
+    }
     start_new_binary(&mut devnet, DEAD_NODE);
     let ready_time = Instant::now();
     (0..LAGGARD).for_each(|index| wait_for_status(&devnet, index, "runs version 2", |it| it["protocol_version"] == 2));
@@ -110,7 +112,7 @@ fn assert_saved_and_paid_once(devnet: &Devnet, uploads: &[Upload], initial_balan
         devnet.assert_readable(content);
         wait_until("the file has three copies", devnet.get_intervals(90), || devnet.get_holders(&file_id).len() == 3);
     }
-    assert_eq!(initial_balance - devnet.get_balance(), total_price);
+    devnet.assert_charged(initial_balance, total_price);
 }
 
 fn assert_same_chain(devnet: &Devnet) {
@@ -160,8 +162,8 @@ fn price_changes_when_two_thirds_of_the_weight_approve() {
     });
     let path = devnet.get_path("new-file");
     std::fs::write(&path, generate_content(2, 1_000)).unwrap();
-    let quote = run_command(&[&"put", &path, &"--dry-run", &"--config", client_config]);
-    assert!(quote.iter().any(|line| line["price"] == 15_000), "{quote:?}");
+    let quote = run_command(&[&"put", &path, &"--dry-run", &"--config", client_config]).remove(0);
+    assert_eq!(quote["price"], 15_000 + quote["manifest_price"].as_u64().unwrap());
     assert_eq!(devnet.save_file(&generate_content(2, 1_000))["price"], 15_000);
     let receipt = devnet.save_file(&old_content);
     assert_eq!((&receipt["price"], &receipt["expires_at"]), (&11_000.into(), &old_receipt["expires_at"]));
