@@ -126,11 +126,11 @@ impl Volume {
         missing.map(|holder| holder.operator_id).filter(|id| *id != replica.operator_id).collect()
     }
 
-    /// Counts the chunks of which three holders in good standing have attested copies.
+    /// Counts the chunks of which three holders in good standing have attested copies, and a standby has one.
     pub fn count_covered_chunks(&self) -> u64 {
         let count_chunks =
             |holder: &Replica| if holder.is_in_good_standing() { holder.attested_chunk_count() } else { 0 };
-        self.holders().iter().map(count_chunks).min().unwrap_or(0)
+        self.holders().iter().map(count_chunks).min().unwrap_or(0).min(self.count_standby_chunks())
     }
 
     /// Returns whether `replica` is checked up to the volume's end.

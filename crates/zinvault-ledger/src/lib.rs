@@ -30,6 +30,7 @@ pub mod records;
 mod replica;
 pub mod saved;
 pub mod signers;
+pub mod standby;
 pub mod state;
 pub mod storage_estimate;
 #[cfg(feature = "test-utils")]

@@ -10,6 +10,7 @@ use crate::deal::{DealEntry, VolumePrefix};
 use crate::ids::{AccountId, Credits, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::saved::Saved;
+use crate::standby::StandbyStatus;
 use crate::volume::SuspensionReason;
 
 /// One result of applying a block.
@@ -134,6 +135,21 @@ pub enum Outcome {
         volume_id: VolumeId,
         group_id: VolumeId,
     },
+    /// The operator recorded its first standby copy.
+    StandbyStarted {
+        volume_id: VolumeId,
+        operator_id: OperatorId,
+    },
+    StandbyChanged {
+        volume_id: VolumeId,
+        operator_id: OperatorId,
+        status: StandbyStatus,
+    },
+    /// The standby is a holder now, has been replaced, or is no longer needed.
+    StandbyEnded {
+        volume_id: VolumeId,
+        operator_id: OperatorId,
+    },
 }
 
 impl Outcome {
@@ -157,6 +173,9 @@ impl Outcome {
             | Self::DealsReleased { volume_id, .. }
             | Self::ParityStarted { volume_id, .. }
             | Self::ParityLapsed { volume_id, .. }
+            | Self::StandbyStarted { volume_id, .. }
+            | Self::StandbyChanged { volume_id, .. }
+            | Self::StandbyEnded { volume_id, .. }
             | Self::SealRecorded { volume_id, .. }
             | Self::AuditOpened { volume_id, .. }
             | Self::AuditPassed { volume_id, .. }

@@ -268,6 +268,11 @@ pub enum OperatorAction {
         group_hash: Hash,
         digests: crate::parity::ShardDigests,
     },
+    /// States that a standby fails this holder's checks.
+    ReportStandby {
+        volume_id: VolumeId,
+        standby_id: OperatorId,
+    },
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

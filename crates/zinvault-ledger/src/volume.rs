@@ -13,6 +13,7 @@ use crate::parameters::Parameters;
 use crate::parity::VolumeParity;
 pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
 use crate::saved::RecordedSeal;
+use crate::standby::VolumeStandbys;
 use crate::state::State;
 
 /// A file above this size starts a new [`Append`], so that the files before it do not wait for its sealing.
@@ -81,6 +82,7 @@ pub struct Volume {
     /// The block timestamp at which the last deal's term ends and the volume is removed.
     pub expires_at_ms: u64,
     pub parity: VolumeParity,
+    pub standbys: VolumeStandbys,
 }
 
 impl Volume {
@@ -103,6 +105,7 @@ impl Volume {
             void_deadline_ms: None,
             expires_at_ms: u64::MAX,
             parity: VolumeParity::default(),
+            standbys: VolumeStandbys::default(),
         }
     }
 
@@ -241,8 +244,14 @@ impl Volume {
     pub fn list_source_ids(&self) -> Vec<OperatorId> {
         let mut replicas = Vec::from_iter(&self.replicas);
         replicas.sort_by_key(|replica| !replica.is_in_good_standing());
-        let former_ids = self.former_holder_ids.iter().rev().filter(|id| self.find_replica(id).is_none());
-        replicas.iter().map(|replica| &replica.operator_id).chain(former_ids).copied().collect()
+        let former_ids = self.former_holder_ids.iter().rev().filter(|id| self.find_recorded_version(id).is_none());
+        replicas
+            .iter()
+            .map(|replica| &replica.operator_id)
+            .chain(self.list_standby_source_ids())
+            .chain(former_ids)
+            .copied()
+            .collect()
     }
 
     /// Finds the copy of a holder or a replacement.

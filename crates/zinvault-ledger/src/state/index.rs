@@ -10,6 +10,7 @@ use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
 use crate::parity::GroupRequest;
+use crate::standby::StandbyRequest;
 use crate::transition::find_scan_time_ms;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
@@ -21,6 +22,9 @@ pub(crate) struct VolumeIndex {
     pub(crate) assigned: ReplicaSet,
     pub(crate) unsealed: ReplicaSet,
     pub(crate) obligated: ReplicaSet,
+    standbys: ReplicaSet,
+    incomplete_standbys: ReplicaSet,
+    standby_requests: OrdSet<StandbyRequest>,
     /// The demands that are not overdue.
     pub(crate) demands: OrdSet<(Demander, ObligationId)>,
     pub(crate) open: OrdSet<VolumeId>,
@@ -49,6 +53,11 @@ impl VolumeIndex {
         update_set(&mut self.obligated, change, |volume| {
             list_replica_keys(volume, |replica| !replica.obligations.is_empty())
         });
+        update_set(&mut self.standbys, change, |volume| list_standby_keys(volume, |_| true));
+        update_set(&mut self.incomplete_standbys, change, |volume| {
+            list_standby_keys(volume, |operator_id| volume.needs_standby_copy_by(operator_id))
+        });
+        update_set(&mut self.standby_requests, change, |volume| volume.find_standby_request(parameters));
         update_set(&mut self.demands, change, |volume| {
             let pending = volume.replicas.iter().flat_map(|replica| &replica.obligations).filter(|it| !it.is_overdue);
             Vec::from_iter(pending.filter_map(|obligation| Some((obligation.demander?, obligation.id))))
@@ -70,6 +79,21 @@ impl VolumeIndex {
 }
 
 impl State {
+    /// Lists the volumes in which the operator is a standby.
+    pub fn list_standby_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
+        self.list_indexed_volumes(&self.index.standbys, *operator_id)
+    }
+
+    /// Lists the volumes for which [`Volume::needs_standby_copy_by`] holds.
+    pub fn list_incomplete_standby_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
+        self.list_indexed_volumes(&self.index.incomplete_standbys, *operator_id)
+    }
+
+    /// Lists the volumes that lack a standby, the most urgent first.
+    pub(crate) fn list_standby_requests(&self) -> impl Iterator<Item = StandbyRequest> {
+        self.index.standby_requests.iter().copied()
+    }
+
     /// Lists the volumes that wait for a parity group, class by class.
     pub(crate) fn list_group_requests(&self) -> impl Iterator<Item = GroupRequest> {
         self.index.group_requests.iter().copied()
@@ -103,6 +127,10 @@ fn list_replica_keys(volume: &Volume, predicate: impl Fn(&&Replica) -> bool) -> 
     volume.replicas.iter().filter(predicate).map(|replica| (replica.operator_id, volume.id)).collect()
 }
 
+fn list_standby_keys(volume: &Volume, predicate: impl Fn(&OperatorId) -> bool) -> Vec<(OperatorId, VolumeId)> {
+    volume.standbys.copies.iter().map(|it| it.operator_id).filter(predicate).map(|id| (id, volume.id)).collect()
+}
+
 fn is_busy(volume: &Volume) -> bool {
     volume.has_waiting_receipts()
         || volume.replicas.iter().any(|replica| {
@@ -132,5 +160,6 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
         pending_obligations.map(|obligation| obligation.deadline_ms).chain(replica.seal_deadline_ms).chain(grace_end_ms)
     });
     let scan_timers = volume.replicas.iter().filter_map(|replica| find_scan_time_ms(volume, replica, parameters));
-    replica_timers.chain(scan_timers).chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
+    let copy_timers = replica_timers.chain(scan_timers).chain(volume.list_standby_timers(parameters));
+    copy_timers.chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
 }

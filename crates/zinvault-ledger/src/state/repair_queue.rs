@@ -55,9 +55,10 @@ impl Volume {
         self.repairers().iter().filter(|repairer| repairer.fault.is_some()).count()
     }
 
-    /// Returns whether a holder that is not known to be silent has all saved files.
+    /// Returns whether a holder or a standby that is not known to be silent has all saved files.
     pub(crate) fn has_live_source(&self) -> bool {
         self.list_good_copies(self.saved_prefix.chunk_count).any(|holder| holder.status != ReplicaStatus::Unresponsive)
+            || self.list_current_standbys().next().is_some()
     }
 
     /// Counts the bytes that one repair of the volume takes in its operator's window and deadlines.

@@ -16,7 +16,10 @@ pub(crate) fn compute_queue_distance(assigned_bytes: u64, capacity_bytes: u64) -
 
 /// Computes one copy's part of its operator's usage, and the bytes for which it counts in the queue.
 fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Parameters) -> Option<(Usage, u64)> {
-    let replica = volume.find_replica(operator_id)?;
+    let Some(replica) = volume.find_replica(operator_id) else {
+        let usage = Usage { reserved_bytes: volume.prefix.chunk_count * CHUNK_BYTES, ..Usage::default() };
+        return volume.find_standby(operator_id).map(|_| (usage, 0));
+    };
     let (chunk_count, sealed_chunk_count) = (volume.prefix.chunk_count, replica.version.sealed_chunk_count);
     let weighted_chunk_count = match parameters.protocol_version() {
         _ if !replica.is_holder() || volume.is_shard() => 0,
@@ -72,6 +75,8 @@ impl State {
 
         let replicas = old.into_iter().chain(new).flat_map(|volume| &volume.replicas);
         let mut operator_ids: Vec<_> = replicas.map(|replica| replica.operator_id).collect();
+        let standbys = old.into_iter().chain(new).flat_map(|volume| &volume.standbys.copies);
+        operator_ids.extend(standbys.map(|standby| standby.operator_id));
         operator_ids.sort_unstable();
         operator_ids.dedup();
         for operator_id in operator_ids {

@@ -81,6 +81,17 @@ impl TestChain {
         self.state.list_unsealed_volumes(operator_id).map(seal_volume).collect()
     }
 
+    /// Acknowledges all that the ledger expects of the operator as a standby. No rule reads the chunks under the roots.
+    pub fn build_standby_records(&self, operator_id: &OperatorId) -> Vec<SealRecord> {
+        Vec::from_iter(self.state.list_incomplete_standby_volumes(operator_id).map(|volume| SealRecord {
+            volume_id: volume.id,
+            prefix: volume.prefix,
+            sealed_chunk_count: volume.prefix.chunk_count,
+            previous_root: Hash::ZERO,
+            replica_root: volume.prefix.deal_root,
+        }))
+    }
+
     /// Signs seal records.
     pub fn sign_seals(&self, operator_id: OperatorId, records: Vec<SealRecord>) -> VerifiedBatch {
         self.sign_seal_batch(operator_id, records, Vec::new())
@@ -150,7 +161,9 @@ impl TestChain {
 
     /// Builds what an honest operator sends at this tip: seal records, audit answers and its return from suspension.
     pub fn perform_duties(&mut self, operator_id: OperatorId, salt: Hash) -> Vec<VerifiedBatch> {
-        let records = self.seal_volumes(&operator_id, salt);
+        let mut records = self.seal_volumes(&operator_id, salt);
+        records.extend(self.build_standby_records(&operator_id));
+        records.sort_by_key(|record| record.volume_id);
         let seals = (!records.is_empty()).then(|| self.sign_seals(operator_id, records));
         let must_resume = self.state.get_operator(&operator_id).is_some_and(|operator| operator.must_resume());
         let actions = (self.state.list_obligations(&operator_id))

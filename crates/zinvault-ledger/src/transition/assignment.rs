@@ -30,6 +30,8 @@ pub(crate) struct Candidate {
     pub(crate) sealing_rate: u64,
     /// Whether the operator is on probation or unresponsive.
     pub(crate) is_unreliable: bool,
+    /// Whether a request for its heartbeat is open.
+    pub(crate) must_resume: bool,
 }
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
@@ -88,6 +90,7 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
             holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
         }
+        self.assign_standbys(&candidates);
     }
 
     /// Lists the assignable operators in order of registration.
@@ -112,6 +115,7 @@ impl Transition<'_> {
             frozen_slot_count: operator.freeze.count_slots(self.now_ms()),
             backlog_bytes: operator.usage.backlog_bytes,
             sealing_rate: operator.profile.sealing_rate,
+            must_resume: operator.must_resume(),
             is_unreliable: self.now_ms() < operator.probation_end_ms || self.unresponsive_ids.contains(&operator.id),
         }
     }
@@ -184,12 +188,22 @@ impl Transition<'_> {
     /// The draw proposes registration indices until one is accepted. An operator that enters or leaves the band thus
     /// changes only the draws that propose it, and cannot shift a draw onto another.
     pub(crate) fn draw_candidate(&mut self, band: &[&Candidate], reference: u64) -> Option<OperatorId> {
+        let seed = (self.state.network_id(), self.state.globals.assignment_count);
+        let operator_id = self.draw_with_stream(RandomStream::new("assignment", &seed), band, reference)?;
+        self.state.globals.assignment_count += 1;
+        Some(operator_id)
+    }
+
+    /// Does [`Self::draw_candidate`] with the numbers of `random`.
+    pub(crate) fn draw_with_stream(
+        &self,
+        mut random: RandomStream,
+        band: &[&Candidate],
+        reference: u64,
+    ) -> Option<OperatorId> {
         let get_odds =
             |candidate: &&Candidate| candidate.capacity_bytes << u32::from(candidate.queue_position <= reference);
         let max_odds = band.iter().map(get_odds).max()?;
-        let seed = (self.state.network_id(), self.state.globals.assignment_count);
-        let mut random = RandomStream::new("assignment", &seed);
-        self.state.globals.assignment_count += 1;
         for _ in 0..MAX_DRAW_ATTEMPTS {
             let proposal = random.draw_below(self.state.globals.registration_count.into()) as u32;
             let required_odds = random.draw_below(max_odds);

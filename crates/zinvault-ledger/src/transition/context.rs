@@ -206,6 +206,7 @@ impl<'a> Transition<'a> {
     }
 
     pub(crate) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
-        self.dirty_volume_ids.extend(self.state.list_operator_volumes(operator_id).map(|volume| volume.id));
+        let volumes = self.state.list_operator_volumes(operator_id).chain(self.state.list_standby_volumes(operator_id));
+        self.dirty_volume_ids.extend(volumes.map(|volume| volume.id));
     }
 }

@@ -31,6 +31,8 @@ mod saving;
 mod seal_records;
 pub(crate) mod seals;
 mod stalls;
+mod standby_assignment;
+mod standbys;
 mod transfers;
 
 use zinvault_seal::merkle;

@@ -38,6 +38,9 @@ impl Transition<'_> {
             OperatorAction::SignShards { group_hash, digests } => {
                 self.apply_shard_signature(&operator_id, group_hash, digests)?
             }
+            OperatorAction::ReportStandby { volume_id, standby_id } => {
+                self.apply_standby_report(operator_id, volume_id, standby_id, signing_height)?
+            }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;

@@ -60,11 +60,15 @@ impl Transition<'_> {
             self.update_holder_status(volume.id, holder);
         }
         self.advance_repairs(volume);
+        self.update_standbys(volume);
         if self.is_version1() {
             self.save_sealed_deals(volume);
         } else {
             self.save_attested_deals(volume);
-            self.release_stalled_deals(volume);
+            if volume.standbys.timeout.is_none() {
+                self.release_stalled_deals(volume);
+            }
+            self.settle_standbys(volume);
             self.audit_unattested_copies(volume);
         }
         if volume.is_open() && self.should_close(volume) {
@@ -114,6 +118,7 @@ impl Transition<'_> {
             || u64::from(volume.prefix.deal_count) >= parameters.volume_deal_limit
             || self.now_ms() >= volume.opened_ms + parameters.volume_age_ms
             || volume.holders().iter().any(is_unwritable)
+            || self.lacks_standby_for_uploads(volume)
     }
 
     fn remove_volume(&mut self, mut volume: Volume) {
@@ -122,6 +127,7 @@ impl Transition<'_> {
         } else {
             self.release_deals(&mut volume);
         }
+        self.remove_standbys(&mut volume, |_| true);
         for replica in volume.replicas {
             self.state.globals.producer_pool += self.settle_copy(replica, volume.expires_at_ms);
         }

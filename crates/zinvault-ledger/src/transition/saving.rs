@@ -1,4 +1,4 @@
-//! Saves the deals that three attested copies cover.
+//! Saves the deals that three attested copies and the standbys cover.
 
 use super::Transition;
 use crate::attestation::RecordedVersion;
@@ -17,7 +17,7 @@ pub(crate) fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
 impl Transition<'_> {
     /// Emits one `Saved` for all appends that are now covered, and forgets the versions that no release needs.
     pub(crate) fn save_attested_deals(&mut self, volume: &mut Volume) {
-        let covered_count = volume.count_covered_chunks();
+        let covered_count = self.count_savable_chunks(volume);
         let saved_count = volume.appends.partition_point(|append| append.prefix.chunk_count <= covered_count);
         for append in Vec::from_iter(volume.appends.drain(..saved_count)) {
             volume.saved_prefix = append.prefix;

@@ -45,7 +45,9 @@ impl Transition<'_> {
     ) -> Result<(), BatchError> {
         let SealRecord { volume_id, prefix, sealed_chunk_count, previous_root, replica_root } = *record;
         let mut volume = self.load_volume(volume_id)?;
-        let index = volume.find_replica_index(&operator_id)?;
+        let Ok(index) = volume.find_replica_index(&operator_id) else {
+            return self.apply_standby_record(volume, operator_id, record, signing_height);
+        };
         let Replica { version: old, fault, seal_height, assigned_height, .. } = volume.replicas[index];
         ensure!(fault != Some(SuspensionReason::BadChunk), BatchError::NotHolder { operator_id, volume_id });
         ensure!(replica_root != old.replica_root && sealed_chunk_count >= old.sealed_chunk_count, BatchError::Stale);

@@ -38,6 +38,9 @@ impl Transition<'_> {
                 None => blamed_ids.push(holder.operator_id),
             }
         }
+        if blamed_ids.is_empty() && volume.count_standby_chunks() < end_chunk {
+            blamed_ids.extend(volume.list_current_standbys().map(|standby| standby.operator_id));
+        }
         self.charge_for_lost_volume(volume, &blamed_ids);
     }
 

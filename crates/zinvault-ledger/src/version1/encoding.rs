@@ -127,6 +127,7 @@ define_layouts! {
         silence_reports: Vec::new(),
         closed_tick: closed_height,
         parity: Default::default(),
+        standbys: Default::default(),
     };
 
     Append {

@@ -1,0 +1,169 @@
+//! Standbys: further copies that protect a volume until parity does. See `docs/standbys.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk_proof::ReplicaVersion;
+use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::parameters::Parameters;
+use crate::volume::Volume;
+
+/// Whether a standby's copy counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StandbyStatus {
+    Active,
+    /// It missed a timeout, or its operator is suspended or leaving. It can return while it has no replacement.
+    Lapsed,
+    /// The holders reported that it fails their checks.
+    Dismissed,
+}
+
+/// A copy beyond those of the holders. It gives no tickets and no weight, and no receipt names it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standby {
+    pub operator_id: OperatorId,
+    pub status: StandbyStatus,
+    /// What the last seal record states.
+    pub version: ReplicaVersion,
+    pub assigned_height: Height,
+    /// The ledger time by which the copy must reach the volume's saved length.
+    pub catch_up_deadline_ms: Option<u64>,
+    /// The ledger time up to which the copy has been paid.
+    pub paid_until_ms: u64,
+    /// The holders whose checks it fails, with the heights of their reports.
+    pub reports: Vec<(OperatorId, Height)>,
+}
+
+impl Standby {
+    /// Returns whether the standby counts and has the first `chunk_count` chunks.
+    pub fn covers(&self, chunk_count: u64) -> bool {
+        self.status == StandbyStatus::Active && self.version.sealed_chunk_count >= chunk_count
+    }
+}
+
+/// The standbys of one volume.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VolumeStandbys {
+    /// Those that are not active stay as sources until their replacements have caught up.
+    pub copies: Vec<Standby>,
+    /// The height and the ledger time after which the oldest unsaved deals stop waiting for the last standby.
+    pub timeout: Option<(Height, u64)>,
+    /// Seeds the next draw.
+    pub assignment_count: u32,
+    pub dismissal_count: u8,
+}
+
+/// What keeps saved files if all three holders are lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protection {
+    Parity,
+    Standbys,
+    None,
+}
+
+/// A volume that lacks a standby. The order is that of urgency.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StandbyRequest {
+    /// Whether no upload depends on it.
+    pub(crate) is_background: bool,
+    active_count: usize,
+    pub(crate) volume_id: VolumeId,
+}
+
+impl Volume {
+    /// Finds the operator's standby copy.
+    pub fn find_standby(&self, operator_id: &OperatorId) -> Option<&Standby> {
+        self.standbys.copies.iter().find(|standby| standby.operator_id == *operator_id)
+    }
+
+    /// Finds what the operator last recorded as a holder or replacement, or else as a standby.
+    pub fn find_recorded_version(&self, operator_id: &OperatorId) -> Option<ReplicaVersion> {
+        let replica_version = self.find_replica(operator_id).map(|replica| replica.version);
+        replica_version.or_else(|| Some(self.find_standby(operator_id)?.version))
+    }
+
+    /// Lists the active standbys that have the first `chunk_count` chunks.
+    pub fn list_good_standbys(&self, chunk_count: u64) -> impl Iterator<Item = &Standby> {
+        self.standbys.copies.iter().filter(move |standby| standby.covers(chunk_count))
+    }
+
+    /// Lists the active standbys that have every saved file.
+    pub fn list_current_standbys(&self) -> impl Iterator<Item = &Standby> {
+        self.list_good_standbys(self.saved_prefix.chunk_count)
+    }
+
+    /// Lists the operators that are only standbys and may have a copy.
+    pub(crate) fn list_standby_source_ids(&self) -> impl Iterator<Item = &OperatorId> {
+        let has_bytes =
+            |it: &&Standby| it.version.sealed_chunk_count > 0 || self.former_holder_ids.contains(&it.operator_id);
+        self.standbys
+            .copies
+            .iter()
+            .filter(has_bytes)
+            .map(|standby| &standby.operator_id)
+            .filter(|id| self.find_replica(id).is_none())
+    }
+
+    /// Returns the holders in the order in which a standby asks them. One that does not answer delays only one standby.
+    pub fn order_holders_for_standby(&self, operator_id: &OperatorId) -> [OperatorId; REPLICA_COUNT] {
+        let index = self.list_good_standbys(0).position(|standby| standby.operator_id == *operator_id);
+        let mut holder_ids = self.holder_ids();
+        holder_ids.rotate_left(index.unwrap_or(0) % REPLICA_COUNT);
+        holder_ids
+    }
+
+    /// Returns whether the ledger expects `operator_id` to extend a standby copy to the volume's length.
+    pub fn needs_standby_copy_by(&self, operator_id: &OperatorId) -> bool {
+        let is_short = |standby: &Standby| {
+            standby.status != StandbyStatus::Dismissed && standby.version.sealed_chunk_count < self.prefix.chunk_count
+        };
+        self.find_standby(operator_id).is_some_and(is_short) && self.find_replica(operator_id).is_none()
+    }
+
+    /// Finds what protects all saved files. Returns `None` if no client has a saved file in the volume.
+    pub fn find_protection(&self) -> Option<Protection> {
+        let deal_count = self.saved_prefix.deal_count;
+        if deal_count == 0 || self.is_founding() || self.is_shard() {
+            None
+        } else if self.parity.coverage.is_some_and(|it| !it.has_lapsed && it.deal_count == deal_count) {
+            Some(Protection::Parity)
+        } else {
+            Some(self.list_current_standbys().next().map_or(Protection::None, |_| Protection::Standbys))
+        }
+    }
+
+    /// Counts the chunks that the longest standby copy allows to be saved.
+    ///
+    /// In a network that is too small for two standbys, the failure of the only one must not stop uploads.
+    pub(crate) fn count_standby_chunks(&self) -> u64 {
+        if self.standbys.copies.len() < 2 {
+            return u64::MAX;
+        }
+        let counts = |it: &&Standby| it.status == StandbyStatus::Active && !self.holder_ids().contains(&it.operator_id);
+        self.standbys.copies.iter().filter(counts).map(|it| it.version.sealed_chunk_count).max().unwrap_or(0)
+    }
+
+    /// Counts the standbys that the volume should have. Every node has the founding file.
+    pub(crate) fn count_required_standbys(&self, parameters: &Parameters) -> usize {
+        let is_exempt = self.is_founding() || self.is_shard() || self.is_protected_by_parity();
+        if is_exempt || parameters.protocol_version() == 1 { 0 } else { parameters.standby_count as usize }
+    }
+
+    pub(crate) fn find_standby_request(&self, parameters: &Parameters) -> Option<StandbyRequest> {
+        let (active_count, is_background) =
+            (self.list_good_standbys(0).count(), !self.is_open() && !self.has_waiting_receipts());
+        (active_count < self.count_required_standbys(parameters) && self.has_live_source()).then_some(StandbyRequest {
+            is_background,
+            active_count,
+            volume_id: self.id,
+        })
+    }
+
+    /// Lists the ledger times of the standbys' deadlines and payments.
+    pub(crate) fn list_standby_timers(&self, parameters: &Parameters) -> impl Iterator<Item = u64> {
+        let period_ms = parameters.audit_period_ms;
+        self.list_good_standbys(0).map(move |it| it.catch_up_deadline_ms.unwrap_or(it.paid_until_ms + period_ms))
+    }
+}

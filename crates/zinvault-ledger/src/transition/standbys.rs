@@ -1,0 +1,209 @@
+//! A standby's way from its first record to its promotion or removal. See `journal/standbys.md`.
+
+use super::Transition;
+use super::seals::compute_sealing_ms;
+use crate::error::{BatchError, ensure};
+use crate::ids::{CHUNK_BYTES, Height, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::operator::{Membership, Operator};
+use crate::outcome::Outcome;
+use crate::parameters::multiply_divide;
+use crate::records::SealRecord;
+use crate::standby::{Standby, StandbyStatus};
+use crate::volume::Volume;
+
+/// Deals that lack only the last standby wait for this percentage of the time unit, and for [`TIMEOUT_BLOCKS`].
+const TIMEOUT_PERCENT: u64 = 25;
+const TIMEOUT_BLOCKS: u64 = 3;
+/// The timeout adds the time that those deals take at this multiple of `min_sealing_rate`.
+const TIMEOUT_RATE_FACTOR: u64 = 16;
+/// The most standbys that stay as sources although they do not count.
+const MAX_INACTIVE_COUNT: usize = 2;
+/// After this many dismissals a volume's next one takes all three holders, or two could draw until they get their own.
+const MAX_MAJORITY_DISMISSALS: u8 = 2;
+/// A report costs this fraction of `demand_deposit`.
+const REPORT_FEE_DIVISOR: u64 = 100;
+
+impl Volume {
+    fn find_standby_index(&self, operator_id: OperatorId) -> Result<usize, BatchError> {
+        let is_match = |it: &Standby| it.operator_id == operator_id && it.status != StandbyStatus::Dismissed;
+        self.standbys.copies.iter().position(is_match).ok_or(BatchError::NotHolder { operator_id, volume_id: self.id })
+    }
+}
+
+impl Transition<'_> {
+    /// Applies the seal record by which a standby acknowledges a durable copy of all saved files, and possibly more.
+    pub(crate) fn apply_standby_record(
+        &mut self,
+        mut volume: Volume,
+        operator_id: OperatorId,
+        record: &SealRecord,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let (volume_id, index) = (volume.id, volume.find_standby_index(operator_id)?);
+        let Standby { version: old, assigned_height, .. } = volume.standbys.copies[index];
+        let min_chunk_count = volume.saved_prefix.chunk_count.max(old.sealed_chunk_count + 1);
+        ensure!(record.sealed_chunk_count >= min_chunk_count && signing_height >= assigned_height, BatchError::Stale);
+        ensure!(volume.has_prefix(&record.prefix), BatchError::UnknownPrefix { volume_id });
+        let standby = &mut volume.standbys.copies[index];
+        (standby.version, standby.catch_up_deadline_ms) = (record.to_version(), None);
+        if old.sealed_chunk_count == 0 {
+            standby.paid_until_ms = self.now_ms();
+            self.outcomes.push(Outcome::StandbyStarted { volume_id, operator_id });
+        }
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    /// Dismisses the standby once enough holders have reported that it fails their checks.
+    pub(crate) fn apply_standby_report(
+        &mut self,
+        reporter_id: OperatorId,
+        volume_id: VolumeId,
+        standby_id: OperatorId,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let mut volume = self.load_volume(volume_id)?;
+        let is_holder = volume.list_good_copies(0).any(|holder| holder.operator_id == reporter_id);
+        ensure!(is_holder, BatchError::NotHolder { operator_id: reporter_id, volume_id });
+        let index = volume.find_standby_index(standby_id)?;
+        let standby = &mut volume.standbys.copies[index];
+        standby.reports.retain(|(_, height)| !self.state.has_challenge_expired(*height));
+        let is_new = signing_height > standby.assigned_height && standby.reports.iter().all(|it| it.0 != reporter_id);
+        ensure!(is_new && standby.version.sealed_chunk_count > 0, BatchError::Stale);
+        self.charge_bond(&reporter_id, self.parameters.demand_deposit / REPORT_FEE_DIVISOR)?;
+        standby.reports.push((reporter_id, self.height()));
+        let allows_majority = volume.standbys.dismissal_count < MAX_MAJORITY_DISMISSALS;
+        if standby.reports.len() >= REPLICA_COUNT - usize::from(allows_majority) {
+            volume.standbys.dismissal_count = volume.standbys.dismissal_count.saturating_add(1);
+            self.set_standby_status(volume_id, standby, StandbyStatus::Dismissed);
+        }
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    fn set_standby_status(&mut self, volume_id: VolumeId, standby: &mut Standby, status: StandbyStatus) {
+        (standby.status, standby.catch_up_deadline_ms, standby.paid_until_ms) = (status, None, self.now_ms());
+        self.outcomes.push(Outcome::StandbyChanged { volume_id, operator_id: standby.operator_id, status });
+    }
+
+    /// Brings the standbys in line with their operators' standing, and makes them the first replacements.
+    pub(crate) fn update_standbys(&mut self, volume: &mut Volume) {
+        for index in 0..volume.standbys.copies.len() {
+            let operator_id = volume.standbys.copies[index].operator_id;
+            let has_vacancy = volume.list_good_standbys(0).count() < volume.count_required_standbys(self.parameters);
+            let is_available = self.state.get_operator(&operator_id).is_some_and(|operator| {
+                let lacks_space =
+                    operator.is_disk_full && (volume.is_open() || volume.needs_standby_copy_by(&operator_id));
+                operator.membership == Membership::Active && !operator.is_suspended && !lacks_space
+            });
+            let repaired = volume.find_replica(&operator_id).map(|repairer| repairer.version);
+            let standby = &mut volume.standbys.copies[index];
+            if let Some(version) = repaired.filter(|version| version.sealed_chunk_count >= volume.prefix.chunk_count) {
+                (standby.version, standby.catch_up_deadline_ms) = (version, None);
+            }
+            let is_overdue = standby.catch_up_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.now_ms());
+            let is_current = standby.version.sealed_chunk_count >= volume.saved_prefix.chunk_count;
+            match standby.status {
+                StandbyStatus::Active if !is_available || is_overdue => {
+                    self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
+                }
+                StandbyStatus::Lapsed if is_available && is_current && has_vacancy => {
+                    self.set_standby_status(volume.id, standby, StandbyStatus::Active);
+                }
+                _ => {}
+            }
+        }
+        let current_ids = Vec::from_iter(volume.list_current_standbys().map(|standby| standby.operator_id));
+        for operator_id in current_ids {
+            let is_usable = |operator: &Operator| {
+                !self.is_unresponsive(operator) && operator.probation_end_ms <= self.now_ms() && !operator.is_disk_full
+            };
+            if volume.needs_repairer()
+                && volume.saved_prefix.deal_count > 0
+                && volume.find_replica(&operator_id).is_none()
+                && is_usable(self.get_operator(&operator_id))
+            {
+                // The copy is sealed already, so the time is for its record and its check.
+                self.add_repairer(volume, operator_id, self.parameters.deadline_ms / 2);
+            }
+        }
+    }
+
+    /// Counts the chunks that may be saved now. A standby that alone has held them back for the timeout lapses.
+    pub(crate) fn count_savable_chunks(&mut self, volume: &mut Volume) -> u64 {
+        let (covered_count, timeout) = (volume.count_covered_chunks(), volume.standbys.timeout.take());
+        let oldest_end = volume.appends.first().map_or(u64::MAX, |oldest| oldest.prefix.chunk_count);
+        let saved_count = volume.saved_prefix.chunk_count;
+        let is_late = |standby: &Standby| standby.covers(saved_count) && !standby.covers(oldest_end);
+        if oldest_end <= covered_count && volume.standbys.copies.iter().any(is_late) {
+            let rate = TIMEOUT_RATE_FACTOR * self.parameters.min_sealing_rate;
+            let timeout_ms = self.parameters.time_unit_ms * TIMEOUT_PERCENT / 100
+                + compute_sealing_ms((oldest_end - saved_count) * CHUNK_BYTES, rate);
+            let (end_height, end_ms) = timeout.unwrap_or((self.height() + TIMEOUT_BLOCKS, self.now_ms() + timeout_ms));
+            if self.height() < end_height || self.now_ms() < end_ms {
+                volume.standbys.timeout = Some((end_height, end_ms));
+            } else {
+                for standby in volume.standbys.copies.iter_mut().filter(|standby| is_late(standby)) {
+                    self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
+                }
+            }
+        }
+        volume.list_current_standbys().map(|standby| standby.version.sealed_chunk_count).fold(covered_count, u64::min)
+    }
+
+    /// Returns whether no standby could catch up before the release of a new deal.
+    pub(crate) fn lacks_standby_for_uploads(&self, volume: &Volume) -> bool {
+        let missing_bytes = volume.saved_prefix.chunk_count.saturating_sub(volume.count_standby_chunks()) * CHUNK_BYTES;
+        compute_sealing_ms(missing_bytes, self.parameters.min_sealing_rate) > self.parameters.release_ms
+    }
+
+    /// Makes the payments that are due, and removes the standbys that are holders now or no longer needed.
+    pub(crate) fn settle_standbys(&mut self, volume: &mut Volume) {
+        let required_count = volume.count_required_standbys(self.parameters);
+        let holder_ids = volume.holder_ids();
+        self.remove_standbys(volume, |standby| required_count == 0 || holder_ids.contains(&standby.operator_id));
+        let is_replaced = volume.list_current_standbys().count() >= required_count;
+        let mut inactive = Vec::from_iter(volume.standbys.copies.iter().filter(|standby| !standby.covers(0)));
+        inactive.sort_by_key(|standby| std::cmp::Reverse(standby.version.sealed_chunk_count));
+        let surplus = inactive.iter().skip(if is_replaced { 0 } else { MAX_INACTIVE_COUNT });
+        let surplus_ids = Vec::from_iter(surplus.map(|standby| standby.operator_id));
+        self.remove_standbys(volume, |standby| surplus_ids.contains(&standby.operator_id));
+        for index in 0..volume.standbys.copies.len() {
+            if volume.standbys.copies[index].paid_until_ms + self.parameters.audit_period_ms <= self.now_ms() {
+                self.pay_standby(volume, index);
+            }
+        }
+    }
+
+    /// Pays and removes the standbys that satisfy `predicate`.
+    pub(crate) fn remove_standbys(&mut self, volume: &mut Volume, predicate: impl Fn(&Standby) -> bool) {
+        while let Some(index) = volume.standbys.copies.iter().position(&predicate) {
+            self.pay_standby(volume, index);
+            let Standby { operator_id, version, .. } = volume.standbys.copies.remove(index);
+            if version.sealed_chunk_count > 0 {
+                self.outcomes.push(Outcome::StandbyEnded { volume_id: volume.id, operator_id });
+            }
+        }
+    }
+
+    /// Pays a current standby what a holder earns in the same time, from the three holders' escrows.
+    fn pay_standby(&mut self, volume: &mut Volume, index: usize) {
+        let standby = &mut volume.standbys.copies[index];
+        let duration_ms = self.now_ms() - std::mem::replace(&mut standby.paid_until_ms, self.now_ms());
+        if !standby.covers(volume.saved_prefix.chunk_count.max(1)) {
+            return;
+        }
+        let (operator_id, mut payment) = (standby.operator_id, 0);
+        for holder in &mut volume.replicas[..REPLICA_COUNT] {
+            let term_ms = volume.expires_at_ms.saturating_sub(holder.paid_until_ms).max(duration_ms);
+            // Each standby that is still to be paid for this time shares the escrow with the holders' whole terms.
+            let unpaid = volume.standbys.copies.iter().filter(|it| it.covers(1) && it.paid_until_ms < self.now_ms());
+            let total_ms =
+                term_ms.saturating_mul(REPLICA_COUNT as u64).saturating_add(duration_ms * (1 + unpaid.count() as u64));
+            let share = multiply_divide(holder.escrow, duration_ms, total_ms);
+            holder.escrow -= share;
+            payment += share;
+        }
+        self.pay_holder(&operator_id, payment);
+    }
+}
