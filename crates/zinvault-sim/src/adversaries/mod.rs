@@ -1,6 +1,7 @@
 //! Misbehaving operators, one kind of misbehaviour per actor. Their engines do everything else honestly.
 
 mod coalition;
+mod delay_liar;
 mod dishonest_holders;
 mod double_signer;
 mod grinder;
@@ -12,6 +13,7 @@ mod silent_voters;
 mod ticket_forger;
 
 pub use self::coalition::{Coalition, ShareMeter};
+pub use self::delay_liar::DelayLiar;
 pub use self::dishonest_holders::{DishonestHolders, HolderStrategy};
 pub use self::double_signer::DoubleSigner;
 pub use self::grinder::Grinder;

@@ -5,6 +5,7 @@ mod dishonest_holders;
 mod faults;
 mod finality;
 mod large_partition;
+mod latency;
 mod load_swing;
 mod mass_failure;
 mod old_keys;
@@ -12,6 +13,7 @@ mod old_keys;
 use clap::{Args, ValueEnum};
 use zinvault_ledger::parameters::Parameters;
 
+pub use self::latency::Condition;
 use self::mass_failure::Hindrance;
 use crate::actors::{Clients, Load};
 use crate::adversaries::HolderStrategy;
@@ -37,6 +39,8 @@ pub enum Scenario {
     ForgedTickets,
     /// 20,000 uploads a minute, then none, and back, on 1,000 nodes
     LoadSwing,
+    /// 20,000 uploads a minute on 1,000 nodes with link delays of 0 to 200 ms, under --condition
+    Latency,
     /// 1,000 nodes split in half for a minute at peak load
     LargePartition,
     /// A tenth of the operators vanishes at peak load, on 1,000 nodes with 40,000 volumes
@@ -107,6 +111,9 @@ pub struct ScenarioOptions {
     /// Set a ledger parameter of that version, unless the scenario sets it itself
     #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
     pub overrides: Vec<(String, String)>,
+    /// What happens in the scenario `latency`
+    #[arg(long, value_enum, default_value_t)]
+    pub condition: Condition,
     /// Simulate plain EPoW instead of Zinvault
     #[arg(long)]
     pub baseline: bool,
@@ -200,6 +207,7 @@ impl Scenario {
             Self::Upgrade => faults::run_upgrade(seed, options),
             Self::ForgedTickets => faults::run_forged_tickets(seed, options),
             Self::LargePartition => large_partition::run_large_partition(seed, options),
+            Self::Latency => latency::run_latency(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
             Self::MassFailure => mass_failure::run_mass_failure(seed, options, Hindrance::None),
             Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Hindrance::Reorgs),

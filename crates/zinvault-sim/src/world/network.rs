@@ -17,7 +17,8 @@ const MESH_PEER_COUNT: usize = 4;
 /// Who can reach whom, and how fast. Any two nodes can exchange direct messages; gossip uses the overlay.
 #[derive(Debug)]
 pub struct Network {
-    delays_ms: Vec<Vec<u16>>,
+    /// For each node, the delays to the nodes with a lower index.
+    pub(super) delays_ms: Vec<Vec<u16>>,
     peers: Vec<Vec<NodeIndex>>,
     /// Nodes hear each other only if their sides are equal.
     sides: Vec<u8>,

@@ -1,0 +1,103 @@
+//! The time to a receipt under one condition of the network.
+
+use std::ops::RangeInclusive;
+
+use clap::ValueEnum;
+use rand::Rng;
+
+use super::{ScenarioOptions, build_filing_load, start_under_load};
+use crate::adversaries::{Coalition, DelayLiar, ShareMeter};
+use crate::checks::check_recovery;
+use crate::report::{Metrics, Property, to_seconds};
+use crate::simulation::Simulation;
+use crate::world::World;
+
+/// The voters report their link delays within this time, before the load starts.
+const WARM_UP_MS: u64 = 40_000;
+const LOAD_BEFORE_FAILURE_MS: u64 = 20_000;
+const MAX_SETTLING_MS: u64 = 120_000;
+/// The delay of the links of distant operators.
+const DISTANT_DELAY_MS: u64 = 200;
+
+/// What happens during the scenario `latency`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, ValueEnum)]
+pub enum Condition {
+    /// Peak load without faults
+    #[default]
+    Steady,
+    /// One upload a minute, so that most meet an idle network
+    Idle,
+    /// A tenth of the operators is killed
+    Killed,
+    /// A tenth of the operators is frozen
+    Frozen,
+    /// The links change to delays of 0 to 2 s, and back
+    LinkChange,
+    /// A tenth of the operators is 200 ms from every node; its block share is `attacker_block_share`
+    Distant,
+    /// 30% of the weight reports the longest delay and answers pings late
+    Slowing,
+    /// 30% of the weight reports no delay
+    Rushing,
+}
+
+pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
+    let options = ScenarioOptions { max_delay_ms: options.max_delay_ms.or(Some(200)), ..options.clone() };
+    let config = options.build_config(seed, 1_000, 600);
+    let (operator_count, link_delay_ms) = (config.operator_count, config.link_delay_ms.clone());
+    let duration_ms = options.compute_duration_ms(&config, 30);
+    let mut load = build_filing_load(&config, [(WARM_UP_MS, false), (duration_ms, true)]);
+    if options.condition == Condition::Idle {
+        load.phases[1].1 = 1;
+    }
+    let mut simulation = start_under_load(config, &load);
+    let tenth = Coalition::with_weight(operator_count, 0.1);
+    match options.condition {
+        Condition::Steady | Condition::Idle => {}
+        Condition::Killed | Condition::Frozen => {
+            simulation.run_for(WARM_UP_MS + LOAD_BEFORE_FAILURE_MS);
+            simulation.world.metrics.receipt_latencies_ms.clear();
+            let fail_node = if options.condition == Condition::Killed { World::stop_node } else { World::pause_node };
+            (0..tenth.member_count).for_each(|index| fail_node(&mut simulation.world, index));
+        }
+        Condition::LinkChange => {
+            simulation.run_for(WARM_UP_MS + duration_ms / 5);
+            change_links(&mut simulation, 0..=2_000, "slow_down_s");
+            simulation.run_for(duration_ms / 3);
+            change_links(&mut simulation, link_delay_ms, "speed_up_s");
+        }
+        Condition::Distant => {
+            let is_distant = |first: usize, second| tenth.has_node(first.min(second));
+            simulation.world.set_link_delays(|_, first, second| is_distant(first, second).then_some(DISTANT_DELAY_MS));
+            let meter = ShareMeter::new(&mut simulation.world, tenth);
+            simulation.add_actor(meter);
+        }
+        Condition::Slowing | Condition::Rushing => {
+            let coalition = Coalition::with_weight(operator_count, options.attacker_weight.unwrap_or(0.3));
+            let link_delay_ms = if options.condition == Condition::Slowing { 2_000 } else { 0 };
+            simulation.add_actor(DelayLiar::new(coalition, link_delay_ms));
+        }
+    }
+    simulation.run_for(load.compute_duration_ms().saturating_sub(simulation.world.now_ms()));
+    check_recovery(&mut simulation);
+    simulation.into_metrics()
+}
+
+/// Draws new link delays, and reports as `figure` how long the pace takes to get within a factor of 1.5 of their median.
+fn change_links(simulation: &mut Simulation, delays_ms: RangeInclusive<u64>, figure: &'static str) {
+    let world = &mut simulation.world;
+    let (start_ms, expected_ms) =
+        (world.now_ms(), delays_ms.start().midpoint(*delays_ms.end()).max(world.config.parameters.lottery_mean_ms));
+    world.set_link_delays(|random, _, _| Some(random.random_range(delays_ms.clone())));
+    world.config.link_delay_ms = delays_ms;
+    let is_settled =
+        |world: &World| (expected_ms * 2 / 3..=expected_ms * 3 / 2).contains(&world.final_state.pace().lottery_mean_ms);
+    simulation.run_until(MAX_SETTLING_MS, is_settled);
+    let world = &mut simulation.world;
+    world.metrics.set_figure(figure, to_seconds(world.now_ms() - start_ms));
+    if !is_settled(world) {
+        let description =
+            format!("the pace is {:?}, expected a lottery mean of {expected_ms} ms", world.final_state.pace());
+        world.report_violation(Property::Progress, description);
+    }
+}
