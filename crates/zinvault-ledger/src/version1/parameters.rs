@@ -90,7 +90,7 @@ macro_rules! define_conversions {
 
             fn read_shared(current: &CurrentParameters) -> Self {
                 let unchanged = Self { $($name: current.$name,)* $($old: current.$new,)* ..Self::default() };
-                Self { $($intervals: current.$ms / current.time_unit_ms,)* ..unchanged }
+                Self { $($intervals: current.to_ticks(current.$ms),)* ..unchanged }
             }
 
             /// Returns the current name of the parameter `name`, and the factor that converts its value.

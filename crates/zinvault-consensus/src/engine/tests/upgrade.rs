@@ -4,7 +4,7 @@ use zinvault_ledger::activation::Readiness;
 use zinvault_ledger::codec::DecodeError;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::Signable;
-use zinvault_ledger::test_utils::{TestChain, derive_operator_id, derive_operator_keyring};
+use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id, derive_operator_keyring};
 
 use super::network::{ALL_NODES, Network, OBSERVER};
 use super::{OPERATOR_COUNT, derive_peer_id};
@@ -56,9 +56,11 @@ fn five_sixths_activate_and_a_laggard_and_an_empty_node_catch_up() {
 
     set_laggards(&mut network, 1);
     network.wait_for_views(1..OPERATOR_COUNT, runs_version2);
-    network.chain.offline_ids.insert(derive_operator_id(0));
-    let volume_id = network.upload_file(3);
-    network.chain.offline_ids.clear();
+    let state = network.get_view(1).finalized.state.clone();
+    let volume_id = state.list_open_volumes().find(|it| it.find_replica(&derive_operator_id(0)).is_none()).unwrap().id;
+    network.chain.state = state;
+    let batch = network.chain.build_upload(derive_account_id(0), volume_id, b"file");
+    network.drive_node(1, |engine, now_ms| engine.submit_batch(now_ms, batch).unwrap());
     network.wait_until_saved(1..OPERATOR_COUNT, volume_id);
     network.run_for(40_000);
     assert!(!runs_version2(&network.get_view(0)));
