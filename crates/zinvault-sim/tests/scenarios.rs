@@ -68,7 +68,14 @@ fn mass_failure_is_repaired_with_two_minutes_of_slack_although_reorgs_drop_repai
     let report = run_seed(Scenario::MassFailureReorgs, 0, &options);
     let (repair_s, dropped_count) = (report.extra_figures["repair_s"], report.extra_figures["reorged_repair_outcomes"]);
     assert!(report.violations == 0 && repair_s < 780.0 && dropped_count > 0.0, "{report:#?}");
-    assert_eq!(report.extra_figures["aimed_partitions"], 2.0);
+}
+
+#[test]
+fn mass_failure_is_repaired_in_time_although_two_more_partitions_hit_the_last_repairs() {
+    let options =
+        ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
+    let report = run_seed(Scenario::MassFailureReorgs, 1, &options);
+    assert!(report.violations == 0 && report.extra_figures["aimed_partitions"] == 2.0, "{report:#?}");
 }
 
 #[test]

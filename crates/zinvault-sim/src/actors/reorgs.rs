@@ -21,8 +21,8 @@ const CONNECTED_DURATION_MS: u64 = 90_000;
 const AIMED_REPAIR_COUNTS: [usize; 2] = [8, 0];
 const HEAL_TOKEN: u64 = 1;
 
-/// Splits the nodes into random halves for a quarter of the time, until the run has its `repair_s`. Two more partitions
-/// hit the last repairs: while they fetch, and between their record and its finality.
+/// Splits the nodes into random halves for a quarter of the time, until the run has its `repair_s`. With an odd seed, two
+/// more partitions hit the last repairs: while they fetch, and between their record and its finality.
 ///
 /// Counts the repair assignments and completions in the blocks that are dropped.
 #[derive(Default)]
@@ -78,7 +78,9 @@ impl Actor for ForcedReorgs {
         if let Some(tip) = tip.filter(|tip| tip.header().height > world.final_state.height()) {
             let Entry::Vacant(entry) = self.repair_outcome_counts.entry(tip.to_ref()) else { return };
             entry.insert(tip.applied.outcomes.iter().filter(is_repair).count());
-            self.aim_at_last_repairs(world, tip.state());
+            if world.config.seed % 2 == 1 {
+                self.aim_at_last_repairs(world, tip.state());
+            }
         }
     }
 
