@@ -44,8 +44,8 @@ pub struct WorldConfig {
     /// Final blocks that a chain store keeps. A node that is further behind needs a snapshot.
     pub retained_block_count: u64,
     pub detail: Detail,
-    /// Replaces the notice period of the next protocol version, which outlasts every scenario.
-    pub upgrade_notice_ms: Option<u64>,
+    /// The notice period of the next protocol version. The default outlasts every scenario.
+    pub upgrade_notice_ms: u64,
     pub parameters: Parameters,
     /// If set, the network starts at version 1, with the nearest equivalent of `parameters` and these changes to it.
     pub version1_overrides: Option<Vec<(String, String)>>,
@@ -73,7 +73,7 @@ impl WorldConfig {
             snapshot_interval: 16,
             retained_block_count: 32,
             detail: if node_count > MAX_EXACT_NODE_COUNT { Detail::Bulk } else { Detail::Exact },
-            upgrade_notice_ms: None,
+            upgrade_notice_ms: 1 << 40,
             parameters,
             version1_overrides: None,
         }

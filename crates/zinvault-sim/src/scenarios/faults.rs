@@ -101,7 +101,7 @@ pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
         ScenarioOptions { protocol_version: Some(1), blocks: options.blocks.or(Some(180)), ..options.clone() };
     let (config, load) = draw_small_network(seed, &options);
     let duration_ms = load.compute_duration_ms();
-    let mut simulation = start_under_load(WorldConfig { upgrade_notice_ms: Some(60_000), ..config }, &load);
+    let mut simulation = start_under_load(WorldConfig { upgrade_notice_ms: 60_000, ..config }, &load);
     let upgrade = RollingUpgrade::new(&mut simulation.world, duration_ms);
     simulation.add_actor(upgrade);
     let mean_gap_ms = simulation.world.random.random_range(3_000..40_000);

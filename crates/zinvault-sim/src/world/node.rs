@@ -164,7 +164,7 @@ impl World {
         let config = EngineConfig {
             snapshot_interval: self.config.snapshot_interval,
             checkpoint: node.checkpoint.clone(),
-            upgrade_notice_ms: self.config.upgrade_notice_ms,
+            upgrade_notice_ms: Some(self.config.upgrade_notice_ms),
             ..EngineConfig::new(self.genesis.clone(), self.genesis_state.clone(), keyrings)
         };
         let stored_chain = self.shared_disk.as_ref().unwrap_or(&node.disk).chain_store().load_chain();

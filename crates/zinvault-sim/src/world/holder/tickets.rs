@@ -63,8 +63,13 @@ impl World {
     pub(super) fn seal_refresh_window(&mut self, index: NodeIndex, view: &ChainView) {
         let (node, state, challenge) = (&self.nodes[index], &view.tip.state, view.challenge);
         let Some(operator) = node.operator_id.and_then(|operator_id| state.get_operator(&operator_id)) else { return };
-        let sealed_prefixes = &node.disk.files.sealed_prefixes;
-        let proof = if operator.refresh.is_some_and(|job| !sealed_prefixes.contains(&job.prefix.deal_root)) {
+        // A volume that was full at genesis has no deals, so its job names a prefix that the node need not have.
+        let is_readable = operator.refresh.is_none_or(|job| {
+            let replica = state.get_volume(job.volume_id).and_then(|volume| volume.find_replica(&operator.id));
+            node.disk.files.sealed_prefixes.contains(&job.prefix.deal_root)
+                || replica.is_some_and(|replica| node.disk.files.has_version(&replica.version))
+        });
+        let proof = if !is_readable {
             self.deliver_holder_event(index, Event::RefreshWindowFailed { challenge });
             state.seal_founding_ticket(&operator.id, challenge)
         } else {
