@@ -147,8 +147,8 @@ measure_resume() {
     measure_command "put, with nothing left to do" put tree
     paid=$((initial_balance - $(get_balance)))
     echo "quoted $price credits, paid $paid"
-    # Above 50,000 files, the sizes of the catalog's commits depend on timing.
-    ((number > 50000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
+    # Above 30,000 files, the sizes of the catalog's commits depend on timing.
+    ((number > 30000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
 }
@@ -181,7 +181,7 @@ measure_s3_listing() {
     bucket_url=$(jq -r '.gateways[0].s3_url' cluster.json)/listing
     call_s3 -X PUT "$bucket_url"
     call_s3 -X PUT --data source "$bucket_url/source"
-    seq -w "$number" | shuf >keys
+    seq -w "$number" >keys
     sed "s|.*|url = $bucket_url/filing-&.pdf|" keys | split -l 20000 - copies-
     SECONDS=0
     for config in copies-*; do
@@ -189,7 +189,7 @@ measure_s3_listing() {
     done
     echo "$number copies: $SECONDS s"
     until (($("$ZINVAULT" ls listing "${client_options[@]}" 2>/dev/null | wc -l) > number)); do sleep 1; done
-    head -200 keys | sed "s|.*|url = $bucket_url?list-type=2\\&start-after=filing-&\\noutput = page-&.xml|" >reads.curl
+    shuf -n 200 keys | sed "s|.*|url = $bucket_url?list-type=2\\&start-after=filing-&\\noutput = page-&.xml|" >reads.curl
     call_s3 -w '%{time_total}\n' -K reads.curl | print_latency "page among $number keys"
     echo "keys in 200 pages: $(cat page-*.xml | grep -o '<Key>' | wc -l)"
     jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"

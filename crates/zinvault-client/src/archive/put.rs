@@ -21,11 +21,13 @@ use crate::catalog::{Catalog, Change, Origin};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{Content, UploadRequest};
 
-/// Bounds the memory of a run. With receipts after 100 s, it allows 21,000 files a minute.
-const MAX_PENDING_FILES: usize = 35_000;
+/// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
+const MAX_PENDING_FILES: usize = 24_000;
+/// The files that are being listed. They share one sync of the disk.
+const MAX_CONCURRENT_LISTINGS: usize = 256;
 const MAX_UNSENT_FILES: usize = 1024;
 /// A run with more catalog records, three for each file, publishes them in several commits.
-pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 150_000;
+pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 90_000;
 /// A file's timeout grows by its size over this rate, in bytes a second.
 const MIN_STORE_RATE: u64 = 500_000;
 
@@ -73,6 +75,7 @@ struct Run {
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
     replaced_count: AtomicU64,
+    listing_permits: Semaphore,
     end_signal: SetOnce<()>,
 }
 
@@ -98,6 +101,7 @@ impl Archive {
             progress: progress.clone(),
             report_file: Box::new(report_file),
             replaced_count: AtomicU64::new(0),
+            listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
             end_signal: SetOnce::new(),
         });
         tokio::join!(run.store_files(scan), run.publish_full_batches());
@@ -216,16 +220,18 @@ impl Run {
         if run_blocking(move || version.is_outdated(&path)).await {
             let mut change = Change::default();
             change.add_deal(receipt.entry());
-            self.catalog.apply_change(change).await?;
+            Box::pin(self.catalog.apply_change(change)).await?;
             let message = format!("it changed while its first {} bytes were being stored", receipt.entry().size);
             return Err(std::io::Error::other(message)).with_path("store", &file.path);
         }
-        let listing_result = self.list_file(file, receipt.entry()).await;
+        let permit = self.listing_permits.acquire().await;
+        let listing_result = Box::pin(self.list_file(file, receipt.entry())).await;
+        drop(permit);
         let stored = if file.content.local_receipt.is_some() && !file.is_root {
             StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
         } else {
             let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
-            self.archive.keep_receipt(receipt, form).await?
+            Box::pin(self.archive.keep_receipt(receipt, form)).await?
         };
         listing_result.map(|()| stored)
     }

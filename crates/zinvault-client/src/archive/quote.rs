@@ -42,7 +42,7 @@ pub struct Quote {
 impl Archive {
     /// Computes the price of [`Archive::put_paths`], without sending or paying anything.
     ///
-    /// The catalog's part is exact for up to 50,000 changed paths, unless another writer changes the catalog meanwhile.
+    /// The catalog's part is exact for up to 30,000 changed paths, unless another writer changes the catalog meanwhile.
     pub async fn quote_paths(
         &self,
         paths: &[PathBuf],

@@ -1,9 +1,12 @@
 //! The changes that are not published yet.
 //!
 //! Each process appends to logs of its own and keeps them locked. The next process adopts those that have no lock.
+//! A log becomes read-only when its publication starts. An interrupted publication is thus repeated with the same
+//! records, produces the same files and pays for them once.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +20,7 @@ use super::tree::{Record, Table};
 use crate::{ClientError, run_blocking};
 
 const LOG_SUFFIX: &str = ".outbox";
+const FROZEN_MODE: u32 = 0o400;
 
 type Append = (Vec<Record>, oneshot::Sender<Result<(), ClientError>>);
 
@@ -36,11 +40,10 @@ struct Logs {
     closed: Vec<LockedLog>,
     /// Logs whose records are in the frozen table.
     frozen: Vec<LockedLog>,
-    has_adopted_records: bool,
 }
 
 impl Logs {
-    fn adopt_logs(&mut self, table: &Table) -> io::Result<()> {
+    fn adopt_logs(&mut self, tables: &Tables) -> io::Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
         for (_, path) in list_own_files(directory, |name| name.strip_suffix(LOG_SUFFIX)?.parse::<Hash>().ok())? {
             let file = match lock_path(&path) {
@@ -49,12 +52,15 @@ impl Logs {
             };
             let scan = scan_log(&path, &file)?;
             scan.integrity.log_fault(&path);
+            let (table, logs) = match file.metadata()?.permissions().readonly() {
+                true => (&tables.frozen, &mut self.frozen),
+                false => (&tables.active, &mut self.closed),
+            };
             for record in scan.records {
                 let records = codec::decode::<Vec<Record>>(&record.payload, usize::MAX);
                 table.insert_records(records.map_err(io::Error::other)?);
-                self.has_adopted_records = true;
             }
-            self.closed.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records() });
+            logs.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records() });
         }
         Ok(())
     }
@@ -97,8 +103,8 @@ struct Tables {
 /// The records of one publication.
 pub(super) struct Batch {
     pub table: Arc<Table>,
-    /// Set if an earlier process may have published some of them before it ended.
-    pub may_be_published: bool,
+    /// Set if an earlier attempt froze them. It may have published them, and newer records may wait behind them.
+    pub is_resumed: bool,
 }
 
 #[derive(Default)]
@@ -114,7 +120,7 @@ impl Outbox {
     /// Adopts the abandoned logs in `directory`. Blocks the thread.
     pub fn open(directory: Option<PathBuf>) -> Result<Arc<Self>, ClientError> {
         let (mut logs, tables) = (Logs { directory, ..Logs::default() }, Tables::default());
-        logs.adopt_logs(&tables.active).map_err(|cause| logs.build_error(cause))?;
+        logs.adopt_logs(&tables).map_err(|cause| logs.build_error(cause))?;
         Ok(Arc::new(Self { tables: tables.into(), logs: Arc::new(logs.into()), ..Self::default() }))
     }
 
@@ -124,7 +130,7 @@ impl Outbox {
     }
 
     pub fn count_records(&self) -> usize {
-        self.list_tables().iter().map(|table| table.0.read().len()).sum()
+        self.list_tables().iter().map(|table| table.count_records()).sum()
     }
 
     pub async fn wait_for_records(&self) {
@@ -159,24 +165,27 @@ impl Outbox {
         receiver.await.expect("the writer answers every append")
     }
 
-    /// Moves all records into the batch. One caller at a time may use this and [`Outbox::remove_batch`].
+    /// Returns the unfinished batch, or else all records. One caller at a time may use this and `remove_batch`.
     pub async fn freeze_batch(&self) -> Batch {
         let logs = &mut *self.logs.lock().await;
-        logs.frozen.extend(logs.closed.drain(..).chain(logs.active.take().map(|(log, _)| log)));
-        let mut tables = self.tables.lock();
-        let active = std::mem::take(&mut tables.active);
-        if tables.frozen.is_empty() {
-            tables.frozen = active;
-        } else {
-            tables.frozen.insert_records(active.0.read().clone());
-        }
-        Batch { table: tables.frozen.clone(), may_be_published: logs.has_adopted_records }
+        let (table, is_resumed) = {
+            let mut tables = self.tables.lock();
+            let is_resumed = !tables.frozen.is_empty();
+            if !is_resumed {
+                tables.frozen = std::mem::take(&mut tables.active);
+                logs.frozen.extend(logs.closed.drain(..).chain(logs.active.take().map(|(log, _)| log)));
+            }
+            (tables.frozen.clone(), is_resumed)
+        };
+        // Without the mark, a crash at worst publishes the records twice.
+        logs.frozen.iter().for_each(|log| drop(log.file.set_permissions(Permissions::from_mode(FROZEN_MODE))));
+        Batch { table, is_resumed }
     }
 
     /// Forgets the published batch.
     pub async fn remove_batch(&self) {
         let mut logs = self.logs.lock().await;
-        (self.tables.lock().frozen, logs.has_adopted_records) = (Arc::default(), false);
+        self.tables.lock().frozen = Arc::default();
         let frozen_logs = std::mem::take(&mut logs.frozen);
         let remove_log = |LockedLog { path, is_damaged, .. }: &LockedLog| {
             if *is_damaged { zinvault_fs::set_damaged_file_aside(path) } else { std::fs::remove_file(path) }

@@ -13,6 +13,7 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{Credits, FileId};
 use zinvault_ledger::records::AccountAction;
 
+use super::outbox::Batch;
 use super::records::{NAME_SECTION, Rank};
 use super::snapshot::Snapshot;
 use super::tree::{Commit, Head, Secret, Sources, Table};
@@ -40,15 +41,15 @@ impl Draft {
 
     /// Returns the number of records.
     pub fn count_records(&self) -> usize {
-        self.0.0.read().len()
+        self.0.count_records()
     }
 }
 
 /// Describes the changed paths of `table` in `head`, and returns the greatest time and expiry of its records.
 fn summarize_records(table: &Table, head: &mut Head) -> Rank {
     let mut max_rank = Rank::default();
-    for (key, value) in table.0.read().iter() {
-        let (rank, _) = Rank::split_value(value).unwrap_or_default();
+    for (key, value) in table.list_records() {
+        let (rank, _) = Rank::split_value(&value).unwrap_or_default();
         max_rank.time_ms = max_rank.time_ms.max(rank.time_ms);
         max_rank.expiry_ms = max_rank.expiry_ms.max(rank.expiry_ms);
         if let [NAME_SECTION, path @ ..] = &key[..] {
@@ -68,7 +69,11 @@ impl Catalog {
     /// It waits out an outage of the network, so apply a timeout if you need one. Dropping the future loses nothing.
     pub async fn publish_changes(&self) -> Result<(), ClientError> {
         while self.outbox.count_records() > 0 {
-            match self.publish_batch(None).await {
+            let paid_prices = self.publication_lock.lock().await;
+            let batch = self.outbox.freeze_batch().await;
+            let is_resumed = batch.is_resumed;
+            match self.publish_batch(batch, None, &paid_prices).await {
+                Ok(_) if is_resumed => {}
                 Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
                 result => return result.map(drop),
             }
@@ -96,7 +101,7 @@ impl Catalog {
 
     /// Computes what [`Catalog::publish_changes`] would cost now if `draft` were applied first.
     pub async fn quote_draft(&self, draft: Draft) -> Result<Credits, ClientError> {
-        self.outbox.list_tables().iter().for_each(|table| draft.0.insert_records(table.0.read().clone()));
+        self.outbox.list_tables().iter().for_each(|table| draft.0.insert_records(table.list_records()));
         if draft.0.is_empty() {
             return Ok(0);
         }
@@ -117,25 +122,29 @@ impl Catalog {
             } else if account.manifest == readable_head_id {
                 self.store.submit_action(&self.account, account.nonce, AccountAction::RotateKey { new_key }).await?;
             } else {
-                readable_head_id = self.publish_batch(Some(new_keyring.into())).await?;
+                let paid_prices = self.publication_lock.lock().await;
+                let batch = self.outbox.freeze_batch().await;
+                readable_head_id = self.publish_batch(batch, Some(new_keyring.into()), &paid_prices).await?;
             }
         }
     }
 
     /// Returns the new head. With `next_secret`, it writes one even without changes.
-    async fn publish_batch(&self, next_secret: Option<Secret>) -> Result<Option<FileId>, ClientError> {
-        let paid_prices = self.publication_lock.lock().await;
-        let mut batch = self.outbox.freeze_batch().await;
+    async fn publish_batch(
+        &self,
+        batch: Batch,
+        next_secret: Option<Secret>,
+        paid_prices: &Mutex<HashMap<FileId, Credits>>,
+    ) -> Result<Option<FileId>, ClientError> {
         let head_id = loop {
             let snapshot = self.refresh_snapshot().await?;
-            if batch.may_be_published {
-                batch.table = self.remove_published_records(&snapshot, &batch.table).await;
-            }
-            if batch.table.is_empty() && next_secret.is_none() {
+            let is_done =
+                batch.table.is_empty() || (batch.is_resumed && self.is_published(&snapshot, &batch.table).await);
+            if is_done && next_secret.is_none() {
                 break None;
             }
             let next_secret = next_secret.unwrap_or(self.secret);
-            let head_id = self.store_commit(&snapshot, &batch.table, next_secret, &paid_prices).await?;
+            let head_id = self.store_commit(&snapshot, &batch.table, next_secret, paid_prices).await?;
             if self.replace_head(snapshot.head_id, head_id).await? {
                 paid_prices.lock().clear();
                 self.adopt_own_head(head_id, snapshot.head_id).await;
@@ -153,16 +162,15 @@ impl Catalog {
         Ok(head_id)
     }
 
-    async fn remove_published_records(&self, snapshot: &Snapshot, table: &Table) -> Arc<Table> {
-        let (sources, remaining) =
-            (Sources::new(&self.reader, snapshot.head.list_runs(), Vec::new()), Table::default());
-        let records = table.0.read().clone();
-        for (key, value) in records {
+    /// Only a whole batch counts as published, because a renewal repeats published records on purpose.
+    async fn is_published(&self, snapshot: &Snapshot, table: &Table) -> bool {
+        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), Vec::new());
+        for (key, value) in table.list_records() {
             if sources.get_value(key.to_vec()).await.is_none_or(|published_value| published_value < value) {
-                remaining.insert_records([(key, value)]);
+                return false;
             }
         }
-        Arc::new(remaining)
+        true
     }
 
     /// Returns the head's id once every file of the commit has a receipt.

@@ -147,10 +147,13 @@ async fn writer_that_is_killed_at_any_step_is_resumed_and_pays_once() {
         add_file(&catalog, "a", &make_deal(1)).await;
         assert_eq!(fixture.open_catalog_in(&directory).count_unpublished_records(), 0, "a live log was adopted");
         tokio::time::timeout(Duration::from_millis(kill_time_ms), catalog.publish_changes()).await.unwrap_err();
+        add_file(&catalog, "b", &make_deal(2)).await;
         drop(catalog);
         fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
-        assert_eq!(fixture.describe_catalog().await, "a=1");
-        assert_eq!(fixture.store.0.lock().files.len(), 1, "kill_time_ms {kill_time_ms}");
+        assert_eq!(fixture.describe_catalog().await, "a=1 b=2");
+        let charges = fixture.open_catalog().fetch_view().await.unwrap().list_charges().await;
+        let expected_price = charges[0].1 + charges[1].1;
+        assert_eq!(fixture.store.0.lock().paid_credits, expected_price, "kill_time_ms {kill_time_ms}");
         assert_eq!(fixture.open_catalog_in(&directory).count_unpublished_records(), 0);
     }
 }
@@ -229,6 +232,8 @@ async fn renewed_files_keep_their_paths_when_the_old_catalog_files_expire() {
         let renewal = DealEntry { sequence: 1, height: 100, ..make_deal(number) };
         catalog.apply_change(view.describe_renewal(&renewal).await).await.unwrap();
     }
+    // The publication is one that was interrupted and is resumed.
+    catalog.outbox.freeze_batch().await;
     catalog.publish_changes().await.unwrap();
     fixture.store.0.lock().files.retain(|file_id, _| !old_files.contains_key(file_id));
     assert_eq!(fixture.describe_catalog().await, "renewed=1 replaced=3");

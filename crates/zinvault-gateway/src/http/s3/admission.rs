@@ -21,8 +21,9 @@ use super::object::get_header;
 use crate::admission::Reservation;
 
 /// The `x-amz-` headers that the gateway honours, or that ask nothing of it. A final `-` matches any rest.
-const KNOWN_HEADERS: [&str; 18] = [
+const KNOWN_HEADERS: [&str; 19] = [
     "api-version",
+    "bypass-governance-retention",
     "checksum-",
     "content-sha256",
     "copy-source",
