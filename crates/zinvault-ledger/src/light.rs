@@ -30,6 +30,8 @@ pub enum ChainProofError {
     BrokenLink { height: Height },
     #[error("the producer of the header at height {height} is not in that height's voter set")]
     UnknownProducer { height: Height },
+    #[error("the header at height {height} lies above the certified block at height {anchor_height}")]
+    UncertifiedHeader { height: Height, anchor_height: Height },
     #[error("next_voters is not the set that the certified header announces")]
     WrongNextVoters,
     #[error("a header signature is invalid")]
@@ -147,9 +149,9 @@ pub struct HeaderProof {
 pub struct ChainProof {
     /// Leads from the founders to a set that overlaps the anchor's signers. Empty while the founders do.
     pub trust_steps: Vec<FinalityProof>,
-    /// Any final block at or above the block of the `Saved` outcome.
+    /// Any certified block at or above the block of the `Saved` outcome and, since version 2, the last of `headers`.
     pub anchor: FinalityProof,
-    /// The anchor's next voter set, if some of `headers` lie past the anchor's handover.
+    /// The anchor's next voter set, if some of `headers` are of version 1 and lie past the anchor's handover.
     pub next_voters: Option<SignerSet>,
     /// The block that records the last copy, and exactly `confirmation_depth` blocks on top of it.
     pub headers: Vec<SignedHeader>,
@@ -204,13 +206,16 @@ impl ChainProof {
         verify_signatures(&checks).then_some(()).ok_or(ChainProofError::BadHeaderSignature)
     }
 
-    /// Headers above the anchor have no certificate yet, so each must come from a voter.
+    /// A receipt of version 1 may have headers above its anchor. Nothing vouches for one but a voter's signature.
     fn verify_producers(&self, headers: &[Header]) -> Result<(), ChainProofError> {
         let anchor = &self.anchor.header;
         if self.next_voters.as_ref().is_some_and(|voters| voters.compute_hash() != anchor.next_voter_set_hash) {
             return Err(ChainProofError::WrongNextVoters);
         }
         for header in headers {
+            if header.protocol_version > 1 || anchor.protocol_version > 1 {
+                return Err(ChainProofError::UncertifiedHeader { height: header.height, anchor_height: anchor.height });
+            }
             let is_anchor_set = header.voter_set_hash == anchor.voter_set_hash;
             let voters = if is_anchor_set { Some(&self.anchor.voters) } else { self.next_voters.as_ref() };
             let producer = voters

@@ -2,6 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+/// The longest time that a node holds a [`crate::ChainProofRequest`] until it can answer.
+pub const CHAIN_PROOF_WAIT_TIME_UNITS: u32 = 3;
+
 /// Formats milliseconds since the Unix epoch in RFC 3339 form, which ends with the year 9999.
 pub fn format_timestamp(timestamp_ms: u64) -> String {
     const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;

@@ -45,24 +45,28 @@ impl LightClient {
     }
 
     /// Verifies `anchor`, and adopts it if it is newer than the checkpoint.
+    pub async fn verify_anchor(&self, node: &Node, anchor: &FinalityProof) -> Result<(), CallError> {
+        let trusted = self.verify_certified(node, anchor).await?;
+        let mut checkpoint = self.checkpoint.lock();
+        if anchor.header.height >= checkpoint.block.height {
+            *self.final_tick.lock() = Some(anchor.header.tick);
+        }
+        if trusted.block.height > checkpoint.block.height {
+            *checkpoint = Arc::new(trusted);
+        }
+        Ok(())
+    }
+
+    /// Verifies `anchor`, which need not be final, and returns the checkpoint that it would give.
     ///
     /// If the voters have changed too much since the checkpoint, `node` supplies proofs of the sets in between.
-    pub async fn verify_anchor(&self, node: &Node, anchor: &FinalityProof) -> Result<(), CallError> {
+    pub(super) async fn verify_certified(&self, node: &Node, anchor: &FinalityProof) -> Result<TrustedVoters, CallError> {
         let mut trusted = TrustedVoters::clone(&self.get_checkpoint());
         let mut intermediate_proofs = Vec::new();
         for _ in 0..MAX_BISECTION_STEPS {
             let set_id = match trusted.advance_to(intermediate_proofs.last().unwrap_or(anchor)) {
                 Ok(()) if intermediate_proofs.pop().is_some() => continue,
-                Ok(()) => {
-                    let mut checkpoint = self.checkpoint.lock();
-                    if anchor.header.height >= checkpoint.block.height {
-                        *self.final_tick.lock() = Some(anchor.header.tick);
-                    }
-                    if trusted.block.height > checkpoint.block.height {
-                        *checkpoint = Arc::new(trusted);
-                    }
-                    return Ok(());
-                }
+                Ok(()) => return Ok(trusted),
                 // For adjacent sets this selects the trusted set, whose handover block announces its successor.
                 Err(ChainProofError::UntrustedVoters { set_id, trusted_set_id }) if set_id > trusted_set_id => {
                     trusted_set_id.midpoint(set_id)

@@ -10,29 +10,35 @@ use parking_lot::Mutex;
 use super::LightClient;
 use crate::ClientError;
 use crate::receipt::SharedProof;
-use crate::transport::{CallError, Node};
+use crate::transport::{CallError, Hedge, HedgeDelay, Node};
 use crate::wire::ChainProofRequest;
+use crate::wire::time::CHAIN_PROOF_WAIT_TIME_UNITS;
 
 /// When the cache is full, the oldest entry is evicted.
 const CACHE_CAPACITY: usize = 64;
+/// The most nodes that hold one request at a time. All of them answer when its block is certified.
+const MAX_CALL_COUNT: usize = 8;
 
 type ProofResult = Result<Arc<SharedProof>, ClientError>;
 
 /// Recent chain proofs, and the requests for them that are running.
 pub(crate) struct ProofCache {
     light_client: Arc<LightClient>,
+    /// Longer than that of queries, because a node holds the request until the last header is certified.
+    hedge_delay: Arc<HedgeDelay>,
     entries: Mutex<VecDeque<(ChainProofRequest, Shared<BoxFuture<'static, ProofResult>>)>>,
 }
 
 impl ProofCache {
     /// Creates an empty cache.
     pub fn new(light_client: Arc<LightClient>) -> Self {
-        Self { light_client, entries: Mutex::default() }
+        let time_unit = light_client.network.time_unit();
+Self { light_client, hedge_delay: Arc::new(HedgeDelay::new(time_unit / 10, time_unit)), entries: Mutex::default() }
     }
 
     /// Fetches the verified proof without the cache, whose entries may end at an old certificate.
     pub async fn fetch_current_proof(&self, request: ChainProofRequest) -> ProofResult {
-        fetch_proof(self.light_client.clone(), request).await
+        fetch_proof(self.light_client.clone(), self.hedge_delay.clone(), request).await
     }
 
     /// Returns the verified proof. Concurrent callers share one request, and a failure is not cached.
@@ -45,7 +51,7 @@ impl ProofCache {
             entries.remove(index);
         }
         // A separate task, because a shared future wakes all of its waiters each time that it makes progress.
-        let task = tokio::spawn(fetch_proof(self.light_client.clone(), request));
+        let task = tokio::spawn(fetch_proof(self.light_client.clone(), self.hedge_delay.clone(), request));
         let proof = task.map(|result| result.map_err(|error| ClientError::Unavailable(error.to_string()))?);
         let proof = proof.boxed().shared();
         entries.push_front((request, proof.clone()));
@@ -54,12 +60,12 @@ impl ProofCache {
     }
 }
 
-async fn fetch_proof(light_client: Arc<LightClient>, request: ChainProofRequest) -> ProofResult {
+async fn fetch_proof(light_client: Arc<LightClient>, hedge_delay: Arc<HedgeDelay>, request: ChainProofRequest) -> ProofResult {
     let light_client = &*light_client;
     let call_node = |node: Arc<Node>| async move {
-        let proof = node.send_request(&request).await?;
+        let proof = node.send_long_poll(&request, CHAIN_PROOF_WAIT_TIME_UNITS * light_client.network.time_unit()).await?;
         // The checkpoint convinces this client, and the founders convince anyone who verifies the receipt later.
-        light_client.verify_anchor(&node, &proof.anchor).await?;
+        light_client.verify_certified(&node, &proof.anchor).await?;
         let network = &light_client.network;
         let proof = SharedProof::verify(&proof, network.founders(), network.confirmation_depth())
             .map_err(CallError::from_invalid)?;
@@ -68,7 +74,7 @@ async fn fetch_proof(light_client: Arc<LightClient>, request: ChainProofRequest)
         }
         Ok(Arc::new(proof))
     };
-    let mut hedge = light_client.hedge_across_nodes(call_node);
+    let mut hedge = Hedge::new(light_client.directory.list_nodes(), &hedge_delay, call_node).with_max_concurrency(MAX_CALL_COUNT);
     hedge.prioritize_nodes(light_client.status.borrow().source.iter().cloned().collect());
     hedge.get_first_response("the chain proof of a receipt").await
 }

@@ -191,6 +191,10 @@ impl Chain {
 
     pub fn prove_finality(&self, set_id: Option<u64>) -> FinalityProof {
         let height = get_handover_height(set_id.unwrap_or(u64::MAX), EPOCH_LENGTH).min(self.get_finalized_height());
+        self.certify_block(height)
+    }
+
+    fn certify_block(&self, height: Height) -> FinalityProof {
         let (header, set_id) = (self.headers[height as usize - 1].header.clone(), get_set_id(height, EPOCH_LENGTH));
         let (target, voters) = (BlockRef::from(&header), self.build_voters(set_id));
         let digest =
@@ -206,7 +210,8 @@ impl Chain {
     }
 
     pub fn prove_burial(&self, request: ChainProofRequest) -> Option<ChainProof> {
-        let (anchor, last_height) = (self.prove_finality(None), request.seal_height + CONFIRMATION_DEPTH);
+        let last_height = request.seal_height + CONFIRMATION_DEPTH;
+let anchor = self.certify_block(last_height.clamp(self.get_finalized_height(), self.get_tip().height));
         let step_count = if self.rotates_keys { anchor.voters.set_id } else { 0 };
         Some(ChainProof {
             trust_steps: (0..step_count).map(|set_id| self.prove_finality(Some(set_id))).collect(),

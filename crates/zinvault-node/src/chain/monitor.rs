@@ -33,7 +33,7 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     let mut previous = views.borrow_and_update().clone();
     loop {
         let view = views.borrow_and_update().clone();
-        synced.set(view.is_synced().into());
+        synced.set((view.is_synced() && view.fault.is_none()).into());
         tip_height.set(view.tip.block.height as i64);
         finalized_height.set(view.finalized.block.height as i64);
         finality_lag.set(tip_height.get() - finalized_height.get());
@@ -83,6 +83,12 @@ fn log_changes(previous: &ChainView, view: &ChainView) {
         match view.unsynced_reason {
             Some(reason) => tracing::info!(height, finalized_height, %reason, "not synced"),
             None => tracing::info!(height, finalized_height, is_abstaining = view.is_abstaining, "synced"),
+        }
+    }
+    if view.fault.as_ref().map(std::mem::discriminant) != previous.fault.as_ref().map(std::mem::discriminant) {
+        match view.fault {
+            Some(fault) => tracing::warn!(%fault, "this node has a fault"),
+            None => tracing::info!("this node's fault has ended"),
         }
     }
     if view.pause_reason != previous.pause_reason {

@@ -10,11 +10,13 @@ use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVote
 use zinvault_ledger::state::ParametersProof;
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
+use zinvault_wire::time::CHAIN_PROOF_WAIT_TIME_UNITS;
 use zinvault_wire::{
     ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, TransfersRequest,
     TransfersResponse, WireError,
 };
 
+use crate::NodeContext;
 use crate::context::report_store_error;
 
 /// The steps from the founders to the current voters. They only grow, so each is searched for once.
@@ -22,13 +24,11 @@ pub(super) struct TrustPath {
     steps: Vec<FinalityProof>,
     /// What a verifier trusts after `steps`.
     trusted: TrustedVoters,
-    /// The last anchor that `trusted` accepted, so that its signatures are checked only once.
-    accepted_anchor: Option<Arc<FinalityProof>>,
 }
 
 impl TrustPath {
     pub(super) fn new(founders: TrustedVoters) -> Self {
-        Self { steps: Vec::new(), trusted: founders, accepted_anchor: None }
+        Self { steps: Vec::new(), trusted: founders }
     }
 
     /// Returns steps that lead to `anchor`. `read_proof` gives the last proof of a voter set.
@@ -37,7 +37,8 @@ impl TrustPath {
         anchor: &Arc<FinalityProof>,
         read_proof: impl Fn(u64) -> Result<Option<Arc<FinalityProof>>, WireError>,
     ) -> Result<Vec<FinalityProof>, WireError> {
-        while self.accepted_anchor.as_ref() != Some(anchor) && self.trusted.verify_finality(anchor).is_err() {
+        // The engine has verified the signatures of `anchor`.
+        while self.trusted.verify_finality_with(anchor, |_| true).is_err() {
             // Bisection finds a set that is accepted while the next is not, which keeps the steps few.
             let (mut set_ids, mut furthest) = (self.trusted.voters.set_id..anchor.voters.set_id, None);
             while !set_ids.is_empty() {
@@ -53,9 +54,20 @@ impl TrustPath {
             self.steps.push(Arc::unwrap_or_clone(proof));
             self.trusted = advanced;
         }
-        self.accepted_anchor = Some(anchor.clone());
         Ok(self.steps.clone())
     }
+}
+
+/// Waits until the chain is long enough to answer `request`, so that the client need not poll.
+pub(super) async fn wait_until_provable(context: &NodeContext, request: ChainProofRequest) {
+    let last_height = request.seal_height.saturating_add(context.genesis.parameters.confirmation_depth);
+    let mut views = context.chain.subscribe();
+    let decision = views.wait_for(|view| {
+        let is_version1 = view.tip.state.protocol_version() == 1;
+        let provable_height = if is_version1 { view.tip.block.height } else { view.get_certified_block().height };
+        !view.is_synced() || (last_height <= provable_height && request.outcome_height <= view.finalized.block.height)
+    });
+    let _ = tokio::time::timeout(CHAIN_PROOF_WAIT_TIME_UNITS * context.time_unit(), decision).await;
 }
 
 /// Proves blocks and state against the last final block of `view`, the anchor.
@@ -92,7 +104,7 @@ impl<'a> Prover<'a> {
         trust_path: &Mutex<TrustPath>,
     ) -> Result<ChainProof, WireError> {
         let ChainProofRequest { seal_height, outcome_height } = request;
-        let (state, anchor, tip_height) = (&self.view.finalized.state, &self.anchor.header, self.view.tip.block.height);
+        let (state, tip_height) = (&self.view.finalized.state, self.view.tip.block.height);
         self.check_final(seal_height)?;
         self.check_final(outcome_height)?;
         let last_height = seal_height + state.parameters().confirmation_depth;
@@ -102,12 +114,17 @@ impl<'a> Prover<'a> {
         }
         let headers =
             (seal_height..=last_height).map(|height| self.read_header(height)).collect::<Result<Vec<_>, _>>()?;
+        // The seal block is final here. The blocks on top of it need only a certificate, which comes sooner.
+        let needs_certificate =
+            last_height > self.anchor.header.height && headers.iter().any(|signed| signed.header.protocol_version > 1);
+        let anchor = if needs_certificate { self.view.prove_certified_block(last_height).map(Arc::new) } else { Some(self.anchor.clone()) };
+        let anchor = anchor.ok_or_else(|| WireError::new(ErrorCode::NotFound, format!("the block at height {last_height} is not certified yet")))?;
         let passes_handover = (headers.last().map(|signed| &signed.header))
-            .is_some_and(|last| last.height > anchor.height && last.voter_set_hash != anchor.voter_set_hash);
-        let trust_steps = trust_path.lock().extend_to(self.anchor, |set_id| self.read_finality_proof(set_id))?;
+            .is_some_and(|last| last.height > anchor.header.height && last.voter_set_hash != anchor.header.voter_set_hash);
+        let trust_steps = trust_path.lock().extend_to(&anchor, |set_id| self.read_finality_proof(set_id))?;
         Ok(ChainProof {
             trust_steps,
-            anchor: self.clone_anchor(),
+            anchor: Arc::unwrap_or_clone(anchor),
             next_voters: state.next_voters().filter(|_| passes_handover).map(|voters| voters.as_ref().into()),
             headers,
             history_path: self.build_history_path(last_height)?,

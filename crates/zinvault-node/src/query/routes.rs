@@ -78,6 +78,7 @@ async fn handle_header_proof(service: Service, request: HeaderProofRequest) -> R
 }
 
 async fn handle_chain_proof(service: Service, request: ChainProofRequest) -> Result<ChainProof, WireError> {
+    super::proofs::wait_until_provable(&service.context, request).await;
     run_prover(&service.clone(), move |prover| prover.prove_chain(request, &service.trust_path)).await
 }
 

@@ -42,3 +42,23 @@ impl Actor for LockCheck {
         Some(action)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zinvault_consensus::finality::VoteBatch;
+    use zinvault_ledger::certificate::LOCK_ROUND;
+
+    use super::*;
+    use crate::config::WorldConfig;
+
+    #[test]
+    fn repeated_lock_is_no_violation_and_a_lock_on_a_rival_is_one() {
+        let (mut world, mut check) = (World::new(WorldConfig::new(0, 4, 4)), LockCheck::default());
+        for (hash_byte, expected_count) in [(1, 0), (1, 0), (2, 1)] {
+            let target = BlockRef { height: 1, hash: Hash([hash_byte; 32]) };
+            let vote = VoteBatch { set_id: 0, round: LOCK_ROUND, kind: VoteKind::Lock, target, signatures: Vec::new() };
+            check.filter_action(&mut world, 0, Action::Publish(Message::Finality(FinalityMessage::Votes(vote))));
+            assert_eq!(world.metrics.violation_counts.len(), expected_count);
+        }
+    }
+}

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use zinvault_consensus::{ChainBlock, ChainPoint, ChainView, StoreWrite};
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
 use zinvault_ledger::header::Header;
-use zinvault_ledger::light::{FinalityProof, TrustedVoters};
+use zinvault_ledger::light::{ChainProof, ChainProofError, FinalityProof, TrustedVoters};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::test_utils::TestChain;
 use zinvault_ledger::voters::VoterSet;
@@ -70,7 +70,11 @@ fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
             .apply_write(&StoreWrite::Finalize { blocks: vec![(block.clone(), witness)], proof: proof.clone() })
             .unwrap();
         for finality_lag in 0..=DEPTH {
-            let view = build_view(&blocks[index..][..=finality_lag as usize], &proof);
+            // The tip is at the cap, and the certified block `finality_lag` above the last final one.
+            let mut view = build_view(&blocks[index..][..=DEPTH as usize], &proof);
+            let is_certified = |block: &&Arc<ChainBlock>| block.state().is_handover() || block.header().height == final_height + finality_lag;
+            let certify = |block: &Arc<ChainBlock>| Arc::new(certify_header(&chain, block.header(), block.state().voters()).certificate.clone());
+            view.certificates = blocks[index + 1..][..finality_lag as usize].iter().filter(is_certified).map(certify).collect();
             for (seal_height, outcome_height) in (1..13).flat_map(|height| [(height, height + 1), (height, height + 4)])
             {
                 let request = ChainProofRequest { seal_height, outcome_height };
@@ -85,6 +89,22 @@ fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
             }
         }
     }
+}
+
+#[test]
+fn headers_that_one_voter_has_signed_on_top_of_a_final_block_prove_no_depth() {
+    let mut chain = TestChain::new(Parameters::dev(), 4, 1);
+    let mut headers = vec![chain.run_block(Vec::new()).block.signed_header];
+    let (anchor, depth) = (certify_header(&chain, &headers[0].header, chain.state.voters()), Parameters::dev().confirmation_depth);
+    for index in 0..depth as usize {
+        let parent = &headers[index].header;
+        let header = Header { height: parent.height + 1, parent_hash: parent.compute_hash(), ..parent.clone() };
+        headers.push(header.sign(chain.state.network_id(), chain.get_keyring(&parent.producer_key)));
+    }
+    let (anchor, trust_steps, history_path) = (Arc::unwrap_or_clone(anchor), Vec::new(), Vec::new());
+    let proof = ChainProof { trust_steps, anchor, next_voters: None, headers, history_path, outcome_block: None };
+    let expected = ChainProofError::UncertifiedHeader { height: 2, anchor_height: 1 };
+    assert_eq!(proof.verify(&chain.genesis.build_trusted_voters(), depth), Err(expected));
 }
 
 /// Each set replaces one of four voters, or all of them, so the founders soon have no weight left.
