@@ -85,4 +85,5 @@ with the engine.
   that leaves three voters, and one more failure stops finality (`random-faults` seed 434 at the time, and a test on real
   processes). Seven operators are the practical minimum.
 - Between a third and a half of the weight can halt the network at will, though not split it.
-- A node that abstains resumes only on a certificate that arrives by gossip or in a snapshot, not on one from block sync.
+
+`lock-votes.md` and `vote-transport.md` describe what protocol version 2 changes.

@@ -29,6 +29,11 @@ the restart cannot conflict with new ones, and the signing mark is reset once.
 - The first version applied the restart only when the base was the last final block, so a node that restarted again
   before its next snapshot could not replay across the base. The fix then reported a wrongly chosen base as a corrupt
   block; a test caught that.
+- A witness proof does not sign its rank. A dropped block could thus pass under the new set as a survivor's own, which
+  its reset mark did not cover, and two of four survivors abstained permanently. Blocks that name another set are now
+  ignored. So are blocks, certificates and snapshots of the old set above the base.
+- With lock votes, the lost operators may have finalized a block that the survivors have only certified. The base is
+  therefore the highest certified block.
 
 ## Result
 
