@@ -19,7 +19,7 @@ takes four to six gossip hops, and a block must be final within k = 6 block inte
 ## Result
 
 Simulated with 1,000 nodes, 600 voters, links of 0 to 200 ms and 30 s of 20,000 uploads a minute, one seed each
-(`silent-voters --attacker-weight 0.001 --max-delay-ms 200 --blocks 3`, with and without `--gossip-votes`). Nothing else
+(`silent-voters --attacker-weight 0.001 --max-delay-ms 200 --blocks 3`, once without a grid in `Membership::new`). Nothing else
 differs between the columns. The costs are those of the whole node. The load starts before the pace has settled, and the
 receipts did not yet wait for the certificate of their last header.
 

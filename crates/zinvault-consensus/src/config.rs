@@ -32,9 +32,6 @@ pub struct EngineConfig {
     pub checkpoint: Option<TrustedVoters>,
     /// The restarts after a lost quorum that the operators have agreed on.
     pub restarts: Vec<Restart>,
-    /// Whether votes go directly to other voters. Without that they are gossiped, which a simulator of many nodes can
-    /// model without an event for each message. See `journal/vote-transport.md`.
-    pub sends_direct_votes: bool,
     /// Replaces the parameter `notice_ms` in this node's readiness for the next protocol version.
     pub upgrade_notice_ms: Option<u64>,
 }
@@ -50,7 +47,6 @@ impl EngineConfig {
             is_archive: false,
             checkpoint: None,
             restarts: Vec::new(),
-            sends_direct_votes: true,
             upgrade_notice_ms: None,
         }
     }

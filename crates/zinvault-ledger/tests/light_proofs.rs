@@ -51,7 +51,7 @@ impl Chain {
             let set_id = get_set_id(height, EPOCH_LENGTH);
             let producer = make_keyring(set_id, 3);
             let header = Header {
-protocol_version: 1,
+                protocol_version: 1,
                 height,
                 parent_hash,
                 producer_id: OperatorId::from_first_key(&producer.public_key()),

@@ -60,7 +60,11 @@ impl LightClient {
     /// Verifies `anchor`, which need not be final, and returns the checkpoint that it would give.
     ///
     /// If the voters have changed too much since the checkpoint, `node` supplies proofs of the sets in between.
-    pub(super) async fn verify_certified(&self, node: &Node, anchor: &FinalityProof) -> Result<TrustedVoters, CallError> {
+    pub(super) async fn verify_certified(
+        &self,
+        node: &Node,
+        anchor: &FinalityProof,
+    ) -> Result<TrustedVoters, CallError> {
         let mut trusted = TrustedVoters::clone(&self.get_checkpoint());
         let mut intermediate_proofs = Vec::new();
         for _ in 0..MAX_BISECTION_STEPS {

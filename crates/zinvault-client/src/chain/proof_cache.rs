@@ -33,7 +33,11 @@ impl ProofCache {
     /// Creates an empty cache.
     pub fn new(light_client: Arc<LightClient>) -> Self {
         let time_unit = light_client.network.time_unit();
-Self { light_client, hedge_delay: Arc::new(HedgeDelay::new(time_unit / 10, time_unit)), entries: Mutex::default() }
+        Self {
+            light_client,
+            hedge_delay: Arc::new(HedgeDelay::new(time_unit / 10, time_unit)),
+            entries: Mutex::default(),
+        }
     }
 
     /// Fetches the verified proof without the cache, whose entries may end at an old certificate.
@@ -60,10 +64,15 @@ Self { light_client, hedge_delay: Arc::new(HedgeDelay::new(time_unit / 10, time_
     }
 }
 
-async fn fetch_proof(light_client: Arc<LightClient>, hedge_delay: Arc<HedgeDelay>, request: ChainProofRequest) -> ProofResult {
+async fn fetch_proof(
+    light_client: Arc<LightClient>,
+    hedge_delay: Arc<HedgeDelay>,
+    request: ChainProofRequest,
+) -> ProofResult {
     let light_client = &*light_client;
     let call_node = |node: Arc<Node>| async move {
-        let proof = node.send_long_poll(&request, CHAIN_PROOF_WAIT_TIME_UNITS * light_client.network.time_unit()).await?;
+        let proof =
+            node.send_long_poll(&request, CHAIN_PROOF_WAIT_TIME_UNITS * light_client.network.time_unit()).await?;
         // The checkpoint convinces this client, and the founders convince anyone who verifies the receipt later.
         light_client.verify_certified(&node, &proof.anchor).await?;
         let network = &light_client.network;
@@ -74,7 +83,8 @@ async fn fetch_proof(light_client: Arc<LightClient>, hedge_delay: Arc<HedgeDelay
         }
         Ok(Arc::new(proof))
     };
-    let mut hedge = Hedge::new(light_client.directory.list_nodes(), &hedge_delay, call_node).with_max_concurrency(MAX_CALL_COUNT);
+    let mut hedge =
+        Hedge::new(light_client.directory.list_nodes(), &hedge_delay, call_node).with_max_concurrency(MAX_CALL_COUNT);
     hedge.prioritize_nodes(light_client.status.borrow().source.iter().cloned().collect());
     hedge.get_first_response("the chain proof of a receipt").await
 }

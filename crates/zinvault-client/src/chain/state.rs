@@ -18,7 +18,7 @@ use zinvault_ledger::volume::Volume;
 use super::LightClient;
 use crate::ClientError;
 use crate::transport::{Batch, Batcher, CallError, Node};
-use crate::wire::{ErrorCode, WireError, MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse, TransfersRequest};
+use crate::wire::{ErrorCode, MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse, TransfersRequest, WireError};
 
 /// How far the state may lag behind the checkpoint. A receipt's seal records lie at least two blocks below the final
 /// block that proves it, so state within this bound shows the charge and the copies of every receipt.
@@ -113,8 +113,8 @@ impl LightClient {
         if header.height + MAX_STATE_LAG_BLOCKS < known_block.height {
             let (found, expected) = (header.height, known_block.height);
             // Honest nodes differ by several final blocks, because one lock quorum can finalize them all.
-let message = format!("the state is that of height {found}, expected {expected}");
-return Err(CallError::Refused(WireError::new(ErrorCode::Syncing, message)));
+            let message = format!("the state is that of height {found}, expected {expected}");
+            return Err(CallError::Refused(WireError::new(ErrorCode::Syncing, message)));
         }
         Ok(header)
     }

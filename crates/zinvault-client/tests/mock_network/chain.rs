@@ -211,7 +211,7 @@ impl Chain {
 
     pub fn prove_burial(&self, request: ChainProofRequest) -> Option<ChainProof> {
         let last_height = request.seal_height + CONFIRMATION_DEPTH;
-let anchor = self.certify_block(last_height.clamp(self.get_finalized_height(), self.get_tip().height));
+        let anchor = self.certify_block(last_height.clamp(self.get_finalized_height(), self.get_tip().height));
         let step_count = if self.rotates_keys { anchor.voters.set_id } else { 0 };
         Some(ChainProof {
             trust_steps: (0..step_count).map(|set_id| self.prove_finality(Some(set_id))).collect(),

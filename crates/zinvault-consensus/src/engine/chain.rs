@@ -71,13 +71,7 @@ impl<B: Backend> Chain<B> {
         let &Parameters { confirmation_depth, delay_bound_ms, .. } = self.parameters();
         let signing_keys = self.config.keyrings.iter().map(Keyring::public_key).collect();
         let network_id = *self.network_id();
-        let config = FinalityConfig {
-            network_id,
-            confirmation_depth,
-            delay_bound_ms,
-            signing_keys,
-            sends_direct_votes: self.config.sends_direct_votes,
-        };
+        let config = FinalityConfig { network_id, confirmation_depth, delay_bound_ms, signing_keys };
         let root = self.tree.root();
         let voters = root.state().child_voters().clone();
         Finality::new(

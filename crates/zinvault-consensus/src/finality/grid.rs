@@ -13,10 +13,10 @@ use super::message::{FinalityMessage, VoteBatch};
 /// Up to this many voters form one row, so that nothing is relayed.
 const MAX_SINGLE_ROW_LENGTH: usize = 64;
 /// A relay merges the votes that arrive within the link delay bound divided by this.
-pub const MERGE_WINDOW_DIVISOR: u64 = 20;
+const MERGE_WINDOW_DIVISOR: u64 = 20;
 
 /// Computes the number of voters in a row.
-pub fn compute_row_length(voter_count: usize) -> usize {
+fn compute_row_length(voter_count: usize) -> usize {
     if voter_count <= MAX_SINGLE_ROW_LENGTH { voter_count } else { (voter_count - 1).isqrt() + 1 }
 }
 

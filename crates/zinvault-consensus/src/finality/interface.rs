@@ -50,8 +50,6 @@ pub struct FinalityConfig {
     pub delay_bound_ms: u64,
     /// The node votes with whichever of these a voter set lists. Empty on an observer.
     pub signing_keys: Vec<PublicKey>,
-    /// See [`crate::EngineConfig::sends_direct_votes`].
-    pub sends_direct_votes: bool,
 }
 
 impl FinalityConfig {

@@ -29,8 +29,7 @@ impl Membership {
     pub fn new(config: &FinalityConfig, voters: Arc<VoterSet>) -> Option<Self> {
         let own_index = voters.voters.iter().position(|voter| config.signing_keys.contains(&voter.signing_key))?;
         let own_index = u16::try_from(own_index).ok()?;
-        let grid =
-            (config.sends_direct_votes && voters.has_lock_votes()).then(|| VoteGrid::new(voters.clone(), own_index));
+        let grid = voters.has_lock_votes().then(|| VoteGrid::new(voters.clone(), own_index));
         Some(Self { own_index, locks: LockLog::default(), grid, voter_set_hash: voters.compute_hash(), voters })
     }
 

@@ -33,7 +33,6 @@ use zinvault_ledger::ids::Height;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
-pub use self::grid::{MERGE_WINDOW_DIVISOR, compute_row_length};
 use self::interface::Context;
 pub use self::interface::{
     Delivery, FinalityAction, FinalityConfig, FinalityHost, FinalityStart, FinalityStatus, Verdict,

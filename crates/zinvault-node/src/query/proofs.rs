@@ -117,10 +117,17 @@ impl<'a> Prover<'a> {
         // The seal block is final here. The blocks on top of it need only a certificate, which comes sooner.
         let needs_certificate =
             last_height > self.anchor.header.height && headers.iter().any(|signed| signed.header.protocol_version > 1);
-        let anchor = if needs_certificate { self.view.prove_certified_block(last_height).map(Arc::new) } else { Some(self.anchor.clone()) };
-        let anchor = anchor.ok_or_else(|| WireError::new(ErrorCode::NotFound, format!("the block at height {last_height} is not certified yet")))?;
-        let passes_handover = (headers.last().map(|signed| &signed.header))
-            .is_some_and(|last| last.height > anchor.header.height && last.voter_set_hash != anchor.header.voter_set_hash);
+        let anchor = if needs_certificate {
+            self.view.prove_certified_block(last_height).map(Arc::new)
+        } else {
+            Some(self.anchor.clone())
+        };
+        let anchor = anchor.ok_or_else(|| {
+            WireError::new(ErrorCode::NotFound, format!("the block at height {last_height} is not certified yet"))
+        })?;
+        let passes_handover = (headers.last().map(|signed| &signed.header)).is_some_and(|last| {
+            last.height > anchor.header.height && last.voter_set_hash != anchor.header.voter_set_hash
+        });
         let trust_steps = trust_path.lock().extend_to(&anchor, |set_id| self.read_finality_proof(set_id))?;
         Ok(ChainProof {
             trust_steps,

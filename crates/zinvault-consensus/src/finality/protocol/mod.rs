@@ -230,7 +230,7 @@ impl Protocol {
         let expects_finality = has_lock_votes && has_waiting_block && self.can_sign(context);
         let starts_gossip = self.timers.poll_stall(context, expects_finality.then_some(finalized_height));
         let retry = self.timers.take_due_retry(context, has_pending_work);
-        if (starts_gossip && context.config.sends_direct_votes) || retry == Some(Retry::RepeatVotesAndRequestRound) {
+        if starts_gossip || retry == Some(Retry::RepeatVotesAndRequestRound) {
             self.repeat_votes(context);
         }
         if retry.is_some() {

@@ -137,7 +137,6 @@ impl TestNode {
             confirmation_depth: CONFIRMATION_DEPTH,
             delay_bound_ms: DELAY_BOUND_MS,
             signing_keys: vec![make_key(key_index)],
-            sends_direct_votes: true,
         };
         let (finalized, voters) = (host.finalized, host.get_voter_set_after(&host.finalized).unwrap());
         let start = FinalityStart {

@@ -72,9 +72,14 @@ fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
         for finality_lag in 0..=DEPTH {
             // The tip is at the cap, and the certified block `finality_lag` above the last final one.
             let mut view = build_view(&blocks[index..][..=DEPTH as usize], &proof);
-            let is_certified = |block: &&Arc<ChainBlock>| block.state().is_handover() || block.header().height == final_height + finality_lag;
-            let certify = |block: &Arc<ChainBlock>| Arc::new(certify_header(&chain, block.header(), block.state().voters()).certificate.clone());
-            view.certificates = blocks[index + 1..][..finality_lag as usize].iter().filter(is_certified).map(certify).collect();
+            let is_certified = |block: &&Arc<ChainBlock>| {
+                block.state().is_handover() || block.header().height == final_height + finality_lag
+            };
+            let certify = |block: &Arc<ChainBlock>| {
+                Arc::new(certify_header(&chain, block.header(), block.state().voters()).certificate.clone())
+            };
+            view.certificates =
+                blocks[index + 1..][..finality_lag as usize].iter().filter(is_certified).map(certify).collect();
             for (seal_height, outcome_height) in (1..13).flat_map(|height| [(height, height + 1), (height, height + 4)])
             {
                 let request = ChainProofRequest { seal_height, outcome_height };
@@ -95,7 +100,8 @@ fn chain_proof_verifies_exactly_when_its_blocks_are_buried_and_final() {
 fn headers_that_one_voter_has_signed_on_top_of_a_final_block_prove_no_depth() {
     let mut chain = TestChain::new(Parameters::dev(), 4, 1);
     let mut headers = vec![chain.run_block(Vec::new()).block.signed_header];
-    let (anchor, depth) = (certify_header(&chain, &headers[0].header, chain.state.voters()), Parameters::dev().confirmation_depth);
+    let (anchor, depth) =
+        (certify_header(&chain, &headers[0].header, chain.state.voters()), Parameters::dev().confirmation_depth);
     for index in 0..depth as usize {
         let parent = &headers[index].header;
         let header = Header { height: parent.height + 1, parent_hash: parent.compute_hash(), ..parent.clone() };

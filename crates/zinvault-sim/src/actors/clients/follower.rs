@@ -45,7 +45,9 @@ impl Follower {
 
     /// Adopts the best view of the followed nodes, and returns whether it is ahead of the previous one.
     pub fn update_view(&mut self, world: &World) -> bool {
-        let get_heights = |view: &&Arc<ChainView>| (view.finalized.block.height, view.tip.block.height, view.get_certified_block().height);
+        let get_heights = |view: &&Arc<ChainView>| {
+            (view.finalized.block.height, view.tip.block.height, view.get_certified_block().height)
+        };
         let views = self.followed_nodes.iter().filter_map(|&index| world.nodes[index].get_synced_view());
         // A client verifies finality, so it does not follow a fork that former voters have certified.
         let views = views.filter(|view| view.finalized.block.height <= world.final_state.height());
