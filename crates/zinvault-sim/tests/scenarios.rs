@@ -47,9 +47,14 @@ fn one_seed_replays_exactly() {
 
 #[test]
 fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
-    let options = ScenarioOptions { nodes: Some(110), blocks: Some(8), ..ScenarioOptions::default() };
+    let options = ScenarioOptions {
+        nodes: Some(110),
+        blocks: Some(8),
+        uploads_per_minute: Some(2_500),
+        ..ScenarioOptions::default()
+    };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    assert!(report.violations == 0 && (9.0..12.0).contains(&report.block_interval_mean_s), "{report:#?}");
+    assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 
