@@ -1,0 +1,57 @@
+# Attestations
+
+## Problem
+
+In protocol version 1 a seal record counted unless a co-holder's demand reached a block within two blocks. Silence thus
+meant consent: a censored, late or unaffordable demand let an unchecked copy into a receipt. A holder could also replace
+a false root before the report of its bad chunk arrived, and it had weight for bytes that nobody had checked.
+The ledger's tests in `rules/attestations.rs` show these under version 1's rules and their absence under version 2's.
+
+Now a record counts only once both co-holders have signed that they checked it. Silence delays a receipt and never
+produces one. [Release](release.md) bounds the delay.
+
+## Latency
+
+Checking after the record's block would cost every upload one more block, so these were changed together:
+
+| change | effect |
+| --- | --- |
+| A holder sends its new root straight to its co-holders | The check starts a block earlier |
+| The ledger accepts an attestation before its record | The order of arrival at the producer does not matter |
+| An upload's record does not name the previous root | The next record need not wait for this one's block |
+| `Saved` is emitted with the last attestation | Two blocks fewer than in version 1 |
+
+In the holder's in-process test an upload is saved in the block after its deal, with three batches and no timer.
+
+## Bytes and signatures
+
+| option | cost for every node |
+| --- | --- |
+| A signed message for each attestation | Six signatures for each volume with new deals, in each block |
+| Root, prefix and range in a batch | Over 100 bytes for each attestation |
+| **The volume id and a hash of those, in the operator's seal batch** | 36 bytes, and no further signature |
+
+An operator sends one batch a block. It holds its records back for at most a tenth of a time unit while its checks run.
+
+## Samples
+
+One honest co-holder must suffice, so each takes 64 samples where two took 30 each: 0.8^64 = 6.3e-7 (calculated).
+
+- Stratified samples, as in version 1, were the first guess and are worse. With 80 new chunks, 16 of the 64 strata have
+  two chunks. A holder that omits one of each lacks a fifth and passes with a chance of 2^-16. Samples are now uniform.
+- A holder could stall a check and hope for other samples. A retry therefore asks for the same ones.
+- It could try many roots. Each root that has not passed adds 8 samples, up to 96, which keeps the sum near 7.5e-7.
+- A new root could drop older chunks. The path of the first new chunk proves that it extends the checked root. Where the
+  checker has no such root, it takes 64 samples each of the saved and the unsaved older chunks.
+
+A replacement needs two attesting holders too. If a holder refuses, a scan audit takes its role, so that no holder can
+veto a repair.
+
+## Replaced roots
+
+| option | why not |
+| --- | --- |
+| The report carries the signed batch with the old root | A key rotation invalidates the evidence |
+| Each copy lists its recent roots | Every block rehashes the list of each changed volume |
+| A hash chain of a copy's roots | The proof grows with every record, at the cheater's choice |
+| **The ids of replaced versions stay in an expiring set for 200 s** | Costs 6.4 MB of state at the peak (calculated) |
