@@ -56,6 +56,11 @@ pub enum Record {
         operator_id: String,
         volume_id: u32,
     },
+    /// Refunds the volume's last `deal_count` deals.
+    DealsReleased {
+        volume_id: u32,
+        deal_count: usize,
+    },
     #[serde(other)]
     Other,
 }

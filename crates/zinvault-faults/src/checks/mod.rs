@@ -38,6 +38,13 @@ struct Deal<'a> {
     account_id: &'a str,
     price: u64,
     volume_id: u32,
+    is_released: bool,
+}
+
+impl Deal<'_> {
+    fn is_charged_to(&self, account_id: &str) -> bool {
+        self.account_id == account_id && !self.is_released
+    }
 }
 
 /// A history with the indexes that several checks use. Deals and receipts are keyed by file id.
@@ -79,15 +86,29 @@ impl<'a> History<'a> {
                 _ => {}
             }
         }
-        for (&height, block) in &history.buried_blocks {
-            for record in &block.records {
-                if let Record::Deal { file_id, account_id, price, volume_id } = record {
-                    let deal = Deal { height, account_id, price: *price, volume_id: *volume_id };
-                    history.deals.entry(file_id).or_default().push(deal);
+        history.index_deals();
+        Ok(history)
+    }
+
+    /// Reads the records in reverse order, so that each release precedes the deals that it refunds.
+    fn index_deals(&mut self) {
+        let mut released_counts = BTreeMap::<u32, usize>::new();
+        for (&height, block) in self.buried_blocks.iter().rev() {
+            for record in block.records.iter().rev() {
+                match record {
+                    Record::DealsReleased { volume_id, deal_count } => {
+                        *released_counts.entry(*volume_id).or_default() += deal_count
+                    }
+                    &Record::Deal { ref file_id, ref account_id, price, volume_id } => {
+                        let released_count = released_counts.entry(volume_id).or_default();
+                        let deal = Deal { height, account_id, price, volume_id, is_released: *released_count > 0 };
+                        *released_count = released_count.saturating_sub(1);
+                        self.deals.entry(file_id).or_default().insert(0, deal);
+                    }
+                    _ => {}
                 }
             }
         }
-        Ok(history)
     }
 
     fn list_deals(&self, file_id: &str) -> &[Deal<'a>] {

@@ -161,3 +161,18 @@ fn stalled_node_is_a_violation() {
 fn crash_is_a_violation() {
     assert_violation("process", "fault", "/event", json!({"process_failure": {"process": {"node": 0}, "reason": ""}}));
 }
+
+#[test]
+fn second_deal_is_valid_only_if_it_is_released() {
+    let build_records = |volume_id: u32| {
+        json!([
+            {"type": "deal", "file_id": "f", "account_id": "u", "price": 10, "volume_id": 2},
+            {"type": "deals_released", "volume_id": volume_id, "deal_count": 1},
+        ])
+    };
+    assert_violation("charge", "late_block_0", "/event/block/block/records", build_records(3));
+    let mut entries = build_valid_history();
+    entries.iter_mut().find(|entry| entry.0 == "late_block_0").unwrap().1["event"]["block"]["block"]["records"] =
+        build_records(2);
+    assert_eq!(list_failed_checks(entries), [""; 0]);
+}

@@ -77,8 +77,8 @@ pub fn check_results(history: &History) -> Vec<String> {
     violations
 }
 
-/// An account has one deal for a file, and its balance changes by exactly its deposits, the prices of its receipts,
-/// and the deals of its catalog up to some block. Those are its deals for the files that no client sent.
+/// An account has one unreleased deal for a file, and its balance changes by exactly its deposits, the prices of its
+/// receipts, and the deals of its catalog up to some block. Those are its deals for the files that no client sent.
 pub fn check_charges(history: &History) -> Vec<String> {
     let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
     let mut deposits = BTreeMap::<&String, u64>::new();
@@ -108,7 +108,7 @@ pub fn check_charges(history: &History) -> Vec<String> {
         }
         for (file_id, deals) in &history.deals {
             let heights: Vec<_> =
-                deals.iter().filter(|deal| deal.account_id == account_id).map(|deal| deal.height).collect();
+                deals.iter().filter(|deal| deal.is_charged_to(account_id)).map(|deal| deal.height).collect();
             if heights.len() > 1 {
                 violations.push(format!("account {account_id} paid for file {file_id} at heights {heights:?}"));
             }
@@ -125,7 +125,8 @@ fn list_catalog_charges(history: &History, account_id: &str) -> Vec<u64> {
             unsent_files.remove(file_id.as_str());
         }
     }
-    let first_deals = unsent_files.values().filter_map(|deals| deals.iter().find(|deal| deal.account_id == account_id));
+    let first_deals =
+        unsent_files.values().filter_map(|deals| deals.iter().find(|deal| deal.is_charged_to(account_id)));
     let mut deals: Vec<_> = first_deals.collect();
     deals.sort_by_key(|deal| deal.height);
     (0..=deals.len()).map(|count| deals[..count].iter().map(|deal| deal.price).sum()).collect()
@@ -136,7 +137,7 @@ pub fn check_refusals(history: &History) -> Vec<String> {
     let violations = history.entries.iter().filter_map(|entry| match &entry.event {
         Event::Upload { account_id, file_id, status: 402 | 429, .. }
         | Event::ReceiptPoll { account_id, file_id, status: 410, .. } => {
-            let is_paid = history.list_deals(file_id).iter().any(|deal| deal.account_id == account_id);
+            let is_paid = history.list_deals(file_id).iter().any(|deal| deal.is_charged_to(account_id));
             (is_paid && !history.has_receipt_before(account_id, file_id, u64::MAX))
                 .then(|| format!("a refused or failed upload was paid for: {entry:?}"))
         }
