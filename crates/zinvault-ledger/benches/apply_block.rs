@@ -4,6 +4,7 @@
 //! signatures before a block arrives and applying a block reads no file.
 
 use cpu_time::ThreadTime;
+use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::crypto::{PublicKey, Signature};
@@ -70,11 +71,21 @@ fn build_seal_batch(state: &State, operator_id: OperatorId) -> Batch {
         replica_root: volume.prefix.deal_root,
     };
     let records = state.list_unsealed_volumes(&operator_id).map(build_record).collect();
-    let body = SealBatch { operator_id, challenge: state.latest_challenge(), records, attestations: Vec::new() };
+    let attestations = state.list_unsealed_volumes(&operator_id).flat_map(|volume| {
+        let version = build_record(volume).to_version();
+        let co_holders = volume.holders().iter().filter(|holder| holder.operator_id != operator_id);
+        co_holders.map(move |holder| Attestation {
+            volume_id: volume.id,
+            version_id: version.compute_id(&holder.operator_id),
+        })
+    });
+    let mut attestations: Vec<_> = attestations.collect();
+    attestations.sort();
+    let body = SealBatch { operator_id, challenge: state.latest_challenge(), records, attestations };
     Batch::Seals(Signed { body, signer: omit_operator_signature(state, &operator_id) })
 }
 
-/// Applies a block with `deal_count` deals on 500 volumes and with the seal records for the block before.
+/// Applies a block with `deal_count` deals on 500 volumes and the seal records and attestations for the block before.
 fn measure_block(chain: &mut TestChain, template: &BlockTemplate, deal_count: usize) -> (BuiltBlock, f64) {
     const VOLUME_COUNT: usize = 500;
 

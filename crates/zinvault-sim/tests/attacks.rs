@@ -1,5 +1,6 @@
 //! Short runs of the attacks, beside plain EPoW where it has a counterpart.
 
+use zinvault_sim::adversaries::HolderStrategy;
 use zinvault_sim::report::{Property, Report};
 use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
 use zinvault_sim::sweep::run_seeds;
@@ -43,6 +44,28 @@ fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
 fn backdated_chains_after_a_stall_violate_no_promise() {
     let report = run_on_ten_nodes(Scenario::Backdating, 4, ScenarioOptions::default());
     assert!(report.violations == 0 && report.extra_figures["private_blocks"] > 6.0, "{report:#?}");
+    assert!(report.extra_figures["max_receipt_backdating_s"] <= 30.0, "{report:#?}");
+}
+
+#[test]
+fn omitted_chunks_reach_a_receipt_only_in_version_1() {
+    let run_version = |version| {
+        let (strategies, protocol_version) = (vec![HolderStrategy::OmitChunks], Some(version));
+        let options = ScenarioOptions { strategies, protocol_version, ..ScenarioOptions::default() };
+        run_on_ten_nodes(Scenario::DishonestHolders, 1, options)
+    };
+    assert!(run_version(1).violated_properties.contains(&Property::Receipt));
+    let report = run_version(2);
+    assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
+}
+
+#[test]
+fn uploads_are_saved_although_a_quarter_never_attests_or_acknowledges() {
+    for strategy in [HolderStrategy::NeverAttest, HolderStrategy::NeverAcknowledge] {
+        let options = ScenarioOptions { strategies: vec![strategy], ..ScenarioOptions::default() };
+        let report = run_on_ten_nodes(Scenario::DishonestHolders, 1, options);
+        assert_eq!(report.violations, 0, "{report:#?}");
+    }
 }
 
 #[test]

@@ -124,7 +124,9 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
     let mut chain = TestChain::new(parameters, 7, ACCOUNT_COUNT);
     let (mut ancestors, mut outcomes) = (Vec::new(), Vec::new());
     let mut restored_state = chain.state.clone();
-    while chain.state.get_volume(0).is_some() {
+    // The first uploads expire before the end.
+    let end_ms = chain.state.timestamp_ms() + chain.state.parameters().retention_ms * 3 / 2;
+    while chain.state.timestamp_ms() < end_ms {
         if random.random_bool(0.05) && ancestors.len() > 6 {
             (chain, restored_state) = ancestors.split_off(ancestors.len() - random.random_range(1..=6)).remove(0);
         }

@@ -85,7 +85,7 @@ pub(super) fn run_small_identities(seed: u64, options: &ScenarioOptions) -> Metr
 }
 
 /// An even partition stalls the chain at its cap. Shortly before it ends, the coalition starts to release private
-/// chains whose timestamps lie at the start of the stall.
+/// chains whose timestamps lie at the start of the stall. Its witnesses grind throughout.
 pub(super) fn run_backdating(seed: u64, options: &ScenarioOptions) -> Metrics {
     const PARTITION_START_MS: u64 = 120_000;
 
@@ -94,6 +94,8 @@ pub(super) fn run_backdating(seed: u64, options: &ScenarioOptions) -> Metrics {
     let coalition = Coalition::with_weight(config.operator_count, options.attacker_weight.unwrap_or(0.33));
     let sides = (0..config.node_count).map(|index| (index % 2) as u8).collect();
     let mut simulation = start_attack(config, &build_light_load(PARTITION_START_MS + stall_ms), coalition);
+    let grinder = Grinder::new(&mut simulation.world, coalition);
+    simulation.add_actor(grinder);
     simulation.run_for(PARTITION_START_MS);
     simulation.world.partition_network(sides, false);
     simulation.run_for(stall_ms);

@@ -36,8 +36,9 @@ impl Scenario {
         for seed in 0..30 {
             let content = generate_content(seed, 100_000);
             let file_id = devnet.start_upload(&content);
-            wait_for_record(&devnet, CHEATER_INDEX, |record| record["file_id"] == file_id);
-            if let Some(volume_id) = cheater.find_uploaded_volume() {
+            let (_, deal) = wait_for_record(&devnet, CHEATER_INDEX, |record| record["file_id"] == file_id);
+            let volume_id = serde_json::from_value(deal["volume_id"].clone()).unwrap();
+            if cheater.holds_volume(volume_id) {
                 return Self {
                     cheater,
                     devnet,

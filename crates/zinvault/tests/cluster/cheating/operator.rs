@@ -83,11 +83,9 @@ impl CheatingOperator {
         self.services.context.chain.get_view().finalized.state.clone()
     }
 
-    /// Finds a volume of this operator in which the tip has recorded an upload.
-    pub fn find_uploaded_volume(&self) -> Option<VolumeId> {
+    pub fn holds_volume(&self, volume_id: VolumeId) -> bool {
         let view = self.services.context.chain.get_view();
-        let mut volumes = view.tip.state.list_operator_volumes(&self.services.operator_id);
-        volumes.find(|volume| volume.is_open() && volume.prefix.deal_count > 0).map(|volume| volume.id)
+        view.tip.state.list_operator_volumes(&self.services.operator_id).any(|volume| volume.id == volume_id)
     }
 
     pub fn delete_copies(&self) {
