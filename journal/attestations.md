@@ -41,6 +41,9 @@ One honest co-holder must suffice, so each takes 64 samples where two took 30 ea
   two chunks. A holder that omits one of each lacks a fifth and passes with a chance of 2^-16. Samples are now uniform.
 - A holder could stall a check and hope for other samples. A retry therefore asks for the same ones.
 - It could try many roots. Each root that has not passed adds 8 samples, up to 96, which keeps the sum near 7.5e-7.
+- One set of samples for all chunks since the last checked root was wrong. When records overlap in time, a long intact
+  one dilutes the gaps of a short one: 15 of 1,000 simulated seeds had such a receipt. Each block's deals and each
+  record now get their own 64 samples.
 - A new root could drop older chunks. The path of the first new chunk proves that it extends the checked root. Where the
   checker has no such root, it takes 64 samples each of the saved and the unsaved older chunks.
 

@@ -14,7 +14,7 @@ use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_seal::Hash;
 
 use super::SealBatcher;
-use super::samples::{sample_new_chunks, sample_older_chunks};
+use super::samples::{MAX_ATTESTATION_POSITIONS, sample_new_chunks, sample_older_chunks};
 use crate::Action;
 use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::context::Context;
@@ -46,7 +46,7 @@ struct Candidate {
     /// It is remembered up to this height even if the tip does not need it, since a reorg may.
     last_height: Height,
     status: CheckStatus,
-    /// The checked version that this one should extend, and the samples after it. A retry draws no new ones, or a
+    /// The checked version that this one should extend, and the samples that have not passed. A retry keeps them, or a
     /// holder could refuse requests until one misses its gaps.
     plan: Option<(ReplicaVersion, Vec<u64>)>,
     failure_count: u32,
@@ -57,6 +57,17 @@ struct Candidate {
 impl Candidate {
     fn has_passed(&self) -> bool {
         matches!(self.status, CheckStatus::Passed { .. })
+    }
+
+    /// Removes the samples of one request from the plan. The first stays, because its path proves the base.
+    fn record_passed_request(&mut self) {
+        self.status = match &mut self.plan {
+            Some((_, positions)) if positions.len() > MAX_ATTESTATION_POSITIONS => {
+                positions.drain(1..MAX_ATTESTATION_POSITIONS);
+                CheckStatus::Waiting { start_ms: 0 }
+            }
+            _ => CheckStatus::Passed { submission: None },
+        };
     }
 }
 
@@ -128,8 +139,7 @@ impl Attester {
         let mut candidates = self.candidates.get_mut(&(volume_id, holder_id)).into_iter().flatten();
         let Some(candidate) = candidates.find(|candidate| candidate.version == version) else { return };
         let Err(CheckFailure { cause, report }) = result else {
-            candidate.status = CheckStatus::Passed { submission: None };
-            return;
+            return candidate.record_passed_request();
         };
         // The usual cause of a first failure is a reorg, after which the root does not extend the checked one.
         let factor = 2u64.pow(candidate.failure_count.min(MAX_RETRY_DOUBLINGS)) / 2;
@@ -198,12 +208,15 @@ fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candida
         .max_by_key(|version| version.sealed_chunk_count)
         .unwrap_or_default();
     let unpassed_count = candidates.iter().filter(|it| it.plan.is_some() && !it.has_passed()).count();
+    let version_ends = candidates.iter().map(|candidate| candidate.version.sealed_chunk_count);
+    let boundaries = volume.appends.iter().map(|append| append.first_chunk).chain(version_ends).collect();
+    let positions = sample_new_chunks(rng, base.sealed_chunk_count..chunk_count, &boundaries, unpassed_count);
     if let Some(candidate) = candidates.get_mut(index) {
-        candidate.plan = Some((base, sample_new_chunks(rng, base.sealed_chunk_count..chunk_count, unpassed_count)));
+        candidate.plan = Some((base, positions));
     }
 }
 
-/// Runs the planned check. A retry also samples the older chunks, and so does not rely on the base.
+/// Sends the next request of the planned check. A retry also samples the older chunks, and so does not rely on the base.
 fn start_check(
     rng: &mut ChaCha20Rng,
     context: &mut Context,
@@ -211,12 +224,13 @@ fn start_check(
     replica: &Replica,
     candidate: &mut Candidate,
 ) {
-    let Some((mut base, mut positions)) = candidate.plan.clone() else { return };
+    let Some((base, positions)) = &mut candidate.plan else { return };
     if candidate.failure_count > 0 {
-        let older_end = std::mem::take(&mut base).sealed_chunk_count;
+        let older_end = std::mem::take(base).sealed_chunk_count;
         positions.splice(..0, sample_older_chunks(rng, volume.saved_prefix.chunk_count, older_end));
     }
-    let (kind, version) = (SpotCheckKind::Attestation { base }, candidate.version);
+    let positions = positions.iter().copied().take(MAX_ATTESTATION_POSITIONS).collect();
+    let (kind, version) = (SpotCheckKind::Attestation { base: *base }, candidate.version);
     let check = SpotCheck { kind, volume_id: volume.id, holder_id: replica.operator_id, version, positions };
     context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
     candidate.status = CheckStatus::Running;
