@@ -17,11 +17,14 @@ const SCAN_DELAY_UNITS: u64 = 3;
 
 /// Returns the ledger time at which `replica` gets a scan audit, if only missing attesters keep it from counting.
 ///
-/// An upload never gets one: its deals are released instead.
+/// An upload never gets one: its deals are released instead. A replacement waits for that too, except with deals from
+/// version 1, whose release is late.
 pub(crate) fn find_scan_time_ms(volume: &Volume, replica: &Replica, parameters: &Parameters) -> Option<u64> {
     let unsettled = replica.unsettled.as_ref().filter(|unsettled| unsettled.scan_id.is_none())?;
     let is_complete = replica.version.sealed_chunk_count >= volume.prefix.chunk_count;
-    if !is_complete || volume.is_fully_attested(replica) || volume.has_releasable_deals() {
+    let has_version1_deals = volume.appends.first().is_some_and(|append| append.deal_ids.is_empty());
+    let awaits_release = volume.has_releasable_deals() && (replica.is_holder() || !has_version1_deals);
+    if !is_complete || volume.is_fully_attested(replica) || awaits_release {
         return None;
     }
     let is_attester = |holder: &&Replica| holder.is_in_good_standing() && holder.operator_id != replica.operator_id;

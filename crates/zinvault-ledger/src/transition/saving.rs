@@ -1,6 +1,7 @@
 //! Saves the deals that three attested copies and the standbys cover.
 
 use super::Transition;
+use crate::Hash;
 use crate::attestation::RecordedVersion;
 use crate::chunk_proof::ReplicaVersion;
 use crate::outcome::Outcome;
@@ -35,7 +36,10 @@ impl Transition<'_> {
                 || replica.attested_chunk_count() <= prefix.chunk_count
                 || replica.saved().version.sealed_chunk_count < prefix.chunk_count;
             if let Some(unsettled) = replica.unsettled.as_mut().filter(|_| is_saved) {
-                unsettled.saved = unsettled.attested;
+                // The migration from version 1 leaves a zero root as `attested`, beside the real saved version.
+                if unsettled.attested.version.replica_root != Hash::ZERO {
+                    unsettled.saved = unsettled.attested;
+                }
                 replica.unsettled.take_if(|unsettled| unsettled.unattested.is_empty());
             }
         }

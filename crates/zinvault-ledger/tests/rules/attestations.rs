@@ -190,3 +190,19 @@ fn unsaved_records_of_version_1_need_attestations_after_the_migration() {
     chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
     assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 1);
 }
+
+#[test]
+fn last_holder_keeps_its_root_and_is_repaired_after_the_migration() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
+    let (volume_id, [survivor_id, dead_ids @ ..]) = save_upload(&mut chain, 2 << 10);
+    let batch = chain.build_upload(derive_account_id(0), volume_id, &[1; 3_000]);
+    chain.run_block(vec![batch]);
+    chain.offline_ids.extend(dead_ids);
+    chain.run_block(dead_ids.map(|dead_id| sign_demand(&chain, survivor_id, volume_id, dead_id)).to_vec());
+    let version = get_replica(&chain, volume_id, survivor_id).version;
+    chain.state = chain.state.migrate();
+    chain.run_block(Vec::new());
+    assert_eq!(get_replica(&chain, volume_id, survivor_id).saved().version, version);
+    chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
+    assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 2);
+}

@@ -34,7 +34,7 @@ impl Holder {
 
     fn record_deal(&mut self, account_index: usize, content: &[u8]) -> DealEntry {
         let batch = self.chain.build_upload(derive_account_id(account_index), self.volume_id, content);
-        self.chain.run_block(vec![batch]).applied.appended[0].entries[0]
+        self.chain.produce_block(vec![batch]).applied.appended[0].entries[0]
     }
 
     fn settle_deals(&mut self) -> Vec<SavedProof> {
