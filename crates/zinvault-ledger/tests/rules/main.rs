@@ -11,6 +11,7 @@ mod formats;
 mod membership;
 mod optional_rules;
 mod pace;
+mod parity;
 mod refresh;
 mod release;
 mod repair;

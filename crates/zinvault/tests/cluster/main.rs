@@ -19,6 +19,7 @@ mod load;
 mod lost_quorum;
 mod money;
 mod openapi;
+mod parity;
 mod partition;
 mod pruning;
 mod records_office;

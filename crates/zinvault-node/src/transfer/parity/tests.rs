@@ -2,11 +2,11 @@
 
 use futures::TryStreamExt;
 use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, compute_shard_size};
-use zinvault_seal::content::{count_segments, get_outboard_length};
+use zinvault_seal::content::{count_segments, get_outboard_length, hash_content};
 use zinvault_store::replica::test_utils::{SealedFile, seal_files};
 
 use super::input::GroupInput;
-use super::{Decoder, Encoder};
+use super::{Decoder, Encoder, code};
 use crate::transfer::tests::TestHolder;
 use crate::transfer::{SegmentRange, TransferError};
 
@@ -87,4 +87,12 @@ fn entries_and_outboards_fit_their_regions() {
     for chunk_count in (1_025..20_000).chain((11..30).map(|exponent| (1 << exponent) + 1)) {
         assert!(get_outboard_length(chunk_count << 10) <= chunk_count * OUTBOARD_BYTES_PER_CHUNK, "{chunk_count}");
     }
+}
+
+/// Stored shards must stay decodable after an update of the library.
+#[test]
+fn the_code_matches_its_vector() {
+    let build_member = |seed: u32| Vec::from_iter((0..1_024u32).map(|index| (index * (seed + 3) / 7) as u8));
+    let shards = code::encode_stripe(&Vec::from_iter((0..16).map(build_member))).unwrap();
+    assert_eq!(hash_content(&shards.concat()).file_id.to_string(), "VECTOR");
 }
