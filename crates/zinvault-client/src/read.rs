@@ -187,7 +187,9 @@ impl SegmentSource {
 
     async fn recover_segment(&self, node: &Node, segment_index: u64) -> Option<VerifiedSegment> {
         let request = RecoverSegmentRequest(SegmentRequest { file_id: self.file_id, segment_index });
-        let segment = Box::pin(node.send_long_poll(&request, self.client.network().time_unit())).await.ok()?;
+        let response = Box::pin(node.send_long_poll(&request, self.client.network().time_unit())).await;
+        let segment =
+            response.inspect_err(|error| tracing::debug!(url = node.url, %error, "cannot recover a segment")).ok()?;
         let segment = verify_segment(&self.file_id, segment_index, segment).ok()?;
         self.is_recovering.store(true, Ordering::Relaxed);
         Some(segment)

@@ -160,7 +160,7 @@ define_parameters! {
     /// Further copies of a volume until parity covers it; with 0, losing its three holders loses its files
     standby_count: 0, 0, [0, 2];
     /// Volumes that share two parity shards; 0 forms no groups
-    parity_group_size: 0, 0, [0, 32];
+    parity_group_size: 16, 16, [0, 32];
     /// Time after which closed volumes form a smaller parity group
     parity_wait_ms: 2_400_000, 20_000, [0, MAX_DURATION_MS];
     /// Time between an operator's scheduled audits

@@ -9,6 +9,7 @@ pub mod adversaries;
 pub mod baseline;
 pub mod checks;
 pub mod config;
+pub mod durability;
 pub mod report;
 pub mod scenarios;
 pub mod simulation;

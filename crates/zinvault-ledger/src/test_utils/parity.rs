@@ -17,6 +17,9 @@ pub fn derive_shard_digests(group_hash: &crate::Hash) -> ShardDigests {
 
 /// Puts the closed volumes of `state` into groups by the real rules, with sealed shards whose roots are random.
 pub fn protect_closed_volumes(state: &State) -> State {
+    if state.protocol_version() == 1 {
+        return state.clone();
+    }
     let mut transition = Transition::new(state);
     loop {
         let (mut candidates, first_id) = (transition.list_candidates(), transition.state.next_volume_id());

@@ -3,6 +3,7 @@
 mod coalition;
 mod delay_liar;
 mod dishonest_holders;
+mod dishonest_signers;
 mod double_signer;
 mod grinder;
 mod junk_uploader;
@@ -15,6 +16,7 @@ mod ticket_forger;
 pub use self::coalition::{Coalition, ShareMeter};
 pub use self::delay_liar::DelayLiar;
 pub use self::dishonest_holders::{DishonestHolders, HolderStrategy};
+pub use self::dishonest_signers::DishonestSigners;
 pub use self::double_signer::DoubleSigner;
 pub use self::grinder::Grinder;
 pub use self::junk_uploader::JunkUploader;

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parity::SHARD_COUNT;
 use zinvault_ledger::saved::Saved;
 use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
 
 use crate::report::Property;
 use crate::simulation::Actor;
@@ -87,6 +89,9 @@ fn check_ticket(world: &mut World, block: &ChainBlock) {
 /// What was saved before `state` must still start the volume, and a holder that `state` lists must have all that is saved.
 fn check_volume(world: &mut World, state: &State, volume_id: VolumeId) {
     let volume = state.get_volume(volume_id);
+    if volume.or(world.final_state.get_volume(volume_id)).is_some_and(Volume::is_shard) {
+        return;
+    }
     let saved = volume.map(|volume| volume.saved_prefix).unwrap_or_default();
     let earlier = world.final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
     if earlier.deal_count > 0 && earlier != saved && world.content.list_appends(&saved).all(|it| it.previous != earlier)
@@ -102,6 +107,17 @@ fn check_volume(world: &mut World, state: &State, volume_id: VolumeId) {
     }
 }
 
+/// A volume's standbys end with this outcome, so both shards must really be stored.
+fn check_parity(world: &mut World, state: &State, group_id: VolumeId) {
+    let count_copies = |shard: &Volume| {
+        let disks = shard.holder_ids().map(|id| &world.nodes[world.get_operator_index(&id)].disk);
+        disks.iter().filter(|disk| disk.files.sealed_prefixes.contains(&shard.prefix.deal_root)).count()
+    };
+    if state.list_group_volumes(group_id).filter(|it| it.is_shard() && count_copies(it) > 0).count() < SHARD_COUNT {
+        world.report_violation(Property::Durability, format!("parity group {group_id} started without a shard"));
+    }
+}
+
 impl Actor for LedgerCheck {
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
         let (header, state) = (block.header(), block.state());
@@ -114,6 +130,7 @@ impl Actor for LedgerCheck {
                     *count = version.sealed_chunk_count.max(*count);
                 }
                 Outcome::Saved(ref saved) => self.check_saved(world, saved),
+                Outcome::ParityStarted { group_id, .. } => check_parity(world, state, group_id),
                 Outcome::Deposited { amount, .. } => expected_credits += amount,
                 Outcome::Withdrawn { amount, .. } => expected_credits -= amount,
                 Outcome::AuditOpened { demander: Some(_), .. } => {

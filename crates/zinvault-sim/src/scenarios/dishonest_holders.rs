@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
-use crate::adversaries::{Coalition, DishonestHolders, HolderStrategy, ShareMeter};
+use crate::adversaries::{Coalition, DishonestHolders, DishonestSigners, HolderStrategy, ShareMeter};
 use crate::checks::check_recovery;
 use crate::report::{Metrics, compute_percentile_s};
 
@@ -24,6 +24,7 @@ pub(super) fn run_dishonest_holders(seed: u64, options: &ScenarioOptions) -> Met
     let mut simulation = start_under_load(config, &load);
     let meter = ShareMeter::new(&mut simulation.world, coalition);
     simulation.add_actor(meter);
+    simulation.add_actor(DishonestSigners);
     DishonestHolders::add_to(&mut simulation, coalition, strategies.to_vec());
     simulation.run_for(SETTLING_MS.min(duration_ms));
     let early_count = simulation.world.metrics.receipt_latencies_ms.len();

@@ -6,12 +6,14 @@ use rand::seq::index::sample;
 use zinvault_consensus::ChainBlock;
 use zinvault_ledger::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::state::State;
+use zinvault_ledger::volume::Volume;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::actors::ForcedReorgs;
 use crate::adversaries::Saboteurs;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, count_live_copies, find_pending_uploads};
+use crate::durability::{compute_storage_factor, draw_failure_sets, has_client_files};
 use crate::report::{Metrics, Property, to_seconds};
 use crate::simulation::Actor;
 use crate::world::World;
@@ -43,6 +45,9 @@ impl MassFailure {
                 figures.entry(name).or_insert(elapsed_s);
             }
         }
+        let lapsed_count = state.list_volumes().filter(|it| it.parity.coverage.is_some_and(|it| it.has_lapsed)).count();
+        figures.insert("lapsed_parity_volumes", lapsed_count as f64);
+        figures.extend((lapsed_count > 0).then_some(("parity_s", elapsed_s)));
         let backlog_bytes = state.list_operators().map(|operator| operator.usage.backlog_bytes).max().unwrap_or(0);
         let max_backlog_gb = figures.entry("max_backlog_gb").or_default();
         *max_backlog_gb = max_backlog_gb.max(backlog_bytes as f64 / 1e9);
@@ -57,14 +62,28 @@ impl Actor for MassFailure {
             world.stop_node(index);
             world.nodes[index].is_destroyed = true;
         }
-        let (mut repair_bytes, mut lost_volume_count) = (0, 0);
+        let (mut repair_bytes, mut orphaned_count, mut lost_volume_count, mut lost_file_count) = (0, 0, 0, 0);
+        let has_copy = |volume: &Volume| {
+            let mut nodes = volume.list_source_ids().into_iter().map(|id| &world.nodes[world.get_operator_index(&id)]);
+            nodes.any(|node| {
+                node.is_running() && node.disk.files.sealed_prefixes.contains(&volume.saved_prefix.deal_root)
+            })
+        };
         for volume in world.final_state.list_volumes() {
             let is_dead = |holder_id: &_| !world.nodes[world.get_operator_index(holder_id)].is_running();
             let is_source =
                 |holder_id: &_| !is_dead(holder_id) && world.get_operator_index(holder_id) >= self.saboteur_count;
             match volume.holder_ids().into_iter().filter(is_dead).count() {
                 0 => {}
-                REPLICA_COUNT => lost_volume_count += 1,
+                REPLICA_COUNT if !has_client_files(volume) => {}
+                REPLICA_COUNT if has_copy(volume) || world.final_state.can_decode(volume, has_copy) => {
+                    orphaned_count += 1;
+                    self.short_volume_ids.extend((self.saboteur_count == 0).then_some(volume.id));
+                }
+                REPLICA_COUNT => {
+                    lost_volume_count += 1;
+                    lost_file_count += volume.saved_prefix.deal_count;
+                }
                 _ if !volume.holder_ids().iter().any(is_source) => {}
                 dead_count => {
                     repair_bytes += dead_count as u64 * volume.prefix.chunk_count * CHUNK_BYTES;
@@ -74,6 +93,13 @@ impl Actor for MassFailure {
         }
         let figures = [("repaired_tb", repair_bytes as f64 / 1e12), ("lost_volumes", f64::from(lost_volume_count))];
         world.metrics.extra_figures.extend(figures);
+        world.metrics.set_figure("lost_files", lost_file_count.into());
+        world.metrics.set_figure("recoverable_volumes", f64::from(orphaned_count));
+        world.metrics.set_figure("storage_factor", compute_storage_factor(&world.final_state));
+        for (name, divisor) in [("lossless_tenth_fraction", 10), ("lossless_fifth_fraction", 5)] {
+            let estimate = draw_failure_sets(&world.final_state, operator_count.div_ceil(divisor), world.config.seed);
+            world.metrics.set_figure(name, estimate.lossless_fraction);
+        }
     }
 
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {

@@ -22,7 +22,7 @@ use zinvault_consensus::{Action, ChainBlock, ChainView, Engine, PeerId, StoreWri
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::{build_genesis, build_state_with_full_volumes};
+use zinvault_ledger::test_utils::{build_genesis, build_state_with_full_volumes, protect_closed_volumes};
 
 pub use self::backend::{SimBackend, make_signer, make_vote_signature, trust_batch};
 use self::bulk::BulkGossip;
@@ -88,7 +88,7 @@ impl World {
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
         // The network id seeds the witness schedule and the assignment of holders.
         genesis.founders[0].profile.url = format!("http://seed-{}.invalid", config.seed);
-        let genesis_state = build_state_with_full_volumes(&genesis, config.full_volume_count);
+        let genesis_state = protect_closed_volumes(&build_state_with_full_volumes(&genesis, config.full_volume_count));
         let nodes: Vec<_> = (0..config.node_count).map(|index| Node::new(index, &config)).collect();
         let is_bulk = config.detail == Detail::Bulk;
         let mut world = Self {

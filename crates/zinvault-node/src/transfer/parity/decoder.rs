@@ -107,7 +107,7 @@ impl Decoder {
         let decode_entries = || async move {
             let bytes = self.read_range(Region::Entries, 0..u64::from(prefix.deal_count) * ENTRY_BYTES).await?;
             let parse_entries = move || {
-                let entries = bytes.chunks(ENTRY_BYTES as usize).map(|bytes| codec::decode(bytes, bytes.len()));
+                let entries = bytes.chunks(ENTRY_BYTES as usize).map(borsh::from_slice);
                 let entries: Vec<DealEntry> = entries.collect::<Result<_, _>>()?;
                 let root = merkle::compute_root(entries.iter().map(DealEntry::compute_leaf));
                 ensure!(

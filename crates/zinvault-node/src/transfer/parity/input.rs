@@ -5,7 +5,6 @@ use std::ops::Range;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::OnceCell;
-use zinvault_ledger::codec;
 use zinvault_ledger::deal::{DealEntry, VolumePrefix};
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_ledger::parity::{ENTRY_BYTES, OUTBOARD_BYTES_PER_CHUNK, Region};
@@ -80,7 +79,7 @@ impl GroupInput {
             Region::Entries => {
                 let indices = buffer.range.start / ENTRY_BYTES..buffer.range.end.div_ceil(ENTRY_BYTES);
                 for (entry, index) in entries.iter().skip(indices.start as usize).zip(indices) {
-                    buffer.write_bytes(index * ENTRY_BYTES, &codec::encode(entry));
+                    buffer.write_bytes(index * ENTRY_BYTES, &borsh::to_vec(entry).expect("a vector takes any length"));
                 }
             }
         }

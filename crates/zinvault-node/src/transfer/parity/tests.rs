@@ -8,7 +8,7 @@ use zinvault_store::replica::test_utils::{SealedFile, seal_files};
 use super::input::GroupInput;
 use super::{Decoder, Encoder, code};
 use crate::transfer::tests::TestHolder;
-use crate::transfer::{SegmentRange, TransferError};
+use crate::transfer::{SegmentRange, TransferError, VolumeSource};
 
 struct TestGroup {
     reader: TestHolder,
@@ -37,7 +37,14 @@ impl TestGroup {
     }
 
     fn create_input(&self, index: usize) -> GroupInput {
-        GroupInput::new(self.reader.create_source(&[&self.holders[index].network]), get_prefix(&self.holders[index]))
+        // The reader's address book has only the peers of its latest source.
+        self.reader.create_source(&Vec::from_iter(self.holders.iter().map(|holder| &holder.network)));
+        GroupInput::new(self.create_source(&self.holders[index..=index]), get_prefix(&self.holders[index]))
+    }
+
+    fn create_source(&self, holders: &[TestHolder]) -> VolumeSource {
+        let keys = holders.iter().map(|holder| holder.network.local_key());
+        VolumeSource::from_keys(&self.reader.network, 0, keys, std::time::Duration::from_secs(20))
     }
 
     /// Decodes all files of one member without the volumes at `lost_indices`, and compares them with its copy.
@@ -46,7 +53,7 @@ impl TestGroup {
         let (inputs, target_index) =
             (indices.map(|index| (index, self.create_input(index))).collect(), lost_indices[0]);
         let decoder = Decoder::new(self.members.clone(), target_index, inputs, reads_ahead);
-        let source = self.reader.create_source(&[]).with_decoder(Some(decoder));
+        let source = self.create_source(&[]).with_decoder(Some(decoder));
         let entries = source.fetch_deal_entries(Default::default(), self.members[target_index].prefix).await?;
         let mut segments = source.fetch_segments((0..).zip(entries).map(|(deal_index, entry)| SegmentRange {
             deal_index,
@@ -83,7 +90,7 @@ async fn a_wrong_shard_yields_an_error() {
 
 #[test]
 fn entries_and_outboards_fit_their_regions() {
-    assert_eq!(zinvault_ledger::codec::encode(&seal_files(&[1], 0)[0].entry).len() as u64, ENTRY_BYTES);
+    assert_eq!(borsh::to_vec(&seal_files(&[1], 0)[0].entry).unwrap().len() as u64, ENTRY_BYTES);
     for chunk_count in (1_025..20_000).chain((11..30).map(|exponent| (1 << exponent) + 1)) {
         assert!(get_outboard_length(chunk_count << 10) <= chunk_count * OUTBOARD_BYTES_PER_CHUNK, "{chunk_count}");
     }
@@ -94,5 +101,8 @@ fn entries_and_outboards_fit_their_regions() {
 fn the_code_matches_its_vector() {
     let build_member = |seed: u32| Vec::from_iter((0..1_024u32).map(|index| (index * (seed + 3) / 7) as u8));
     let shards = code::encode_stripe(&Vec::from_iter((0..16).map(build_member))).unwrap();
-    assert_eq!(hash_content(&shards.concat()).file_id.to_string(), "VECTOR");
+    assert_eq!(
+        hash_content(&shards.concat()).file_id.to_string(),
+        "eedf2b483752c4d913b6daf79b3c1abbcd4a60d06d0ca1a2565b3afe46510689"
+    );
 }

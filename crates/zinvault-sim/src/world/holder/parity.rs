@@ -33,8 +33,12 @@ impl World {
     }
 
     /// Returns the bytes per millisecond at which node `index` decodes the volume, if enough of its group is reachable.
+    /// A shard that the node has computed needs no transfer.
     pub(super) fn find_decoding_rate(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
         let (state, volume) = (&self.final_state, self.final_state.get_volume(volume_id)?);
+        if let Some(shard) = &volume.parity.shard {
+            return self.nodes[index].disk.files.staged_shard_ids.contains(&shard.entry.file_id).then_some(u64::MAX);
+        }
         let input_count = state.find_group_members(volume.parity.coverage?.group_id)?.len() as u64 + 1;
         let can_decode = state.can_decode(volume, |other| self.can_fetch_volume(index, other));
         can_decode.then_some(GROUP_FETCH_BYTES_PER_MS / input_count)
