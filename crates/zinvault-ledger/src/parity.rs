@@ -199,6 +199,11 @@ impl Volume {
         self.parity.coverage.is_some() && !self.has_live_source()
     }
 
+    /// Returns whether a replacement can fetch or decode the volume, so that its deadline runs.
+    pub(crate) fn has_repair_source(&self) -> bool {
+        self.parity.coverage.is_some() || self.has_live_source()
+    }
+
     /// Lists the groups whose soundness depends on the volume.
     pub(crate) fn list_group_ids(&self) -> impl Iterator<Item = VolumeId> + use<> {
         let pending_id = match self.parity.pending_group {

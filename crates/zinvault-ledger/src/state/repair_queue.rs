@@ -68,7 +68,7 @@ impl Volume {
 
     /// Lists the replacements that are at work. One without a source cannot be.
     pub(crate) fn list_working_repairers(&self) -> impl Iterator<Item = &Replica> {
-        let is_working = |it: &&Replica| it.fault.is_none() && !self.is_repair_finished(it) && self.has_live_source();
+        let is_working = |it: &&Replica| it.fault.is_none() && !self.is_repair_finished(it) && self.has_repair_source();
         self.repairers().iter().filter(is_working)
     }
 

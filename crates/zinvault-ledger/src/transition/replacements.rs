@@ -131,8 +131,10 @@ impl Transition<'_> {
         let sealing_rate = candidate.sealing_rate.max(if is_repeated { median_rate } else { 0 });
         let byte_count = volume.count_repair_bytes(parameters);
         let concurrent_bytes = (MAX_CONCURRENT_REPAIRS as u64 - 1) * byte_count.min(parameters.volume_bytes);
-        let sealing_ms = compute_sealing_ms(window.used_bytes.max(concurrent_bytes) + byte_count, sealing_rate);
-        window.used_bytes += if volume.has_live_source() { byte_count } else { 0 };
+        let input_bytes = if volume.needs_decoding() { parameters.parity_group_size * byte_count } else { 0 };
+        let sealing_ms =
+            compute_sealing_ms(window.used_bytes.max(concurrent_bytes) + byte_count + input_bytes, sealing_rate);
+        window.used_bytes += if volume.has_repair_source() { byte_count } else { 0 };
         let duration_ms = multiply_divide(sealing_ms, SEALING_ALLOWANCE_PERCENT, 100)
             .saturating_add(parameters.deadline_ms / RECORDING_ALLOWANCE_DIVISOR);
         self.add_repairer(&mut volume, candidate.id, duration_ms);
