@@ -30,6 +30,8 @@ pub(crate) struct Clock {
     pub(crate) confirmed_time_ms: u64,
     /// The first block from this ledger time on fixes the next voter set.
     pub(crate) epoch_end_ms: u64,
+    /// Each earlier value of `retention_ms`, after the ledger time at which it was replaced. Oldest first.
+    pub(crate) former_retentions: Vec<(u64, u64)>,
     /// The tip's part of all the refresh chunks that an operator has been asked to seal.
     pub(crate) refresh_offsets: Range<u64>,
 }
@@ -46,6 +48,12 @@ impl State {
     /// Returns the ledger time that the blocks of several producers have reached, for short deadlines.
     pub fn confirmed_time_ms(&self) -> u64 {
         if self.protocol_version() == 1 { self.ledger_time_ms() } else { self.globals.clock.confirmed_time_ms }
+    }
+
+    /// Returns the value that `retention_ms` had at ledger time `time_ms`.
+    pub(crate) fn get_retention_at(&self, time_ms: u64) -> u64 {
+        let former = self.globals.clock.former_retentions.iter().find(|(end_ms, _)| time_ms <= *end_ms);
+        former.map_or(self.parameters().retention_ms, |(_, retention_ms)| *retention_ms)
     }
 
     /// Returns the tip's tick.

@@ -83,6 +83,10 @@ impl Transition<'_> {
                 && is_approved
                 && let Ok(parameters) = proposal.changes.apply_to(self.state.parameters())
             {
+                let former_ms = self.state.parameters().retention_ms;
+                if parameters.retention_ms != former_ms {
+                    self.state.globals.clock.former_retentions.push((now_ms, former_ms));
+                }
                 self.state.globals.parameters = Arc::new(parameters);
                 self.state.rebuild_index();
             }

@@ -27,7 +27,7 @@ impl Transition<'_> {
             group_ids.extend(volume.list_group_ids());
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
             let is_expired = volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.timestamp_ms())
-                && volume.opened_ms + self.parameters.retention_ms / 2 <= self.now_ms();
+                && volume.opened_ms + self.state.get_retention_at(volume.opened_ms) / 2 <= self.now_ms();
             if !is_expired {
                 self.reconcile_volume(&mut volume);
             }

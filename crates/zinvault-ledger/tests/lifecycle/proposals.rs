@@ -116,3 +116,13 @@ fn values_outside_the_fixed_ranges_are_refused() {
         assert_matches!(result, Err(BatchError::Format(FormatError::Parameter(_))));
     }
 }
+
+#[test]
+fn longer_retention_does_not_keep_earlier_volumes_beyond_their_term() {
+    let parameters = Parameters { retention_ms: 100_000, audit_period_ms: 100_000, ..build_parameters() };
+    let mut chain = start_chain_with(parameters, 7);
+    let (volume_id, _) = save_upload(&mut chain, 1_000);
+    approve_changes(&mut chain, 0..5, &build_changes("retention_ms", 100_000_000));
+    run_for_intervals(&mut chain, 200);
+    assert_eq!((chain.state.parameters().retention_ms, chain.state.get_volume(volume_id)), (100_000_000, None));
+}
