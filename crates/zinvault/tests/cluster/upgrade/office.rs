@@ -59,7 +59,15 @@ impl Office {
         }
 
         let output_directory = devnet.get_path("restored");
-        run_command(&[&"restore", &"--output", &output_directory, &"--config", config]);
+        run_command(&[
+            &"restore",
+            &"--output",
+            &output_directory,
+            &"--receipt-dir",
+            &devnet.get_path("restored-receipts"),
+            &"--config",
+            config,
+        ]);
         let restored_files = list_files(&output_directory);
         assert_eq!([restored_files.len(), self.files.len()], [list_files(tree).len(); 2]);
         for path in restored_files {
