@@ -5,7 +5,7 @@ use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::parity::{FormingGroup, ShardDigest, ShardDigests, compute_shard_size};
-use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::records::{AccountAction, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_shard_digests};
 use zinvault_seal::content::hash_content;
@@ -186,6 +186,32 @@ fn a_group_that_lost_a_shard_stays_until_its_members_have_a_new_one() {
         are_protected(state, &member_ids)
     });
     assert_eq!([group_id, group_id + 1].map(|id| chain.state.get_volume(id)), [None, None]);
+}
+
+#[test]
+fn members_stay_protected_while_holders_of_a_member_and_of_a_shard_exit() {
+    let (mut chain, member_ids, group_id) = protect_group(build_parity_parameters());
+    for volume_id in [member_ids[0], group_id] {
+        let operator_id = get_volume(&chain, volume_id).holder_ids()[0];
+        let owner_id = get_operator(&chain, operator_id).owner_id;
+        chain.run_block(vec![chain.sign_account_action(owner_id, AccountAction::ExitOperator { operator_id })]);
+        chain.run_until(|state| {
+            assert!(are_protected(state, &member_ids));
+            !has_copies(state, operator_id)
+        });
+    }
+}
+
+#[test]
+fn a_member_without_holders_gets_three_new_ones_and_keeps_its_group() {
+    let (mut chain, member_ids, group_id) = protect_group(build_parity_parameters());
+    let dead_ids = get_volume(&chain, member_ids[0]).holder_ids();
+    chain.offline_ids.extend(dead_ids);
+    let sender_id = chain.state.list_operators().find(|operator| !dead_ids.contains(&operator.id)).unwrap().id;
+    chain.run_block(vec![sign_heartbeat_requests(&chain, sender_id, &dead_ids)]);
+    chain.run_until(|state| state.get_volume(member_ids[0]).unwrap().needs_decoding());
+    chain.run_until(|state| state.get_volume(member_ids[0]).unwrap().count_good_copies() == 3);
+    assert!(are_protected(&chain.state, &member_ids) && get_group_id(&chain.state, member_ids[0]) == group_id);
 }
 
 #[test]

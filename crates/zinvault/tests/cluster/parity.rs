@@ -8,10 +8,13 @@ use crate::repair::{assert_repaired, save_files, wait_for_record};
 #[test]
 fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     let devnet =
-        Devnet::start("--operators 12 --set volume_bytes=200000 --set parity_group_size=16 --set parity_wait_ms=3000");
+        Devnet::start("--operators 12 --set volume_bytes=200000 --set standby_count=0 --set parity_wait_ms=3000");
     let files = [save_files(&devnet, 4, 2_300_000), save_files(&devnet, 12, 250_000)].into_iter().flatten();
-    let files = Vec::from_iter(files);
+    let mut files = Vec::from_iter(files);
     let dead_nodes = files[0].holders.clone();
+    // Another volume with the same holders may have no parity yet, and this network has no standbys.
+    let first_id = files[0].file_id.clone();
+    files.retain(|file| file.file_id == first_id || file.holders.iter().any(|index| !dead_nodes.contains(index)));
     let observer = (0..12).find(|index| !dead_nodes.contains(index)).unwrap();
     let status = devnet.build_get(&format!("/v1/files/{}/status", files[0].file_id)).send();
     let volume_id = status.unwrap().json::<serde_json::Value>().unwrap()["volume_id"].clone();
