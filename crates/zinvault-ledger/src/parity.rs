@@ -199,9 +199,10 @@ impl Volume {
         self.parity.coverage.is_some() && !self.has_live_source()
     }
 
-    /// Returns whether a replacement can fetch or decode the volume, so that its deadline runs.
+    /// Returns whether a replacement can fetch or decode the volume, so that its deadline runs. Every node has
+    /// the founding file.
     pub(crate) fn has_repair_source(&self) -> bool {
-        self.parity.coverage.is_some() || self.has_live_source()
+        self.is_founding() || self.parity.coverage.is_some() || self.has_live_source()
     }
 
     /// Lists the groups whose soundness depends on the volume.

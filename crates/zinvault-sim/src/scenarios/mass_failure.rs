@@ -96,7 +96,7 @@ impl Actor for MassFailure {
         world.metrics.set_figure("lost_files", lost_file_count.into());
         world.metrics.set_figure("recoverable_volumes", f64::from(orphaned_count));
         world.metrics.set_figure("storage_factor", compute_storage_factor(&world.final_state));
-        for (name, divisor) in [("lossless_tenth_fraction", 10), ("lossless_fifth_fraction", 5)] {
+        for (name, divisor) in [("mean_lossless_tenth_fraction", 10), ("mean_lossless_fifth_fraction", 5)] {
             let estimate = draw_failure_sets(&world.final_state, operator_count.div_ceil(divisor), world.config.seed);
             world.metrics.set_figure(name, estimate.lossless_fraction);
         }
