@@ -50,3 +50,5 @@ elapsed times incomparable):
 | `put` (three runs before, two after) | 14.6 to 18.3 s | 9.1 to 10.3 s |
 | `restore` (one run) | 23.6 s | 14.4 s |
 | `restore` just after deleting 60,000 files (one run) | 66.2 s | 23.8 s |
+
+The chain was later replaced by the [catalog](catalog.md).
