@@ -50,11 +50,12 @@ A new machine reads two whole files of each large run for one look-up. Reading 1
 - Scanning each upload for keys on a blocking thread spread their starts, and 400 uploads made 439 queries where the test
   allows 200. Content of up to 1 MiB in memory is now scanned in place.
 - A `put` of 200,000 files, killed during a commit, paid 0.64% over its quote: the next process merged the interrupted
-  batch with newer records, so its parts differed. A batch is now marked on disk and repeated as it was.
+  batch with newer records, so its parts differed. A batch is now marked on disk and repeated as it was. The next
+  run still paid 0.23% over its quote, for a reason that is not known.
 - Resuming a batch first dropped each record that was already published. That undid a renewal's repetition of records.
   Only a whole batch now counts as published.
 - That `put` peaked at 380 MiB, against 265 MiB with manifests. Records in memory now have one allocation, commits have
-  30,000 files instead of 50,000, and 24,000 files are pending instead of 35,000. These were not measured separately.
+  30,000 files instead of 50,000, and 24,000 files are pending instead of 35,000. Together they give 271 MiB.
 - Deciding a tree's shape at `restore` by the newest entry fails when a file becomes a directory and then the same file
   again, which `put` sees as unchanged. `put` now deletes the contradicted names.
 
