@@ -24,11 +24,10 @@ impl SealingLog {
         *longest_count = chunk_count.max(*longest_count);
     }
 
-    /// Makes the node omit a fifth of the chunks of the volume that it has not sealed yet.
+    /// Makes the node omit a fifth of the chunks of the volume that it has not sealed yet. It keeps the first of
+    /// those, which attesters always check.
     pub fn start_omitting(&mut self, volume_id: VolumeId) {
-        self.first_omitted_positions
-            .entry(volume_id)
-            .or_insert(self.chunk_counts.get(&volume_id).copied().unwrap_or(0));
+        self.first_omitted_positions.entry(volume_id).or_insert(self.chunk_counts.get(&volume_id).unwrap_or(&0) + 1);
     }
 
     /// Counts the volumes of which the node omits chunks.
