@@ -29,6 +29,15 @@ were the coalition's own.
 A holder that never acknowledges causes no deal and thus no release. Its two co-holders report it instead. Clients and
 entry holders also avoid operators that recently stalled them, which needs no ledger rule.
 
+Simulated with 10 of 40 operators cheating, 4,000 uploads a minute for 20 minutes, and link delays of up to 200 ms.
+With one cheater, the p99 after ten minutes is 10.9 s.
+
+| strategy | volume size | seeds | receipt p99 after ten minutes, worst seed | bytes in the coalition's own volumes |
+| --- | --- | --- | --- | --- |
+| never acknowledges | 256 MiB | 6 | 13.4 s | 2.0% |
+| never attests | 256 MiB | 8 | 23.0 s | 5.9% |
+| never attests | 32 MiB | 6 | 10.8 s | 4.8% |
+
 ## Dates
 
 A released deal keeps its first `recorded_at`, or a saboteur could push a filing past a deadline. Keeping it without a
