@@ -27,6 +27,8 @@ pub(super) struct NodeStatus {
     upgrade: Option<zinvault_consensus::UpgradeStatus>,
     finalized_height: Height,
     finalized_hash: Hash,
+    certified_height: Height,
+    certified_hash: Hash,
     peer_count: usize,
     unsynced_reason: Option<String>,
     /// Why no new receipt can be issued.
@@ -45,8 +47,12 @@ pub(super) struct NodeStatus {
 pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {
     let view = context.chain.get_view();
     let voter = context.operator_id.and_then(|operator_id| view.tip.state.child_voters().find_voter(&operator_id));
+    let unsynced_reason = view.unsynced_reason.map(|reason| match context.network.has_only_foreign_peers() {
+        true => "the nodes that answer are in another network; check the genesis file".into(),
+        false => reason.to_string(),
+    });
     Json(NodeStatus {
-        synced: view.is_synced(),
+        synced: view.is_synced() && view.fault.is_none(),
         tip_height: view.tip.block.height,
         tip_hash: view.tip.block.hash,
         tip_tick: view.tip.state.tick(),
@@ -54,12 +60,12 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         upgrade: view.upgrade,
         finalized_height: view.finalized.block.height,
         finalized_hash: view.finalized.block.hash,
+        certified_height: view.get_certified_block().height,
+        certified_hash: view.get_certified_block().hash,
         peer_count: context.network.list_peers().len(),
-        unsynced_reason: view.unsynced_reason.map(|reason| match context.network.has_only_foreign_peers() {
-            true => "the nodes that answer are in another network; check the genesis file".into(),
-            false => reason.to_string(),
-        }),
-        pause_reason: view.pause_reason.map(|reason| reason.to_string()),
+        unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),
+        // A node with a fault of its own cannot judge the network.
+        pause_reason: view.pause_reason.filter(|_| view.fault.is_none()).map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
         index_complete: context.catalog.is_index_complete(),
         voter_weight: voter.map_or(0, |(_, voter)| voter.weight),
