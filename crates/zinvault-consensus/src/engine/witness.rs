@@ -161,7 +161,14 @@ impl<B: Backend> Engine<B> {
     ///
     /// An omission is excused if answers that are as urgent fill the block's reserve. Otherwise no candidate would pass
     /// once the urgent answers exceed a block, and ledger time would never reach their deadlines.
+    ///
+    /// The same holds for an answer that applies to the parent but that a block's time or earlier records make invalid.
+    /// Whatever the cause, an answer that no producer has included for two idle intervals no longer stops the chain.
     fn refuse_if_censoring(&mut self, candidate: &ChainBlock) -> bool {
+        let start_ms = self.tip_node().first_candidate_ms.max(self.tip_node().extendable_since_ms);
+        if start_ms.is_some_and(|start_ms| self.now_ms >= start_ms + 2 * self.timing.idle_interval_ms) {
+            return false;
+        }
         let (parent, state) = (self.tip_node().state(), candidate.state());
         let near_end_ms = state.ledger_time_ms() + 2 * self.timing.idle_interval_ms + 1;
         let excused_ms = find_reserve_end_ms(parent, &candidate.batches).unwrap_or(u64::MAX);
@@ -174,7 +181,8 @@ impl<B: Backend> Engine<B> {
                     .find_answer_deadline_ms(batch.batch())
                     .is_some_and(|deadline_ms| near_deadlines_ms.contains(&deadline_ms))
             })
-            .filter(|batch| self.chain.backend.check_batch(parent, batch).is_ok())
+            .filter(|batch| !candidate.block.batch_hashes.contains(&batch.hash()))
+            .filter(|batch| [parent, state].iter().all(|state| self.chain.backend.check_batch(state, batch).is_ok()))
             .cloned()
             .collect();
         let Some(pending) = self.pending_blocks.get_mut(&candidate.to_ref()).filter(|_| !omitted_answers.is_empty())

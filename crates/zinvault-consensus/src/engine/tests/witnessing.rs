@@ -190,6 +190,15 @@ fn witness_refuses_a_candidate_that_omits_a_long_gossiped_answer_near_its_deadli
         let expected = if is_refused { complete } else { censoring };
         assert_eq!(take_witnessed_hashes(&mut probe), [expected.block.compute_hash()]);
     }
+
+    // An answer that no producer includes must not stop the chain.
+    let mut probe = start_witness_above(&chain, &blocks);
+    probe.advance_to(chain.run_lottery().timestamp_ms);
+    probe.deliver_message(&Message::Batch(answer.to_shared()));
+    for (stall_ms, expected_count) in [(0, 0), (2 * chain.genesis.parameters.idle_interval_ms(), 1)] {
+        deliver_candidate(&mut probe, &build_delayed_block(&chain, 2_000 + stall_ms));
+        assert_eq!(take_witnessed_hashes(&mut probe).len(), expected_count);
+    }
 }
 
 #[test]
