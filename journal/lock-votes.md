@@ -29,7 +29,8 @@ The argument needs the certificate only once another is in sight, so it is publi
 A lock quorum counts even while some certificate cannot be compared. By the argument above that one is final nowhere,
 and a lagging node nearly always knows such a certificate, so it would otherwise never catch up.
 
-A node that catches up cannot wait for each old certificate. It waits once, from the proof of the newest block.
+A node that catches up cannot wait for each old certificate. It publishes the proof of the newest block and
+waits once. It cannot pass that height on another fork, but over a third of the weight can strand it on one, unsynced.
 
 ## Evidence
 
@@ -60,7 +61,8 @@ The anchor's voter set shrank from 104 to 40 bytes a voter, because producers no
 
 A voter without its mark resumed on a block that was newer than its clock and its tip. With a slow clock and one lying
 peer, both can be old. It now collects the tips of a quorum. One of them is honest and voted for the highest certified
-block, so a block more than k above them all is new. That takes k more blocks, and no clock.
+block, so a block more than k above them all is new. That takes k more blocks, and no clock. A minority can
+withhold or inflate its tips, so a final block that the voter has produced since its start serves as well.
 
 ## A partition that lifts an attacker over a third
 

@@ -40,7 +40,7 @@ receipts did not yet wait for the certificate of their last header.
 - Gossip forwards only what a node accepts as new. Most voters already have a vote from the grid, so the fallback would
   die at its first hop. A known vote is therefore forwarded once.
 - Certificates are now rarely published, and a lock quorum names no round. A voter that had fallen three rounds behind
-  would have followed the chain without ever voting again. It now asks the first peer that shows a later round.
+  would have followed the chain without ever voting again. It now asks a voter once it sees a later round.
 - Relayed votes skip the queue in front of the disk, since they carry no signature of the relay.
 - Voters precommit different heights of one chain in many fast rounds. The next round then waited 6 s for its primary.
   It now does so only after a round without a certificate, and all such waits start at 0.5 s and double.

@@ -52,7 +52,9 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn advance_sync(&mut self) {
-        if let Some(snapshot) = self.sync.take_snapshot().filter(|it| it.state.height() > self.finalized_height()) {
+        if let Some(snapshot) =
+            self.call_synchronizer(Synchronizer::take_snapshot).filter(|it| it.state.height() > self.finalized_height())
+        {
             tracing::info!(height = snapshot.state.height(), "installed a peer's state snapshot");
             self.install_snapshot(snapshot);
         }
@@ -97,7 +99,7 @@ impl<B: Backend> Engine<B> {
     ) -> Result<(), MessageError> {
         match self.call_synchronizer(|sync, context| sync.receive_response(context, peer, request, response))? {
             None => Ok(()),
-            // The finality component halts if the certificate conflicts with this chain.
+            // The finality component publishes the certificate, and halts if it conflicts with another.
             Some(Downloaded::Certificate(certificate)) => {
                 let message = FinalityMessage::Certificate(Arc::new(certificate.clone()));
                 self.receive_finality_message(peer, Delivery::Direct, &message).map(drop)
@@ -129,7 +131,9 @@ impl<B: Backend> Engine<B> {
             }
             self.record_requested_hash(key.hash);
             self.receive_block(peer, Delivery::Direct, &stored.block, &stored.witness)?;
-            self.pending_blocks.entry(key).and_modify(|pending| pending.is_downloaded = true);
+            // Without a proof, a peer's claim must not exempt its blocks from their admission time.
+            let is_proven = key.height <= self.sync.proven_height();
+            self.pending_blocks.entry(key).and_modify(|pending| pending.is_downloaded |= is_proven);
             has_progress |= self.collect_batches(&key, &stored.batches)?;
             self.import_pending_blocks();
             if let Some(pending) = self.pending_blocks.get_mut(&key) {
@@ -137,6 +141,11 @@ impl<B: Backend> Engine<B> {
             }
             self.sync.last_downloaded = Some(key);
             if self.chain.tree.get(&key).is_none() {
+                // If the block is deferred, the next certificate makes finality require it.
+                let mut certificates = blocks.iter().filter_map(|block| block.certificate.as_ref());
+                if let Some(next) = certificates.find(|certificate| certificate.target.height >= key.height) {
+                    self.import_certificate(peer, next.target, next)?;
+                }
                 break;
             }
             has_progress = true;

@@ -112,7 +112,12 @@ impl<B: Backend> Engine<B> {
         let blocks = self.chain.tree.list_branch(&certificate.target);
         let Some((target, witness)) = blocks.last().cloned() else { return };
         let proof = build_finality_proof(&target, certificate);
+        self.fresh_hashes.retain(|_| self.finality.is_abstaining());
         for block in &blocks {
+            // A block that this process has built is new, whatever tips the voters report.
+            if self.fresh_hashes.contains(&block.0.hash) {
+                self.finality.record_quorum_tip(block.0.header().height);
+            }
             if let Some(arrival_ms) = self.chain.tree.get(&block.0.to_ref()).and_then(|node| node.gossip_arrival_ms) {
                 self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms);
             }

@@ -31,6 +31,7 @@ impl<B: Backend> Engine<B> {
         let key = BlockRef::from(block.header());
         if key.height <= self.finalized_height()
             || self.chain.get_restart_height().is_some_and(|base_height| key.height > base_height)
+            || self.sync.is_excluded_by_proof(&key)
             || self.invalid_hashes.contains(&key.hash)
             || self.chain.config.is_excluded_by_checkpoint(self.chain.tree.root().state(), &key)
         {

@@ -95,6 +95,8 @@ pub struct Engine<B: Backend = RealBackend> {
     invalid_hashes: VecDeque<Hash>,
     /// The latest blocks that the finality component or a download asked for.
     requested_hashes: VecDeque<Hash>,
+    /// The latest candidates that the node has built during its abstention.
+    fresh_hashes: VecDeque<Hash>,
     pool: Pool,
     readiness: ReadinessTable,
     production: Option<Production>,

@@ -23,6 +23,7 @@ use crate::message::Message;
 pub(super) const DIRECT_RANK_COUNT: usize = 3;
 /// A producer dials the witnesses if its ticket is due within this many lottery means, so about this many do.
 const DIAL_LOTTERY_MEANS: u64 = 6;
+const MAX_FRESH_HASH_COUNT: usize = 16;
 
 /// The ticket that the node plays.
 #[derive(Debug)]
@@ -135,6 +136,10 @@ impl<B: Backend> Engine<B> {
             Ok(body) => {
                 self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
                 self.send_candidate(&body);
+                if self.finality.is_abstaining() {
+                    self.fresh_hashes.push_front(body.hash);
+                    self.fresh_hashes.truncate(MAX_FRESH_HASH_COUNT);
+                }
                 let mut candidate = PendingBlock::new(self.now_ms, body.block.clone(), &self.pool);
                 candidate.applied = Some(body.clone());
                 self.insert_candidate(body.to_ref(), candidate);

@@ -143,6 +143,7 @@ impl<B: Backend> Engine<B> {
             pending_blocks: BTreeMap::new(),
             invalid_hashes: VecDeque::new(),
             requested_hashes: VecDeque::new(),
+            fresh_hashes: VecDeque::new(),
             pool: Pool::default(),
             production: None,
             delay_probe,

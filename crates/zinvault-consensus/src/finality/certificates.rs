@@ -98,13 +98,21 @@ impl CertificateTracker {
     ) -> Verdict {
         let (host, certificate) = (context.host, &pending.certificate);
         let target = certificate.target;
-        let max_height =
-            host.get_handover_height(certificate.set_id).min(host.get_restart_height().unwrap_or(Height::MAX));
+        let max_height = context.get_max_height(certificate.set_id);
         let Some(voters) = self.find_voters(context, certificate.set_id).filter(|_| target.height <= max_height) else {
             return Verdict::Ignore;
         };
         if target.height == 0 || (certificate.is_lock_quorum() && !voters.has_lock_votes()) {
             return Verdict::Reject;
+        }
+        // Anyone can lower a certificate's target to a block of the previous set, which these voters cannot finalize.
+        let previous_handover = voters.set_id.checked_sub(1).map_or(0, |set_id| host.get_handover_height(set_id));
+        if (target.height..Height::MAX).contains(&previous_handover)
+            || ancestry
+                .get_header(&target)
+                .is_some_and(|header| header.protocol_version > 1 && header.set_id < voters.set_id)
+        {
+            return Verdict::Ignore;
         }
         let is_relayed = match ancestry.compare_block(host, target) {
             Comparison::TooOld => return Verdict::Ignore,

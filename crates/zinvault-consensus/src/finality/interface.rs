@@ -157,6 +157,11 @@ impl Context<'_> {
         self.actions.push_back(FinalityAction::Publish(message));
     }
 
+    /// Returns the height above which the votes and certificates of set `set_id` are void.
+    pub fn get_max_height(&self, set_id: u64) -> Height {
+        self.host.get_handover_height(set_id).min(self.host.get_restart_height().unwrap_or(Height::MAX))
+    }
+
     /// Computes 2Δ: a certificate of `voters` reaches every node, and a conflicting one comes back.
     pub fn compute_conflict_wait_ms(&self, voters: &VoterSet) -> u64 {
         2 * compute_gossip_bound_ms(self.config.delay_bound_ms, voters.voters.len())

@@ -42,12 +42,14 @@ pub(super) struct SigningGuard {
     has_unsaved_change: bool,
     /// No honest node had a higher block when the abstention began.
     old_height_bound: Option<Height>,
+    /// The last lock, once it has been seen on the certified chain. It stays an ancestor when its header is dropped.
+    pub verified_lock: Option<BlockRef>,
 }
 
 impl SigningGuard {
     pub fn new(mark: Option<VoteMark>) -> Self {
         let mark = mark.unwrap_or(VoteMark { is_incomplete: true, ..VoteMark::default() });
-        Self { mark, has_unsaved_change: false, old_height_bound: None }
+        Self { mark, has_unsaved_change: false, old_height_bound: None, verified_lock: None }
     }
 
     pub fn has_unsaved_change(&self) -> bool {
@@ -65,7 +67,7 @@ impl SigningGuard {
         self.mark.votes.iter().filter(|vote| vote.target != UNKNOWN_LOCK)
     }
 
-    fn list_locks(&self) -> impl Iterator<Item = (u64, BlockRef)> {
+    pub fn list_locks(&self) -> impl Iterator<Item = (u64, BlockRef)> {
         self.mark.votes.iter().filter(|vote| vote.kind == VoteKind::Lock).map(|vote| (vote.round_id.0, vote.target))
     }
 
@@ -108,7 +110,7 @@ impl SigningGuard {
             _ if lock_set_id > set_id || lock.height >= target.height => false,
             _ => match compare_block(lock) {
                 Comparison::Certified => true,
-                Comparison::TooOld => lock_set_id < set_id,
+                Comparison::TooOld => lock_set_id < set_id || self.verified_lock == Some(lock),
                 Comparison::Descendant | Comparison::Conflicting | Comparison::Incomparable => false,
             },
         })

@@ -57,7 +57,7 @@ impl Membership {
             return Verdict::Reject;
         }
         // The sender may not have known the handover height yet.
-        if batch.signatures.is_empty() || batch.target.height > context.host.get_handover_height(batch.set_id) {
+        if batch.signatures.is_empty() || batch.target.height > context.get_max_height(batch.set_id) {
             return Verdict::Ignore;
         }
         let digest = self.compute_digest(context.config, batch);

@@ -12,7 +12,8 @@ const MAX_RETRY_FACTOR: u64 = 6;
 /// The number of blocks requested at a time.
 const MAX_FETCH_COUNT: usize = 4;
 /// The number of snapshots sent per step timeout. Further requests are dropped, and their senders ask another peer.
-const MAX_REPLY_COUNT: u32 = 16;
+const MAX_REPLY_COUNT: usize = 16;
+const MAX_REPLY_COUNT_PER_PEER: usize = 2;
 /// Votes are gossiped too when no block has become final for this many link delay bounds: one for each kind of vote.
 const GOSSIP_START_FACTOR: u64 = 3;
 /// They stay on gossip for this many, so that voters whose relays are faulty wait only once.
@@ -33,7 +34,7 @@ pub(super) struct RecoveryTimers {
     fetch_due_ms: Option<u64>,
     fetch_count: u64,
     reply_window_end_ms: u64,
-    reply_count: u32,
+    replied_peers: Vec<PublicKey>,
     next_catch_up_ms: u64,
     /// The final height above which a block waits, and the time at which that counts as a stall.
     stall: Option<(Height, u64)>,
@@ -61,7 +62,7 @@ impl RecoveryTimers {
         Some(if self.retry_count == 1 { Retry::RequestRound } else { Retry::RepeatVotesAndRequestRound })
     }
 
-    /// Returns whether a peer that shows a later round may be asked for it now: once in a round trip.
+    /// Returns whether a vote of a later round may cause a request for that round now: once in a round trip.
     pub fn admit_catch_up(&mut self, context: &Context) -> bool {
         let is_due = self.next_catch_up_ms <= context.now_ms;
         if is_due {
@@ -108,12 +109,14 @@ impl RecoveryTimers {
     }
 
     /// Returns whether another snapshot may be sent now, and counts it.
-    pub fn admit_reply(&mut self, context: &Context) -> bool {
+    pub fn admit_reply(&mut self, context: &Context, peer: PublicKey) -> bool {
         if context.now_ms >= self.reply_window_end_ms {
-            (self.reply_window_end_ms, self.reply_count) = (context.now_ms + context.step_timeout_ms, 0);
+            (self.reply_window_end_ms, self.replied_peers) = (context.now_ms + context.step_timeout_ms, Vec::new());
         }
-        self.reply_count = self.reply_count.saturating_add(1);
-        self.reply_count <= MAX_REPLY_COUNT
+        let is_admitted = self.replied_peers.len() < MAX_REPLY_COUNT
+            && self.replied_peers.iter().filter(|&&replied| replied == peer).count() < MAX_REPLY_COUNT_PER_PEER;
+        self.replied_peers.extend(is_admitted.then_some(peer));
+        is_admitted
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use zinvault_ledger::ids::Height;
 
+use super::proofs::is_dropped_by_restart;
 use super::snapshot::SnapshotDownload;
 use super::{Downloaded, SyncContext, Synchronizer};
 use crate::action::PeerId;
@@ -142,7 +143,12 @@ impl Synchronizer {
                 return result.map(|_| None);
             }
         }
-        Ok(None)
+        Ok(match response {
+            Response::SnapshotInfo(info) if !is_dropped_by_restart(context, &info.anchor.proof) => {
+                Some(Downloaded::Certificate(&info.anchor.proof.certificate))
+            }
+            _ => None,
+        })
     }
 
     /// Ends the download of blocks from `peer`. With `awaits_finality`, the next one could only bring them again.

@@ -55,7 +55,8 @@ pub(crate) struct Synchronizer {
     pub last_downloaded: Option<BlockRef>,
     /// The final height and the time at which the last download ended without finalizing a block.
     last_idle_download: Option<(Height, u64)>,
-    verified_snapshot: Option<Snapshot>,
+    /// With the time from which its block is final.
+    verified_snapshot: Option<(Snapshot, u64)>,
     /// The number of downloads in a row that timed out.
     timeout_count: u32,
     stall: Stall,
@@ -78,11 +79,13 @@ impl Synchronizer {
     }
 
     /// Takes a downloaded snapshot once a lock quorum or the conflict wait has made its block final.
-    pub fn take_snapshot(&mut self) -> Option<Snapshot> {
-        self.verified_snapshot.take_if(|snapshot| {
-            snapshot.anchor.proof.certificate.is_lock_quorum()
-                || snapshot.state.height() <= self.settling.settled_height
-        })
+    pub fn take_snapshot(&mut self, context: &mut SyncContext) -> Option<Snapshot> {
+        self.verified_snapshot.take_if(|(_, final_ms)| context.poll_elapsed(*final_ms, 0)).map(|(snapshot, _)| snapshot)
+    }
+
+    /// Returns whether another block than `block` is proven at its height.
+    pub fn is_excluded_by_proof(&self, block: &BlockRef) -> bool {
+        self.proven.as_ref().is_some_and(|proven| proven.block.height == block.height && proven.block != *block)
     }
 
     /// `marked_height` is the final height in the signing mark.

@@ -10,7 +10,7 @@ use crate::message::{LATEST_SET_ID, Message, MessageError, Request, Response};
 use crate::voter_sets::{find_voter_set, get_voters_at};
 
 /// Returns whether `proof` lies above the base of a restart and has a lost operator's key, as far as the node knows it.
-fn is_dropped_by_restart(context: &SyncContext, proof: &FinalityProof) -> bool {
+pub(super) fn is_dropped_by_restart(context: &SyncContext, proof: &FinalityProof) -> bool {
     let is_voter = |operator_id: &_| {
         let operator = context.state.get_operator(operator_id);
         operator.is_some_and(|operator| proof.voters.sum_weights(|key| *key == operator.keys.signing_key) > 0)
@@ -60,8 +60,7 @@ impl Synchronizer {
                 if proof.header.height > context.cap_height() {
                     self.verify_claim(context, peer, status.finalized, proof)?;
                 }
-                Ok(Some(Downloaded::Certificate(&proof.certificate))
-                    .filter(|_| proof.header.height <= context.cap_height()))
+                Ok((!is_dropped_by_restart(context, proof)).then_some(Downloaded::Certificate(&proof.certificate)))
             }
             Response::Unavailable => {
                 // A peer that started from a snapshot may have only recent proofs. A node of version 1 does not know

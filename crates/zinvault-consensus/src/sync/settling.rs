@@ -11,6 +11,11 @@ use zinvault_ledger::light::FinalityProof;
 use super::SyncContext;
 use crate::finality::compute_gossip_bound_ms;
 
+pub(super) fn compute_wait_ms(context: &SyncContext, proof: &FinalityProof) -> u64 {
+    let voter_count = proof.voters.voters.len().max(context.state.voters().voters.len());
+    2 * compute_gossip_bound_ms(context.state.parameters().delay_bound_ms, voter_count)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Settling {
     /// The height of the highest proof whose wait has ended.
@@ -26,13 +31,7 @@ impl Settling {
 
     pub(super) fn start_wait(&mut self, context: &mut SyncContext, proof: &FinalityProof) {
         if proof.header.height > self.get_latest_height() {
-            let delay_bound_ms = context.state.parameters().delay_bound_ms;
-            let voter_count = proof.voters.voters.len().max(context.state.voters().voters.len());
-            self.waits.push_back((
-                proof.header.height,
-                context.now_ms,
-                2 * compute_gossip_bound_ms(delay_bound_ms, voter_count),
-            ));
+            self.waits.push_back((proof.header.height, context.now_ms, compute_wait_ms(context, proof)));
             context.wake_now();
         }
     }

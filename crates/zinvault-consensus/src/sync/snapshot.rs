@@ -8,6 +8,7 @@ use zinvault_ledger::light::ChainProofError;
 use zinvault_ledger::state::State;
 
 use super::download::{Progress, Stage};
+use super::settling::compute_wait_ms;
 use super::{SyncContext, Synchronizer};
 use crate::action::PeerId;
 use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
@@ -58,7 +59,6 @@ impl Synchronizer {
         if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
             return Err(BlockError::BadSignature.into());
         }
-        self.settling.start_wait(context, proof);
         let download = SnapshotDownload {
             start_ms: context.now_ms,
             info: info.clone(),
@@ -103,6 +103,8 @@ impl Synchronizer {
             return Ok(self.request_snapshot_parts(context, peer, download));
         }
         let anchor = download.info.anchor;
+        let wait_ms =
+            if anchor.proof.certificate.is_lock_quorum() { 0 } else { compute_wait_ms(context, &anchor.proof) };
         let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
         let state = State::from_snapshot(&context.config.genesis, &anchor.proof.header, &encoded)
             .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
@@ -120,7 +122,7 @@ impl Synchronizer {
         }
         self.expired_snapshot_count = 0;
         if height > context.finalized_height() && !self.is_synced {
-            self.verified_snapshot = Some(Snapshot { anchor, state });
+            self.verified_snapshot = Some((Snapshot { anchor, state }, download.start_ms + wait_ms));
         }
         Ok(Progress::Finished)
     }

@@ -214,3 +214,19 @@ fn node_that_catches_up_needs_a_lock_quorum_or_the_conflict_wait() {
         network.wait_until_final(OBSERVER..ALL_NODES.end, 8);
     }
 }
+
+#[test]
+fn voters_that_report_false_tips_do_not_prolong_an_abstention_indefinitely() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.filter = Box::new(|from, _, mut message| {
+        if let (1 | 2, Message::Status { status, .. }) = (from, &mut message) {
+            status.tip.height = u64::MAX;
+        }
+        Some(message)
+    });
+    network.nodes[0].mark = None;
+    network.start_nodes([0]);
+    assert!(network.get_view(0).is_abstaining);
+    network.wait_for_views(0..1, |view| !view.is_abstaining);
+}

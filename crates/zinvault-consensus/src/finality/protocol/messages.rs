@@ -88,11 +88,9 @@ impl Protocol {
             return Verdict::Ignore;
         };
         // Lock quorums carry no round, so a voter that only sees those would never rejoin the others.
-        if batch.round > rounds.current_round + 1
-            && let Some(peer) = source
-            && self.timers.admit_catch_up(context)
-        {
-            context.actions.push_back(FinalityAction::Send { peer, message: self.build_round_request() });
+        if batch.round > rounds.current_round + 1 && self.timers.admit_catch_up(context) {
+            // The batch is unverified, so its sender must not decide who is asked.
+            context.actions.push_back(FinalityAction::SendToAnyPeer(self.build_round_request()));
         }
         if rounds.is_in_window(batch.round) {
             self.import_votes(context, source, delivery, batch)
@@ -204,7 +202,7 @@ impl Protocol {
     }
 
     fn answer_request(&mut self, context: &mut Context, source: Option<PublicKey>, request: &RoundRequest) -> Verdict {
-        let Some(peer) = source.filter(|_| self.timers.admit_reply(context)) else { return Verdict::Ignore };
+        let Some(peer) = source.filter(|&peer| self.timers.admit_reply(context, peer)) else { return Verdict::Ignore };
         let (has_lock_votes, depth) = (self.certificates.voters.has_lock_votes(), context.config.confirmation_depth);
         // The peer's last final block is at most `confirmation_depth` below its certified one.
         let is_needed = |known: &&Arc<Certificate>| {

@@ -79,6 +79,7 @@ impl Protocol {
         self.ancestry = Ancestry::new(certificate.target, Vec::new());
         self.certificates = CertificateTracker::new(certificate.target.height, Some(certificate), voters);
         self.memberships.clear();
+        self.guard.verified_lock = None;
         self.start_session(context);
     }
 
@@ -165,6 +166,10 @@ impl Protocol {
         while let Some(certification) = self.certificates.resolve_next(context, &mut self.ancestry) {
             self.timers.reset_retries();
             self.gossiped_votes.clear();
+            let last_lock = self.guard.list_locks().map(|(_, lock)| lock).last();
+            if last_lock.is_some_and(|lock| self.ancestry.get_certified_block(lock.height) == Some(lock)) {
+                self.guard.verified_lock = last_lock;
+            }
             if certification.certificate.set_id != self.certificates.voters.set_id {
                 self.start_session(context);
             } else if let Some(session) = &mut self.session {

@@ -249,3 +249,24 @@ fn sets_of_version_1_use_only_the_messages_and_marks_of_version_1() {
     assert_progress(&mut network, 6 * BLOCK_INTERVAL_MS, "in the first set with lock votes");
     assert_eq!(list_own_locks(&network)[0].height, 2 * EPOCH_LENGTH + 1);
 }
+
+#[test]
+fn precommits_above_the_base_of_a_restart_certify_nothing() {
+    let (mut network, [base, _]) = start_voter();
+    let child = network.make_block(base);
+    network.import_chain(0, child);
+    network.nodes[0].host.restart_height = Some(base.height);
+    gossip_message(&mut network, |network| {
+        FinalityMessage::Votes(make_votes(network, 1, VoteKind::Precommit, child, &[1, 2, 3]))
+    });
+    assert_eq!(network.nodes[0].finality.get_certified(), GENESIS);
+}
+
+#[test]
+fn certificate_that_is_lowered_into_the_previous_set_is_not_relayed() {
+    let (mut network, handover, votes) = start_node_before_handover(OBSERVER);
+    certify_in_own_round(&mut network, handover);
+    let FinalityMessage::Certificate(certificate) = convert_to_certificate(votes) else { unreachable!() };
+    let lowered = certificate.lower_target(handover.height, |block| network.headers.get(&block.hash)).unwrap();
+    assert_eq!(gossip_message(&mut network, |_| FinalityMessage::Certificate(Arc::new(lowered))), Verdict::Ignore);
+}

@@ -39,6 +39,7 @@ pub struct TestHost {
     /// The sets before this one are of version 1.
     pub first_lock_set_id: u64,
     pub is_synced: bool,
+    pub restart_height: Option<u64>,
 }
 
 impl TestHost {
@@ -82,7 +83,7 @@ impl FinalityHost for TestHost {
     }
 
     fn get_restart_height(&self) -> Option<u64> {
-        None
+        self.restart_height
     }
 
     fn get_settled_height(&self) -> u64 {
@@ -180,6 +181,7 @@ impl TestNetwork {
             finalized: GENESIS,
             first_lock_set_id: 0,
             is_synced: true,
+            restart_height: None,
         };
         let empty_disk = Disk { host, certificate: None, final_headers: Vec::new(), snapshot: None };
         let start_node = |key_index| TestNode::start(0, key_index, empty_disk.clone(), Some(VoteMark::default()), 0);
@@ -228,8 +230,14 @@ impl TestNetwork {
 
     pub fn make_block(&mut self, parent: BlockRef) -> BlockRef {
         let (height, state_root) = (parent.height + 1, Hash(self.random.random()));
-        let header =
-            Header { height, parent_hash: parent.hash, timestamp_ms: self.now_ms, state_root, ..Header::default() };
+        let header = Header {
+            height,
+            parent_hash: parent.hash,
+            timestamp_ms: self.now_ms,
+            state_root,
+            set_id: parent.height / EPOCH_LENGTH,
+            ..Header::default()
+        };
         let block = BlockRef::from(&header);
         self.headers.insert(block.hash, header);
         block
