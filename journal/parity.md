@@ -81,3 +81,10 @@ colluders can put two honest signers on probation.
 Measured on 12 real operators in the dev profile without standbys, on an overloaded 8-core machine, once: after the
 three holders of a 2.3 MB file were destroyed with their disks, a read took 2.3 s, a new client verified a receipt, and
 three copies were final after 34.5 s (deadline 90 s).
+
+Simulated with `mass-failure`, without standbys. The repair time includes the shards' copies, which add an eighth.
+
+| operators destroyed | volumes decoded | files lost | all at three copies (deadline 900 s) |
+| --- | --- | --- | --- |
+| 2 of 20 | 0 | 0 | 698 s |
+| 4 of 31, two seeds | 1 and 2 | 0 | 887 s and 872 s |
