@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
+use zinvault_ledger::standby::Protection;
 
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
@@ -47,7 +48,7 @@ pub enum FileState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Availability {
-    /// A holder has answered this client.
+    /// A holder or a standby has answered this client.
     Available,
     /// No holder has answered this client.
     Unreachable,
@@ -68,6 +69,11 @@ pub struct FileStatus {
     pub size: u64,
     pub state: FileState,
     pub replicas: Vec<ReplicaStatus>,
+    /// The further copies that protect the file until parity does.
+    pub standbys: Vec<ReplicaStatus>,
+    /// What keeps the file if all of `replicas` are lost. Absent unless the file is saved and held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protection: Option<Protection>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub volume_id: Option<VolumeId>,
     /// Absent while the file is pending.
@@ -89,6 +95,8 @@ impl FileStatus {
             size,
             state: FileState::Pending,
             replicas: Vec::new(),
+            standbys: Vec::new(),
+            protection: None,
             volume_id: None,
             availability: None,
             expires_at: None,
@@ -183,9 +191,14 @@ impl Client {
         let availability = match deal.receipt {
             None => None,
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
-            Some(_) => Some(self.probe_holders(volume.iter().flat_map(|volume| volume.holder_ids()).collect()).await),
+            Some(_) => {
+                Some(self.probe_holders(volume.iter().flat_map(|volume| volume.list_source_ids()).collect()).await)
+            }
         };
+        let standbys = volume.iter().flat_map(|volume| volume.list_good_standbys(deal.entry.end_chunk()));
         Ok(FileStatus {
+            standbys: standbys.map(|standby| ReplicaStatus { operator_id: standby.operator_id }).collect(),
+            protection: volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()),
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },

@@ -10,6 +10,7 @@ use serde::Serialize;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::signers::{Signer, SignerSet};
+use zinvault_ledger::standby::ProtectionCounts;
 
 use crate::chain::ChainStatus;
 use crate::transport::Node;
@@ -46,6 +47,8 @@ pub struct NetworkStatus {
     pub synced_voter_count: usize,
     /// Why no new receipts are issued, if that is so.
     pub pause_reason: Option<String>,
+    /// What keeps the volumes if their three holders are lost. It is the median of the operators' unproven reports.
+    pub volumes_by_protection: Option<ProtectionCounts>,
 }
 
 impl Client {
@@ -113,7 +116,11 @@ impl Client {
         });
         let synced_voters: Vec<_> = futures::future::join_all(lookups).await.into_iter().flatten().collect();
         let pause_reason = explain_pause(voters, &synced_voters);
+        let synced_reports = reports.iter().map(|(_, report)| report).filter(|report| report.synced);
+        let mut counts = Vec::from_iter(synced_reports.filter_map(|report| report.volumes_by_protection));
+        counts.sort_by_key(|counts| (counts.none, counts.standbys, counts.parity));
         Ok(NetworkStatus {
+            volumes_by_protection: counts.get(counts.len() / 2).copied(),
             network_id: self.network().id(),
             tip_height,
             finalized_height,

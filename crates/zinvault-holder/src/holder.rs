@@ -12,7 +12,7 @@ use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::OperatorAction;
 
 use crate::attestation::{Attester, SealBatcher};
-use crate::audit::{Answers, Inventory, SpotCheckKind, SpotChecks};
+use crate::audit::{Answers, Inventory, SpotCheckKind, SpotChecks, StandbyChecks};
 use crate::context::Context;
 use crate::ingest::{Ingest, IngestState};
 use crate::outbox::Outbox;
@@ -44,6 +44,7 @@ pub struct Holder {
     attester: Attester,
     seal_batcher: SealBatcher,
     spot_checks: SpotChecks,
+    standby_checks: StandbyChecks,
     answers: Answers,
     inventory: Inventory,
     shard_signer: ShardSigner,
@@ -73,6 +74,7 @@ impl Holder {
             attester: Attester::new(secret_seed),
             seal_batcher: SealBatcher::default(),
             spot_checks: SpotChecks::new(secret_seed),
+            standby_checks: StandbyChecks::new(secret_seed),
             answers: Answers::default(),
             inventory: Inventory::default(),
             shard_signer: ShardSigner::default(),
@@ -103,6 +105,9 @@ impl Holder {
             }
             Event::SpotCheckFinished { check, result } if matches!(check.kind, SpotCheckKind::Attestation { .. }) => {
                 self.attester.handle_result(context, &check, result);
+            }
+            Event::SpotCheckFinished { check, result } if check.kind == SpotCheckKind::Standby => {
+                self.standby_checks.handle_result(context, outbox, check, result);
             }
             Event::SpotCheckFinished { check, result } => {
                 self.spot_checks.handle_result(context, outbox, &check, result);
@@ -169,6 +174,7 @@ impl Holder {
             self.seal_batcher.handle_tip(&self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
             self.inventory.handle_tip(&self.context, &changed_ids);
+            self.standby_checks.handle_tip(&self.context, &changed_ids);
             self.answers.handle_tip();
         }
         let Self { context, outbox, .. } = self;
@@ -176,6 +182,7 @@ impl Holder {
         self.attester.advance(context, outbox, &mut self.seal_batcher);
         self.seal_batcher.advance(context, &self.attester);
         self.shard_signer.advance(context, outbox);
+        self.standby_checks.advance(context);
         // It first drops the answers that no longer apply, so that they are built again.
         self.spot_checks.advance(context, outbox);
         outbox.advance(context);

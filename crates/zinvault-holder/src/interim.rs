@@ -40,14 +40,17 @@ pub fn plan_interim_tasks(
                 !matches!(replica.status, ReplicaStatus::Suspended { .. }) && is_reachable(&replica.operator_id)
             })
             .count();
-        if !(1..REPLICA_COUNT).contains(&live_count) || volume.saved_prefix.deal_count == 0 {
+        let has_source = live_count > 0
+            || volume.parity.coverage.is_some()
+            || volume.list_current_standbys().any(|it| is_reachable(&it.operator_id));
+        if !has_source || live_count >= REPLICA_COUNT || volume.saved_prefix.deal_count == 0 {
             return None;
         }
         let (head, tail) = ring.split_at_checked(compute_start_index(state, volume, ring.len()))?;
         let candidates = tail.iter().chain(head).filter(|id| volume.find_replica(id).is_none() && is_reachable(id));
         candidates.take(REPLICA_COUNT.saturating_sub(live_count)).any(|id| id == operator_id).then_some(SealingTask {
             volume_id: volume.id,
-            kind: TaskKind::Repair { priority: if live_count == 1 { 0 } else { volume.get_repair_priority() } },
+            kind: TaskKind::Repair { priority: if live_count <= 1 { 0 } else { volume.get_repair_priority() } },
             target: volume.saved_prefix,
             ticket_positions: 0..0,
         })

@@ -2,9 +2,9 @@
 //!
 //! Every rule reads the state after the last final block, so no reorg can make a deletion wrong.
 
+use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::ids::{Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::Replica;
 use zinvault_seal::Hash;
 
 /// Computes the lowest expiry tick of a deal whose plaintext the operator may still have to seal.
@@ -35,14 +35,21 @@ impl ReplicaRetention<'_> {
         self.finalized.has_challenge_expired(self.last_active_height.saturating_add(1))
     }
 
-    /// Returns the operator's replica in the final state.
-    pub fn find_final_replica(&self) -> Option<&Replica> {
-        self.finalized.get_volume(self.volume_id)?.find_replica(self.operator_id)
+    /// Returns the operator's version in the final state, as a holder, a replacement or a standby.
+    pub fn find_final_version(&self) -> Option<ReplicaVersion> {
+        self.finalized.get_volume(self.volume_id)?.find_recorded_version(self.operator_id)
     }
 
     /// Returns whether the ledger may ask for proofs against the version with `replica_root` and `chunk_count`.
     pub fn must_keep_version(&self, replica_root: &Hash, chunk_count: u64) -> bool {
-        let Some(replica) = self.find_final_replica() else { return true };
+        let Some(volume) = self.finalized.get_volume(self.volume_id) else { return true };
+        // After a release, a promotion records a version that is shorter than the standby's.
+        let standby_chunk_count = (volume.find_standby(self.operator_id))
+            .map(|standby| standby.version.sealed_chunk_count.min(volume.prefix.chunk_count));
+        if standby_chunk_count.is_some_and(|min_chunk_count| chunk_count >= min_chunk_count) {
+            return true;
+        }
+        let Some(replica) = volume.find_replica(self.operator_id) else { return standby_chunk_count.is_none() };
         let final_chunk_count = replica.version.sealed_chunk_count;
         // A longer version is progress that is not final yet. One of equal length is a refresh or a dead fork's.
         chunk_count > final_chunk_count
@@ -54,7 +61,7 @@ impl ReplicaRetention<'_> {
     pub fn may_remove_replica(&self) -> bool {
         let is_dispensable = |state: &State| {
             state.get_volume(self.volume_id).is_none_or(|volume| {
-                volume.find_replica(self.operator_id).is_none() && volume.count_good_copies() == REPLICA_COUNT
+                volume.find_recorded_version(self.operator_id).is_none() && volume.count_good_copies() == REPLICA_COUNT
             })
         };
         self.is_settled() && is_dispensable(self.finalized) && is_dispensable(self.tip)

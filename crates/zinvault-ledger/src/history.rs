@@ -1,4 +1,4 @@
-//! The audit and repair outcomes of a volume, in a form that stays provable after their blocks are pruned.
+//! The audit, repair and protection outcomes of a volume, in a form that stays provable after their blocks are pruned.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
@@ -36,7 +36,7 @@ impl HistoryProof {
 
 /// Deals and their first seals are left out of histories, because receipts prove them.
 fn find_history_volume(outcome: &Outcome) -> Option<VolumeId> {
-    let is_audit_or_repair = matches!(
+    let is_history_event = matches!(
         outcome,
         Outcome::AuditOpened { .. }
             | Outcome::AuditPassed { .. }
@@ -47,8 +47,13 @@ fn find_history_volume(outcome: &Outcome) -> Option<VolumeId> {
             | Outcome::RepairAssigned { .. }
             | Outcome::RepairCancelled { .. }
             | Outcome::RepairCompleted { .. }
+            | Outcome::StandbyStarted { .. }
+            | Outcome::StandbyChanged { .. }
+            | Outcome::StandbyEnded { .. }
+            | Outcome::ParityStarted { .. }
+            | Outcome::ParityLapsed { .. }
     );
-    outcome.volume_id().filter(|_| is_audit_or_repair)
+    outcome.volume_id().filter(|_| is_history_event)
 }
 
 /// Proves the events of the volumes that pass `filter`. `outcomes` are all those of the block at `height`.

@@ -158,7 +158,7 @@ define_parameters! {
     /// Most repair work that an operator is assigned at a time, at its declared rate
     repair_backlog_ms: 150_000, 15_000, [1, MAX_DURATION_MS];
     /// Further copies of a volume until parity covers it; with 0, losing its three holders loses its files
-    standby_count: 0, 0, [0, 2];
+    standby_count: 2, 2, [0, 2];
     /// Volumes that share two parity shards; 0 forms no groups
     parity_group_size: 16, 16, [0, 32];
     /// Time after which closed volumes form a smaller parity group

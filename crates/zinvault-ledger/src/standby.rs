@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::parameters::Parameters;
-use crate::volume::Volume;
+use crate::volume::{ProgressMark, Volume};
 
 /// Whether a standby's copy counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -47,8 +47,8 @@ impl Standby {
 pub struct VolumeStandbys {
     /// Those that are not active stay as sources until their replacements have caught up.
     pub copies: Vec<Standby>,
-    /// The height and the ledger time after which the oldest unsaved deals stop waiting for the last standby.
-    pub timeout: Option<(Height, u64)>,
+    /// The chunks that wait only for the last standby, with the height and the ledger time at which that wait ends.
+    pub timeout: Option<ProgressMark>,
     /// Seeds the next draw.
     pub assignment_count: u32,
     pub dismissal_count: u8,
@@ -61,6 +61,24 @@ pub enum Protection {
     Parity,
     Standbys,
     None,
+}
+
+/// The number of volumes with each [`Protection`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProtectionCounts {
+    pub parity: u64,
+    pub standbys: u64,
+    pub none: u64,
+}
+
+impl ProtectionCounts {
+    pub(crate) fn get_count_mut(&mut self, protection: Protection) -> &mut u64 {
+        match protection {
+            Protection::Parity => &mut self.parity,
+            Protection::Standbys => &mut self.standbys,
+            Protection::None => &mut self.none,
+        }
+    }
 }
 
 /// A volume that lacks a standby. The order is that of urgency.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::standby::ProtectionCounts;
 
 /// Answers `GET` with JSON, even while the node is catching up.
 pub const STATUS_PATH: &str = "/v1/status";
@@ -16,4 +17,6 @@ pub struct NodeReport {
     pub tip_height: Height,
     /// Why no new receipt can be issued.
     pub pause_reason: Option<String>,
+    /// As of the last final block. The first release does not report it.
+    pub volumes_by_protection: Option<ProtectionCounts>,
 }

@@ -6,9 +6,11 @@ mod answers;
 mod escalation;
 mod inventory;
 mod spot_checks;
+mod standby_checks;
 mod version1;
 
 pub(crate) use self::answers::Answers;
 pub(crate) use self::inventory::Inventory;
 pub(crate) use self::spot_checks::SpotChecks;
 pub use self::spot_checks::{CheckFailure, SpotCheck, SpotCheckKind};
+pub(crate) use self::standby_checks::StandbyChecks;

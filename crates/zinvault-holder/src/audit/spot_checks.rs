@@ -46,6 +46,8 @@ pub enum SpotCheckKind {
     Attestation {
         base: ReplicaVersion,
     },
+    /// The copy is a standby's.
+    Standby,
 }
 
 /// A request for chunk proofs that the driver sends to `holder_id`.
@@ -70,7 +72,7 @@ impl SpotCheck {
                 parameters.delay_bound_ms.saturating_mul(4).max(parameters.time_unit_ms())
             }
             // This leaves time for a dial, which takes three round trips.
-            SpotCheckKind::Routine => {
+            SpotCheckKind::Routine | SpotCheckKind::Standby => {
                 parameters.delay_bound_ms.saturating_mul(8).saturating_add(parameters.time_unit_ms())
             }
         }

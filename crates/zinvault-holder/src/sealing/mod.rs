@@ -75,7 +75,7 @@ impl Sealing {
             return;
         };
         self.stall_monitor.record_finished_task(&task);
-        if upload_bytes > 0 {
+        if upload_bytes > 0 && task.kind == TaskKind::Upload {
             let (sealed_bytes, max_duration_ms) = self.upload_sample;
             self.upload_sample = (sealed_bytes.saturating_add(upload_bytes), max_duration_ms.max(duration_ms));
         }

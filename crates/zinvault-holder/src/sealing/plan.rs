@@ -1,6 +1,6 @@
 //! What an operator has to seal at a tip, and the seal records that it may sign there.
 //!
-//! Uploads, repairs, the draining of a leaving operator and the rebuilding of a lost replica are all the same task:
+//! Uploads, standby copies, repairs, the draining of an operator and the rebuilding of a replica are all the same task:
 //! extend the own replica of a volume to the volume's length. Tasks are read from the state at every tip, so no reorg can
 //! drop one.
 
@@ -19,13 +19,26 @@ use crate::interim;
 /// If half of all operators were unreachable, these many candidates include an interim holder for 255 of 256 volumes.
 const MAX_INTERIM_SOURCES: usize = 8;
 
+/// The repair priorities of a standby that catches up: in a volume that takes uploads, and in any other.
+const URGENT_STANDBY_PRIORITY: u8 = 1;
+const BACKGROUND_STANDBY_PRIORITY: u8 = 4;
+
 /// Why a replica has to grow. The order is that of urgency.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TaskKind {
     /// The operator has acknowledged the missing files.
     Upload,
+    /// The operator's standby copy has all saved files. The others come from the holders, and receipts wait for them.
+    Standby,
     /// The missing files come from other holders. See [`Volume::get_repair_priority`].
     Repair { priority: u8 },
+}
+
+impl TaskKind {
+    /// Returns whether the task may copy a whole volume.
+    pub fn is_repair(self) -> bool {
+        matches!(self, Self::Repair { .. })
+    }
 }
 
 /// Extends the operator's replica of one volume.
@@ -51,6 +64,8 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
             volume_id: volume.id,
             kind: if is_upload {
                 TaskKind::Upload
+            } else if volume.find_standby(operator_id).is_some_and(|it| it.covers(volume.saved_prefix.chunk_count)) {
+                TaskKind::Standby
             } else {
                 TaskKind::Repair { priority: volume.get_repair_priority() }
             },
@@ -59,13 +74,28 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
         })
     };
     let mut tasks: Vec<SealingTask> = state.list_unsealed_volumes(operator_id).filter_map(build_task).collect();
+    tasks.extend(
+        state.list_incomplete_standby_volumes(operator_id).map(|volume| plan_standby_task(volume, operator_id)),
+    );
     // A repair's deadline allows only for the backlog assigned before it, so any other order would miss deadlines.
     let find_deadline_ms = |volume_id| state.get_volume(volume_id)?.find_replica(operator_id)?.seal_deadline_ms;
     tasks.sort_by_cached_key(|task| {
         let has_copies = !state.get_volume(task.volume_id).is_some_and(Volume::needs_decoding);
-        (task.kind, has_copies, find_deadline_ms(task.volume_id).filter(|_| task.kind != TaskKind::Upload))
+        (task.kind, has_copies, find_deadline_ms(task.volume_id).filter(|_| task.kind.is_repair()))
     });
     tasks
+}
+
+fn plan_standby_task(volume: &Volume, operator_id: &OperatorId) -> SealingTask {
+    let chunk_count = volume.find_recorded_version(operator_id).map_or(0, |version| version.sealed_chunk_count);
+    let kind = if chunk_count >= volume.saved_prefix.chunk_count {
+        TaskKind::Standby
+    } else if volume.is_open() || volume.has_waiting_receipts() {
+        TaskKind::Repair { priority: URGENT_STANDBY_PRIORITY }
+    } else {
+        TaskKind::Repair { priority: BACKGROUND_STANDBY_PRIORITY }
+    };
+    SealingTask { volume_id: volume.id, kind, target: volume.prefix, ticket_positions: 0..0 }
 }
 
 /// Lists the operators that may have `volume`: those on the ledger, and optionally its interim candidates.
@@ -88,8 +118,12 @@ pub fn build_seal_record(
     sealed_chunk_count: u64,
     has_deals: impl Fn(&VolumePrefix) -> bool,
 ) -> Option<SealRecord> {
-    let recorded = volume.find_replica(operator_id)?.version;
-    if replica_root == recorded.replica_root || sealed_chunk_count < recorded.sealed_chunk_count.max(1) {
+    let recorded = volume.find_recorded_version(operator_id)?;
+    let min_chunk_count = match volume.find_replica(operator_id) {
+        Some(_) => recorded.sealed_chunk_count.max(1),
+        None => recorded.sealed_chunk_count.saturating_add(1).max(volume.saved_prefix.chunk_count),
+    };
+    if replica_root == recorded.replica_root || sealed_chunk_count < min_chunk_count {
         return None;
     }
     // The newest prefix stays valid for the most blocks.

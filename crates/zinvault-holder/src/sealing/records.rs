@@ -138,8 +138,9 @@ impl SealRecords {
         let volume = context.tip().get_volume(version.volume_id)?;
         let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
         let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
-        let is_upload =
-            context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
+        let is_standby = volume.find_replica(&context.operator_id).is_none();
+        let is_upload = is_standby
+            || context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
         let completes_upload = is_upload && *chunk_count == volume.prefix.chunk_count;
         if self
             .records

@@ -79,11 +79,11 @@ impl Scheduler {
 
     pub fn advance(&mut self, context: &mut Context) {
         let Self { waiting_tasks, running_tasks, backoffs, finished_targets } = self;
-        let repairs = running_tasks.values().filter(|running| running.task.kind != TaskKind::Upload);
+        let repairs = running_tasks.values().filter(|running| running.task.kind.is_repair());
         let mut repair_count = repairs.clone().count();
         let mut retry_count = repairs.filter(|running| backoffs.contains_key(&running.task.volume_id)).count();
         waiting_tasks.retain(|task| {
-            let (volume_id, is_repair) = (task.volume_id, task.kind != TaskKind::Upload);
+            let (volume_id, is_repair) = (task.volume_id, task.kind.is_repair());
             let backoff = backoffs.get(&volume_id);
             // A volume whose holders are all gone fails again and again, and must not occupy every slot.
             let has_slot = repair_count < MAX_CONCURRENT_REPAIRS

@@ -3,7 +3,7 @@
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 
-use super::get_sealing_window_ms;
+use super::{TaskKind, get_sealing_window_ms};
 use crate::admission::get_bulk_threshold;
 
 /// A queue of the sealing threads.
@@ -24,8 +24,8 @@ impl WorkClass {
     };
 
     /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
-    pub fn select(parameters: &Parameters, needs_peers: bool, max_file_bytes: u64) -> Self {
-        match (needs_peers, max_file_bytes > get_bulk_threshold(parameters)) {
+    pub fn select(parameters: &Parameters, kind: TaskKind, needs_peers: bool, max_file_bytes: u64) -> Self {
+        match (needs_peers && kind != TaskKind::Standby, max_file_bytes > get_bulk_threshold(parameters)) {
             (true, _) => Self::Repair,
             (false, true) => Self::Bulk,
             (false, false) => Self::Upload,

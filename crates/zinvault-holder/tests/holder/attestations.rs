@@ -47,7 +47,7 @@ impl Triple {
                 Action::AnnounceVersion { volume_id, holder_id, version } if !self.loses_announcements => {
                     (holder_id, vec![Event::VersionAnnounced { volume_id, holder_id: id, version }])
                 }
-                Action::RunSpotCheck { check, .. } if check.kind != SpotCheckKind::Routine => {
+                Action::RunSpotCheck { check, .. } if matches!(check.kind, SpotCheckKind::Attestation { .. }) => {
                     (id, vec![self.run_check(check)])
                 }
                 Action::SubmitBatch(batch) => {
@@ -95,8 +95,13 @@ impl Triple {
         self.viewed.record_upload(size);
         let mut batch_counts = Vec::new();
         while self.viewed.chain.state.get_volume(self.volume_id).is_some_and(|volume| volume.has_waiting_receipts()) {
-            let batches = self.run_holders();
+            let mut batches = self.run_holders();
             batch_counts.push(batches.len());
+            let chain = &self.viewed.chain;
+            for operator in chain.state.list_operators() {
+                let records = chain.build_standby_records(&operator.id);
+                batches.extend((!records.is_empty()).then(|| chain.sign_seals(operator.id, records)));
+            }
             self.viewed.produce_block(batches);
         }
         batch_counts

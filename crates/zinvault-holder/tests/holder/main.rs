@@ -5,4 +5,5 @@ mod audits;
 mod ingest;
 mod plans;
 mod sealing;
+mod standbys;
 mod support;

@@ -14,7 +14,7 @@ const FILE_CHUNK_COUNT: u64 = 40;
 
 /// Returns a chain whose tip records one upload, with the upload's volume and its holders.
 fn record_upload() -> (TestChain, VolumeId, [OperatorId; 3]) {
-    let mut chain = TestChain::new(Parameters::dev(), 8, 1);
+    let mut chain = TestChain::new(Parameters { standby_count: 0, ..Parameters::dev() }, 8, 1);
     chain.run_until(State::is_idle);
     let volume_id = chain.find_writable_volume().unwrap();
     let upload = chain.build_upload(derive_account_id(0), volume_id, &[5; FILE_CHUNK_COUNT as usize * 1024]);

@@ -10,7 +10,7 @@ use crate::ids::{OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
 use crate::parity::GroupRequest;
-use crate::standby::StandbyRequest;
+use crate::standby::{ProtectionCounts, StandbyRequest};
 use crate::transition::find_scan_time_ms;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
@@ -25,6 +25,7 @@ pub(crate) struct VolumeIndex {
     standbys: ReplicaSet,
     incomplete_standbys: ReplicaSet,
     standby_requests: OrdSet<StandbyRequest>,
+    protection_counts: ProtectionCounts,
     /// The demands that are not overdue.
     pub(crate) demands: OrdSet<(Demander, ObligationId)>,
     pub(crate) open: OrdSet<VolumeId>,
@@ -58,6 +59,12 @@ impl VolumeIndex {
             list_standby_keys(volume, |operator_id| volume.needs_standby_copy_by(operator_id))
         });
         update_set(&mut self.standby_requests, change, |volume| volume.find_standby_request(parameters));
+        if let Some(protection) = old.and_then(Volume::find_protection) {
+            *self.protection_counts.get_count_mut(protection) -= 1;
+        }
+        if let Some(protection) = new.and_then(Volume::find_protection) {
+            *self.protection_counts.get_count_mut(protection) += 1;
+        }
         update_set(&mut self.demands, change, |volume| {
             let pending = volume.replicas.iter().flat_map(|replica| &replica.obligations).filter(|it| !it.is_overdue);
             Vec::from_iter(pending.filter_map(|obligation| Some((obligation.demander?, obligation.id))))
@@ -87,6 +94,11 @@ impl State {
     /// Lists the volumes for which [`Volume::needs_standby_copy_by`] holds.
     pub fn list_incomplete_standby_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
         self.list_indexed_volumes(&self.index.incomplete_standbys, *operator_id)
+    }
+
+    /// Counts the volumes with clients' saved files by [`Volume::find_protection`].
+    pub fn count_volumes_by_protection(&self) -> ProtectionCounts {
+        self.index.protection_counts
     }
 
     /// Lists the volumes that lack a standby, the most urgent first.

@@ -18,7 +18,8 @@ pub(crate) fn compute_queue_distance(assigned_bytes: u64, capacity_bytes: u64) -
 fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Parameters) -> Option<(Usage, u64)> {
     let Some(replica) = volume.find_replica(operator_id) else {
         let usage = Usage { reserved_bytes: volume.prefix.chunk_count * CHUNK_BYTES, ..Usage::default() };
-        return volume.find_standby(operator_id).map(|_| (usage, 0));
+        // The operator of an inactive standby can leave the ledger and register again.
+        return volume.find_standby(operator_id).filter(|standby| standby.covers(0)).map(|_| (usage, 0));
     };
     let (chunk_count, sealed_chunk_count) = (volume.prefix.chunk_count, replica.version.sealed_chunk_count);
     let weighted_chunk_count = match parameters.protocol_version() {

@@ -9,7 +9,7 @@ use crate::outcome::Outcome;
 use crate::parameters::multiply_divide;
 use crate::records::SealRecord;
 use crate::standby::{Standby, StandbyStatus};
-use crate::volume::Volume;
+use crate::volume::{ProgressMark, Volume};
 
 /// Deals that lack only the last standby wait for this percentage of the time unit, and for [`TIMEOUT_BLOCKS`].
 const TIMEOUT_PERCENT: u64 = 25;
@@ -118,7 +118,9 @@ impl Transition<'_> {
             let is_usable = |operator: &Operator| {
                 !self.is_unresponsive(operator) && operator.probation_end_ms <= self.now_ms() && !operator.is_disk_full
             };
+            // After a stall the replacements are drawn, so that a standby cannot take the repair again.
             if volume.needs_repairer()
+                && volume.count_stalled_repairers() == 0
                 && volume.saved_prefix.deal_count > 0
                 && volume.find_replica(&operator_id).is_none()
                 && is_usable(self.get_operator(&operator_id))
@@ -131,24 +133,28 @@ impl Transition<'_> {
 
     /// Counts the chunks that may be saved now. A standby that alone has held them back for the timeout lapses.
     pub(crate) fn count_savable_chunks(&mut self, volume: &mut Volume) -> u64 {
-        let (covered_count, timeout) = (volume.count_covered_chunks(), volume.standbys.timeout.take());
-        let oldest_end = volume.appends.first().map_or(u64::MAX, |oldest| oldest.prefix.chunk_count);
-        let saved_count = volume.saved_prefix.chunk_count;
-        let is_late = |standby: &Standby| standby.covers(saved_count) && !standby.covers(oldest_end);
-        if oldest_end <= covered_count && volume.standbys.copies.iter().any(is_late) {
-            let rate = TIMEOUT_RATE_FACTOR * self.parameters.min_sealing_rate;
-            let timeout_ms = self.parameters.time_unit_ms * TIMEOUT_PERCENT / 100
-                + compute_sealing_ms((oldest_end - saved_count) * CHUNK_BYTES, rate);
-            let (end_height, end_ms) = timeout.unwrap_or((self.height() + TIMEOUT_BLOCKS, self.now_ms() + timeout_ms));
-            if self.height() < end_height || self.now_ms() < end_ms {
-                volume.standbys.timeout = Some((end_height, end_ms));
-            } else {
-                for standby in volume.standbys.copies.iter_mut().filter(|standby| is_late(standby)) {
-                    self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
-                }
+        let (covered_count, saved_count) = (volume.count_covered_chunks(), volume.saved_prefix.chunk_count);
+        let is_due = |timeout: &mut ProgressMark| timeout.height <= self.height() && timeout.time_ms <= self.now_ms();
+        if let Some(timeout) = volume.standbys.timeout.take_if(is_due) {
+            let standbys = volume.standbys.copies.iter_mut();
+            for standby in standbys.filter(|it| it.covers(saved_count) && !it.covers(timeout.chunk_count)) {
+                self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
             }
         }
-        volume.list_current_standbys().map(|standby| standby.version.sealed_chunk_count).fold(covered_count, u64::min)
+        let savable_count =
+            volume.list_current_standbys().map(|it| it.version.sealed_chunk_count).fold(covered_count, u64::min);
+        // One timeout applies to all waiting deals, so that acknowledging them one at a time gains nothing.
+        let append_ends = volume.appends.iter().map(|append| append.prefix.chunk_count);
+        let waiting_end = append_ends.filter(|end| (savable_count + 1..=covered_count).contains(end)).max();
+        let running = volume.standbys.timeout.filter(|timeout| timeout.chunk_count > savable_count);
+        volume.standbys.timeout = waiting_end.map(|chunk_count| {
+            let rate = TIMEOUT_RATE_FACTOR * self.parameters.min_sealing_rate;
+            let timeout_ms = self.parameters.time_unit_ms * TIMEOUT_PERCENT / 100
+                + compute_sealing_ms((chunk_count - savable_count) * CHUNK_BYTES, rate);
+            let (height, time_ms) = (self.height() + TIMEOUT_BLOCKS, self.now_ms() + timeout_ms);
+            running.unwrap_or(ProgressMark { height, time_ms, chunk_count })
+        });
+        savable_count
     }
 
     /// Returns whether no standby could catch up before the release of a new deal.

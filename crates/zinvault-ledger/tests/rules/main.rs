@@ -17,6 +17,7 @@ mod release;
 mod repair;
 mod repair_windows;
 mod seals;
+mod standbys;
 mod storage_estimate;
 mod support;
 mod transfers;

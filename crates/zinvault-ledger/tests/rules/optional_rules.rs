@@ -24,7 +24,7 @@ fn silence_founders(chain: &mut TestChain, founder_count: u32) -> Vec<OperatorId
 
 /// Starts ten operators with `volume_count` full volumes, and silences `silent_count` for ten blocks.
 fn run_short_outage(parameters: Parameters, volume_count: usize, silent_count: u32) -> (TestChain, State) {
-    let mut chain = TestChain::new(Parameters { refresh_window_chunks: 1, ..parameters }, 10, 0);
+    let mut chain = TestChain::new(Parameters { standby_count: 0, refresh_window_chunks: 1, ..parameters }, 10, 0);
     chain.state = build_state_with_full_volumes(&chain.genesis, volume_count);
     chain.run_until(State::is_idle);
     let earlier_state = chain.state.clone();

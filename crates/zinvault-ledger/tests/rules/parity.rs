@@ -16,7 +16,7 @@ use crate::support::*;
 const VOLUME_BYTES: usize = 4 << 10;
 
 fn build_parity_parameters() -> Parameters {
-    Parameters { volume_bytes: VOLUME_BYTES as u64, parity_group_size: 3, ..build_parameters() }
+    Parameters { volume_bytes: VOLUME_BYTES as u64, parity_group_size: 3, standby_count: 0, ..build_parameters() }
 }
 
 fn fill_volumes(chain: &mut TestChain, volume_count: usize) -> Vec<VolumeId> {
@@ -253,6 +253,16 @@ fn an_upgraded_network_protects_its_volumes_and_proves_their_last_saved() {
     let (header, leaf, index) = (last.block.header(), proof.saved.compute_leaf(), proof.outcome_index.into());
     assert!(merkle::verify_path(&header.outcomes_root, leaf, index, header.outcome_count.into(), &proof.path));
     run_honest_signers(&mut chain, |state| are_protected(state, &member_ids));
+}
+
+#[test]
+fn standbys_stay_until_parity_covers_the_volume() {
+    let (mut chain, member_ids, _) = start_group(Parameters { standby_count: 2, ..build_parity_parameters() });
+    run_honest_signers(&mut chain, |state| {
+        let volume = state.get_volume(member_ids[0]).unwrap();
+        assert_eq!(volume.list_current_standbys().count(), if volume.is_protected_by_parity() { 0 } else { 2 });
+        are_protected(state, &member_ids)
+    });
 }
 
 #[test]

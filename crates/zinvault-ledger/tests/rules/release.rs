@@ -150,7 +150,7 @@ fn stall_of_every_volume_leaves_the_network_with_open_volumes() {
     }
 }
 
-/// Each upload fills a volume. A quarter of the operators attests only in volumes that it holds alone.
+/// Each upload fills a volume. A quarter of the operators holds and stands by only where it is all three holders.
 #[test]
 fn stalling_mixed_volumes_gains_a_coalition_no_whole_volumes() {
     const OPERATOR_COUNT: usize = 40;
@@ -172,6 +172,7 @@ fn stalling_mixed_volumes_gains_a_coalition_no_whole_volumes() {
         let mut batches = Vec::new();
         for operator_id in (0..OPERATOR_COUNT).map(derive_operator_id) {
             let mut records = chain.seal_volumes(&operator_id, template.ticket.proof.chunk.salt);
+            records.extend(chain.build_standby_records(&operator_id));
             let is_served = |volume_id| count_members(get_volume(&chain, volume_id).holder_ids()) == 3;
             // A missing record costs the coalition fewer frozen slots than a missing attestation does.
             records.retain(|record| !coalition_ids.contains(&operator_id) || is_served(record.volume_id));

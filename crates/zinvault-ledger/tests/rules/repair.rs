@@ -2,6 +2,7 @@
 
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
@@ -102,7 +103,7 @@ fn stalled_replacement_is_replaced() {
 
 #[test]
 fn volume_without_holders_stays_and_is_repaired_when_one_returns() {
-    let mut chain = start_chain_with(build_parameters(), 10);
+    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 10);
     let (volume_id, holder_ids) = save_upload(&mut chain, 3_000);
     fail_holders(&mut chain, volume_id, &holder_ids);
     let blocks: Vec<_> = (0..70).map(|_| chain.produce_block(Vec::new())).collect();

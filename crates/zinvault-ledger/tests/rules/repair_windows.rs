@@ -24,7 +24,7 @@ fn start_with_liar(parameters: Parameters, sealing_rate: u64) -> TestChain {
 }
 
 fn build_production_parameters() -> Parameters {
-    Parameters { refresh_window_chunks: 1, ..Parameters::production() }
+    Parameters { standby_count: 0, refresh_window_chunks: 1, ..Parameters::production() }
 }
 
 /// Produces empty blocks, one for each time unit.
@@ -148,7 +148,7 @@ fn list_working_ids(chain: &TestChain, volume_id: VolumeId) -> Vec<OperatorId> {
 
 #[test]
 fn each_stall_adds_a_spare_and_the_first_finished_replacement_cancels_the_others() {
-    let mut chain = start_chain_with(build_parameters(), 16);
+    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 16);
     let volume_id = lose_holder(&mut chain);
     for expected_counts in [(1, 1), (2, 3), (3, 5), (3, 5)] {
         let repairer_count = get_volume(&chain, volume_id).repairers().len();
@@ -161,7 +161,7 @@ fn each_stall_adds_a_spare_and_the_first_finished_replacement_cancels_the_others
 
 #[test]
 fn repair_that_is_within_its_deadline_but_behind_gets_a_spare() {
-    let mut genesis = build_genesis(Parameters { min_sealing_rate: 1, ..build_parameters() }, 16, 4);
+    let mut genesis = build_genesis(Parameters { min_sealing_rate: 1, standby_count: 0, ..build_parameters() }, 16, 4);
     genesis.founders.iter_mut().for_each(|founder| founder.profile.sealing_rate = 500);
     let mut chain = TestChain::from_genesis(genesis);
     let volume_id = lose_holder(&mut chain);

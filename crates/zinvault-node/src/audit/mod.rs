@@ -24,7 +24,9 @@ use crate::transfer::{serve_protocol, serve_volumes};
 /// Starts the scrubber and the servers that answer other holders.
 pub(crate) fn start(context: &Arc<NodeContext>, holder: &Arc<HolderHandle>) -> Arc<Auditor> {
     let (network, replicas) = (&context.network, &context.replicas);
-    context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone()));
+    let shared = context.clone();
+    let find_staged = move |file_id| shared.staging.find_file(file_id);
+    context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone(), find_staged));
     let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), spot_check::build_proofs);
     context.spawn_service("proof server", proof_server);
     context.spawn_service("attestation server", attestation::serve_co_holders(context.clone(), holder.clone()));

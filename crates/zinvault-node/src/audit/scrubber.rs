@@ -77,12 +77,12 @@ pub(super) async fn run_scrubber(context: Arc<NodeContext>) -> anyhow::Result<()
 async fn scrub_volume(context: &NodeContext, volume_id: VolumeId) -> (VolumeId, anyhow::Result<HealingSummary>) {
     let create_source = || {
         let state = &context.chain.get_view().tip.state;
-        let mut holder_ids = Vec::new();
-        if let Some(volume) = state.get_volume(volume_id) {
-            holder_ids.extend(volume.replicas.iter().map(|replica| replica.operator_id));
-            holder_ids.extend(interim::list_candidates(state, volume).take(INTERIM_SOURCE_COUNT));
-        }
-        VolumeSource::new(&context.network, state, volume_id, &holder_ids)
+        let Some(volume) = state.get_volume(volume_id) else {
+            return VolumeSource::new(&context.network, state, volume_id, &[]);
+        };
+        let mut holder_ids = volume.list_source_ids();
+        holder_ids.extend(interim::list_candidates(state, volume).take(INTERIM_SOURCE_COUNT));
+        VolumeSource::new(&context.network, state, volume_id, &holder_ids).with_parity(context, state, volume, false)
     };
     let result = heal_volume(&context.replicas, volume_id, create_source).await;
     let saved_prefix =

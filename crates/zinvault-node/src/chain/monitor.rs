@@ -23,6 +23,10 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         metrics.register_gauge("last_reorg_height", "Height of the last tip that left the best chain");
     let block_interval = metrics.register_histogram("block_interval_seconds", "Time from a block to its child");
     let short_volumes = metrics.register_gauge("volumes_short_of_copies", "Volumes with a suspended copy");
+    let parity_volumes = metrics.register_gauge("volumes_with_parity", "Volumes that parity covers");
+    let standby_volumes = metrics.register_gauge("volumes_with_standbys", "Volumes that only standbys cover");
+    let unprotected_volumes =
+        metrics.register_gauge("volumes_unprotected", "Volumes with neither parity nor a standby");
     let receipt_wait = metrics.register_gauge("receipt_wait_seconds", "Ledger time since the oldest unsaved deal");
     let protocol_version = metrics.register_gauge("protocol_version", "Protocol version of the last final block");
     let release_outdated = metrics.register_gauge(
@@ -38,6 +42,10 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         finalized_height.set(view.finalized.block.height as i64);
         finality_lag.set(tip_height.get() - finalized_height.get());
         short_volumes.set(count_short_volumes(&view.tip.state) as i64);
+        let protection_counts = view.finalized.state.count_volumes_by_protection();
+        parity_volumes.set(protection_counts.parity as i64);
+        standby_volumes.set(protection_counts.standbys as i64);
+        unprotected_volumes.set(protection_counts.none as i64);
         receipt_wait.set((compute_receipt_wait_ms(&view.tip.state) / 1000) as i64);
         let old_tip = previous.tip.block;
         let reorg_depth = count_replaced_blocks(&previous, &view);

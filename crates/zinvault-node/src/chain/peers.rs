@@ -25,9 +25,9 @@ pub(super) async fn follow_ledger(context: Arc<NodeContext>) -> anyhow::Result<(
     }
 }
 
-/// Lists the holders of the operator's open volumes, which every upload to those volumes needs.
+/// Lists the holders of the open volumes in which the operator is a holder or a standby. Every upload needs them.
 fn list_co_holders(state: &State, operator_id: OperatorId) -> impl Iterator<Item = PublicKey> {
-    let holder_ids = state.list_open_volumes().map(|volume| volume.holder_ids());
-    let co_holder_ids = holder_ids.filter(move |ids| ids.contains(&operator_id)).flatten();
+    let volumes = state.list_open_volumes().filter(move |volume| volume.find_recorded_version(&operator_id).is_some());
+    let co_holder_ids = volumes.flat_map(|volume| volume.holder_ids());
     co_holder_ids.filter_map(|id| Some(state.get_operator(&id)?.keys.transport_key))
 }

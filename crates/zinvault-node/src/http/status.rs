@@ -9,6 +9,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
+use zinvault_ledger::standby::ProtectionCounts;
 use zinvault_net::NetworkStatistics;
 use zinvault_seal::Hash;
 
@@ -39,6 +40,8 @@ pub(super) struct NodeStatus {
     index_complete: bool,
     /// The operator's weight in the current voter set, or zero.
     voter_weight: u64,
+    /// As of the last final block.
+    volumes_by_protection: ProtectionCounts,
     network_id: NetworkId,
     operator_id: Option<OperatorId>,
     version: &'static str,
@@ -69,6 +72,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         abstaining: view.is_abstaining,
         index_complete: context.catalog.is_index_complete(),
         voter_weight: voter.map_or(0, |(_, voter)| voter.weight),
+        volumes_by_protection: view.finalized.state.count_volumes_by_protection(),
         network_id: context.network_id,
         operator_id: context.operator_id,
         version: env!("CARGO_PKG_VERSION"),

@@ -89,7 +89,7 @@ impl<'a> KeptVolumes<'a> {
     /// Returns whether the node has a copy of the volume or is assigned one.
     fn is_held(&self, volume_id: VolumeId) -> bool {
         let assignment = self.view.tip.state.get_volume(volume_id).zip(self.context.operator_id);
-        assignment.is_some_and(|(volume, operator_id)| volume.find_replica(&operator_id).is_some())
+        assignment.is_some_and(|(volume, operator_id)| volume.find_recorded_version(&operator_id).is_some())
             || self.stored_volume_ids.binary_search(&volume_id).is_ok()
     }
 

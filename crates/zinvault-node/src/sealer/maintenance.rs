@@ -145,7 +145,7 @@ impl Maintenance {
         let refresh_volume_id = operator.and_then(|operator| Some(operator.refresh?.volume_id));
         for volume_id in sealer.context.replicas.list_volumes() {
             let volume = view.finalized.state.get_volume(volume_id);
-            let is_assigned = volume.is_some_and(|volume| volume.find_replica(&sealer.operator_id).is_some());
+            let is_assigned = volume.is_some_and(|volume| volume.find_recorded_version(&sealer.operator_id).is_some());
             if is_first_pass || !is_assigned || Some(volume_id) == refresh_volume_id {
                 self.watched_volumes.entry(volume_id).or_insert_with(create_entry);
             }
@@ -169,7 +169,7 @@ fn maintain_volume(
         restore_orphaned_files(sealer, stored.versions(), view.tip.state.get_volume(volume_id), min_staged_expiry)?;
     }
     let final_volume = retention.finalized.get_volume(volume_id);
-    let (Some(volume), Some(replica)) = (final_volume, retention.find_final_replica()) else {
+    let (Some(volume), Some(recorded)) = (final_volume, retention.find_final_version()) else {
         // The ledger notices a dead holder only after a deadline, so the holders must also be reachable now.
         let mut holder_ids = final_volume.into_iter().flat_map(|volume| volume.holder_ids());
         let should_remove = retention.may_remove_replica()
@@ -189,9 +189,9 @@ fn maintain_volume(
         proof_gaps.push((volume_id, proven_chunk_count + 1));
     }
     // Without the recorded version, the others are what a rebuild starts from.
-    let Some(final_version) = stored.find_version(&replica.version) else { return Ok(true) };
+    let Some(final_version) = stored.find_version(&recorded) else { return Ok(true) };
     release_staged_files(&sealer.context, final_version, saved_chunk_count, watched);
-    let is_complete = replica.version.sealed_chunk_count >= volume.prefix.chunk_count;
+    let is_complete = recorded.sealed_chunk_count >= volume.prefix.chunk_count;
     // A settled version that is longer than a complete copy belongs to a dead fork or to voided deals.
     let max_chunk_count = if is_complete && retention.is_settled() { final_version.chunk_count() } else { u64::MAX };
     let newest_number = stored.versions().last().map_or(0, |version| version.number());

@@ -54,7 +54,12 @@ impl SealingJob {
     /// Runs the job, and returns the bytes that it sealed for the next block's deadline.
     pub async fn run(self) -> anyhow::Result<u64> {
         let volume = self.view.tip.state.get_volume(self.task.volume_id).context("the volume is not on the ledger")?;
-        let mut source = self.sealer.build_source(&self.view.tip.state, volume, self.is_retry);
+        let mut source = if self.task.kind == TaskKind::Standby && !self.is_retry {
+            let holder_ids = volume.order_holders_for_standby(&self.sealer.operator_id);
+            VolumeSource::new(&self.sealer.context.network, &self.view.tip.state, volume.id, &holder_ids)
+        } else {
+            self.sealer.build_source(&self.view.tip.state, volume, self.is_retry)
+        };
         if self.is_retry || volume.needs_decoding() {
             source = source.with_parity(&self.sealer.context, &self.view.tip.state, volume, true);
         }
@@ -64,7 +69,7 @@ impl SealingJob {
         let SealingPlan { base, segments } = plan?;
         let needs_peers = segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers));
         let max_file_bytes = segments.iter().map(|segment| segment.entry.size).max().unwrap_or(0);
-        let class = WorkClass::select(self.view.tip.state.parameters(), needs_peers, max_file_bytes);
+        let class = WorkClass::select(self.view.tip.state.parameters(), self.task.kind, needs_peers, max_file_bytes);
         let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, class));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();
@@ -78,7 +83,7 @@ impl SealingJob {
         let versions = stored.map(|stored| stored.versions().to_vec()).unwrap_or_default();
         let context = self.sealer.context.clone();
         let copy_proofs = async {
-            if versions.is_empty() && self.task.kind != TaskKind::Upload {
+            if versions.is_empty() && self.task.kind.is_repair() {
                 copy_saved_proofs(&self.sealer, &self.view, volume_id, 1).await;
             }
         };

@@ -84,7 +84,8 @@ impl SealerFixture {
                 service.await;
                 Ok(())
             });
-            context.spawn_service("co-holder volume server", serve_volumes(network.clone(), replicas.clone()));
+            context
+                .spawn_service("co-holder volume server", serve_volumes(network.clone(), replicas.clone(), |_| None));
             network.set_addresses([(context.network.local_key(), context.network.listen_address().to_string())]);
             while !context.network.is_connected(&network.local_key()) {
                 network.connect(context.network.local_key());

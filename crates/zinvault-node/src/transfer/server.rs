@@ -1,11 +1,13 @@
-//! Answers peers from the replica store. It needs no ledger state, so it also serves while the node catches up.
+//! Answers peers from the stores. It needs no ledger state, so it also serves while the node catches up.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
+use zinvault_ledger::ids::FileId;
 use zinvault_net::{Network, Protocol};
 use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume};
+use zinvault_store::staging::StagedFile;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
 use crate::run_blocking;
@@ -14,8 +16,15 @@ use crate::run_blocking;
 const WORKER_COUNT: usize = 4;
 
 /// Serves the replica protocol until the future is dropped.
-pub async fn serve_volumes(network: Network, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
-    serve_protocol(network, Protocol::Replica, replicas, answer_request).await
+///
+/// `find_staged` supplies the files that are not sealed yet, so that standbys need not wait for the holders' sealing.
+pub async fn serve_volumes(
+    network: Network,
+    replicas: Arc<ReplicaStore>,
+    find_staged: impl Fn(FileId) -> Option<StagedFile> + Clone + Send + Sync + 'static,
+) -> anyhow::Result<()> {
+    let answer = move |replicas: &ReplicaStore, request| answer_request(replicas, &find_staged, request);
+    serve_protocol(network, Protocol::Replica, replicas, answer).await
 }
 
 /// Answers each request of `protocol` with `answer`, on a blocking thread.
@@ -23,7 +32,7 @@ pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: Bors
     network: Network,
     protocol: Protocol,
     replicas: Arc<ReplicaStore>,
-    answer: fn(&ReplicaStore, R) -> Result<T, Refusal>,
+    answer: impl Fn(&ReplicaStore, R) -> Result<T, Refusal> + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
     let run_worker = || async {
         loop {
@@ -32,7 +41,7 @@ pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: Bors
                 network.report_misbehavior(inbound.peer);
                 continue;
             };
-            let replicas = replicas.clone();
+            let (replicas, answer) = (replicas.clone(), answer.clone());
             inbound.responder.respond(run_blocking(move || codec::encode(&answer(&replicas, request))).await);
         }
     };
@@ -61,29 +70,41 @@ impl BorshSerialize for Response {
 
 /// Returns the encoded value that `request` yields.
 pub(super) fn answer_locally(replicas: &ReplicaStore, request: Request) -> Result<Vec<u8>, Refusal> {
-    answer_request(replicas, request).map(|response| codec::encode(&response))
+    answer_request(replicas, |_| None, request).map(|response| codec::encode(&response))
 }
 
-fn answer_request(replicas: &ReplicaStore, request: Request) -> Result<Response, Refusal> {
-    let volume = replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored)?;
+fn answer_request(
+    replicas: &ReplicaStore,
+    find_staged: impl Fn(FileId) -> Option<StagedFile>,
+    request: Request,
+) -> Result<Response, Refusal> {
+    // A file leaves the staging store only after a version has it, so the volume is read second.
+    let read_volume = || replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored);
     Ok(match request.query {
         Query::DealEntries { prefix, first_index } => {
+            let volume = read_volume()?;
             let deals = volume.find_version_with(&prefix).ok_or(Refusal::NotStored)?.deals();
             let entry_count = (prefix.deal_count.saturating_sub(first_index) as usize).min(MAX_ITEM_COUNT);
             Response::DealEntries(deals.iter_from(first_index).take(entry_count).map(|(_, entry)| *entry).collect())
         }
-        Query::SavedProofs { min_chunk_count } => {
-            Response::SavedProofs(volume.list_saved_proofs(min_chunk_count).take(MAX_ITEM_COUNT).cloned().collect())
-        }
+        Query::SavedProofs { min_chunk_count } => Response::SavedProofs(
+            read_volume()?.list_saved_proofs(min_chunk_count).take(MAX_ITEM_COUNT).cloned().collect(),
+        ),
         Query::Outboard { file, offset } => {
             let byte_range = offset..offset.saturating_add(MAX_CONTENT_LENGTH as u64);
-            Response::Outboard(find_version(&volume, file)?.read_unverified_outboard(file.deal_index, byte_range)?)
+            Response::Outboard(match find_staged(file.file_id) {
+                Some(staged) => staged.read_unverified_outboard(byte_range)?,
+                None => find_version(&*read_volume()?, file)?.read_unverified_outboard(file.deal_index, byte_range)?,
+            })
         }
         Query::Segments(requested) if requested.len() > MAX_ITEM_COUNT => return Err(Refusal::TooLarge),
         Query::Segments(requested) => {
             let mut remaining_length = MAX_CONTENT_LENGTH;
             let segments = requested.into_iter().map(|(file, segment_index)| {
-                let segment = find_version(&volume, file)?.read_segment(file.deal_index, segment_index)?;
+                let segment = match find_staged(file.file_id).map(|staged| staged.read_proven_segment(segment_index)) {
+                    Some(Ok(segment)) => segment,
+                    _ => find_version(&*read_volume()?, file)?.read_segment(file.deal_index, segment_index)?,
+                };
                 remaining_length = remaining_length.checked_sub(segment.content.len()).ok_or(Refusal::TooLarge)?;
                 Ok((segment.content, segment.path))
             });

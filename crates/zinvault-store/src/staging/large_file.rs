@@ -20,6 +20,7 @@ use super::recovery::RecoveredDeals;
 use super::{ContentMismatch, Location, StagedFile};
 use crate::background_sync::BackgroundSync;
 use crate::log_file::encode_record;
+use crate::replica::VerifiedContent;
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 pub(super) const EXTENSION: &str = "file";
@@ -100,7 +101,7 @@ pub(super) struct LargeFile {
 }
 
 impl LargeFile {
-    pub fn read_segment(&self, deal: &Deal, segment_index: u64) -> StoreResult<Vec<u8>> {
+    pub fn read_segment(&self, deal: &Deal, segment_index: u64) -> StoreResult<VerifiedContent> {
         let segment = Subtree::for_segment(deal.size, segment_index)
             .map_err(|error| StoreError::InvalidArgument(error.to_string()))?;
         let content = self.read_range(segment.byte_range().start, segment.byte_count())?;
@@ -109,10 +110,10 @@ impl LargeFile {
             self.file.read_exact_at(&mut node.0, self.content_offset + deal.size + offset)?;
             Ok(node)
         };
-        let result =
-            segment.build_path(read_node).and_then(|path| Ok(segment.verify(&deal.file_id, &content, &path)?));
-        result.map_err(|error| StoreError::corrupt(&self.path, error))?;
-        Ok(content)
+        let result = segment
+            .build_path(read_node)
+            .and_then(|path| Ok(segment.verify(&deal.file_id, &content, &path).map(|()| path)?));
+        Ok(VerifiedContent { path: result.map_err(|error| StoreError::corrupt(&self.path, error))?, content })
     }
 
     pub fn read_outboard(&self, deal: &Deal) -> StoreResult<Vec<u8>> {
@@ -138,7 +139,8 @@ impl LargeFile {
         self.is_removed.store(true, Ordering::SeqCst);
     }
 
-    fn read_range(&self, offset: u64, length: usize) -> StoreResult<Vec<u8>> {
+    /// The outboard follows the content.
+    pub fn read_range(&self, offset: u64, length: usize) -> StoreResult<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.file.read_exact_at(&mut bytes, self.content_offset + offset).with_path("read", &self.path)?;
         Ok(bytes)

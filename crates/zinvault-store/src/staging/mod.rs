@@ -13,20 +13,22 @@ mod recovery;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{DealId, Tick};
+use zinvault_ledger::ids::{DealId, FileId, Tick};
 use zinvault_seal::Hash;
-use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, hash_content};
+use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, get_outboard_length, hash_content};
 
 use self::large_file::LargeFile;
 pub use self::large_file::{LargeFileWriter, VerifiedLargeFile};
 use self::log::{CompactionSelection, Log, LogRecord};
+use crate::replica::VerifiedContent;
 use crate::{IoContext, StoreResult, durable};
 
 /// The largest file that is handled in memory and stored in the log.
@@ -103,8 +105,15 @@ impl StagedFile {
 
     /// Reads and verifies one segment of [`SEGMENT_LENGTH`] bytes. The last segment may be shorter.
     pub fn read_segment(&self, segment_index: u64) -> StoreResult<Vec<u8>> {
+        Ok(self.read_proven_segment(segment_index)?.content)
+    }
+
+    /// Like [`Self::read_segment`], with the segment's path to the file id.
+    pub fn read_proven_segment(&self, segment_index: u64) -> StoreResult<VerifiedContent> {
         match &self.location {
-            Location::Log(record) => record.read_segment(&self.deal, segment_index),
+            Location::Log(record) => {
+                Ok(VerifiedContent { content: record.read_segment(&self.deal, segment_index)?, path: Vec::new() })
+            }
             Location::OwnFile(file) => file.read_segment(&self.deal, segment_index),
         }
     }
@@ -114,6 +123,16 @@ impl StagedFile {
         match &self.location {
             Location::Log(record) => Ok(record.outboard.clone()),
             Location::OwnFile(file) => file.read_outboard(&self.deal).map(Bytes::from),
+        }
+    }
+
+    /// Reads the part of the outboard that lies in `byte_range`, for a peer that verifies the whole.
+    pub fn read_unverified_outboard(&self, byte_range: Range<u64>) -> StoreResult<Vec<u8>> {
+        let end = byte_range.end.min(get_outboard_length(self.deal.size));
+        let start = byte_range.start.min(end);
+        match &self.location {
+            Location::Log(record) => Ok(record.outboard.get(start as usize..end as usize).unwrap_or_default().to_vec()),
+            Location::OwnFile(file) => file.read_range(self.deal.size + start, (end - start) as usize),
         }
     }
 
@@ -128,6 +147,8 @@ impl StagedFile {
 #[derive(Default)]
 struct Index {
     files: HashMap<DealId, StagedFile>,
+    /// The keys of `files`, by content.
+    deal_ids: BTreeSet<(FileId, DealId)>,
     staged_bytes: u64,
 }
 
@@ -139,12 +160,14 @@ impl Index {
         }
         self.remove(&deal_id);
         self.staged_bytes += file.deal.size;
+        self.deal_ids.insert((file.deal.file_id, deal_id));
         self.files.insert(deal_id, file);
     }
 
     fn remove(&mut self, deal_id: &DealId) -> Option<StagedFile> {
         let file = self.files.remove(deal_id)?;
         self.staged_bytes -= file.deal.size;
+        self.deal_ids.remove(&(file.deal.file_id, *deal_id));
         mark_removed(&file);
         Some(file)
     }
@@ -229,6 +252,13 @@ impl StagingStore {
     /// Returns the file of `deal_id`, if it is staged. It does no I/O.
     pub fn get_file(&self, deal_id: &DealId) -> Option<StagedFile> {
         self.index.lock().files.get(deal_id).cloned()
+    }
+
+    /// Finds the file with `file_id` under any deal. It does no I/O.
+    pub fn find_file(&self, file_id: FileId) -> Option<StagedFile> {
+        let index = self.index.lock();
+        let (_, deal_id) = index.deal_ids.range((file_id, DealId::ZERO)..).next().filter(|key| key.0 == file_id)?;
+        index.files.get(deal_id).cloned()
     }
 
     /// Removes the files of those `deal_ids` that are staged.

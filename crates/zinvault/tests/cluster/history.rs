@@ -22,7 +22,9 @@ fn list_block_records(
     for height in heights {
         let block = devnet.get_node_json(node_index, &format!("/v1/blocks/{height}")).unwrap();
         for record in block["records"].as_array().unwrap().iter().filter(|record| record["volume_id"] == *volume_id) {
-            if ["audit_", "copy_", "repair_"].iter().any(|prefix| record["type"].as_str().unwrap().starts_with(prefix))
+            if ["audit_", "copy_", "repair_", "standby_", "parity_"]
+                .iter()
+                .any(|prefix| record["type"].as_str().unwrap().starts_with(prefix))
                 && record["type"] != "audit_answer"
                 && record["type"] != "audit_demand"
             {

@@ -26,5 +26,6 @@ mod records_office;
 mod repair;
 mod restart;
 mod round_trip;
+mod standbys;
 mod upgrade;
 mod upload_path;

@@ -1,7 +1,7 @@
 //! A node's sealing threads, which its running tasks share, and the uplinks of their sources.
 
 use zinvault_holder::Event;
-use zinvault_holder::sealing::{WorkClass, get_commit_interval_ms};
+use zinvault_holder::sealing::{TaskKind, WorkClass, get_commit_interval_ms};
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 
 use super::HolderInput;
@@ -12,6 +12,7 @@ use crate::world::{NodeIndex, World};
 const UPLINK_BYTES_PER_MS: u64 = 125_000;
 /// The round trips before the first fetched byte: one for the deal entries, and one for the first segment.
 const FETCH_ROUND_TRIPS: u64 = 2;
+const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 struct Job {
     template: VersionTemplate,
@@ -44,12 +45,20 @@ impl World {
         &mut self,
         index: NodeIndex,
         template: VersionTemplate,
+        kind: TaskKind,
         class: WorkClass,
         first_chunk: u64,
         sources: Vec<NodeIndex>,
     ) {
         let link_delay_ms = sources.iter().map(|&source| self.network.get_delay_ms(index, source)).min();
-        let rate_start_ms = self.now_ms() + 2 * FETCH_ROUND_TRIPS * link_delay_ms.unwrap_or(0);
+        // A standby has the deal entries from the block, and asks its first holder for the files.
+        let response_bytes =
+            (template.target.chunk_count.saturating_sub(first_chunk) * CHUNK_BYTES).min(MAX_RESPONSE_BYTES);
+        let standby_delay_ms = sources.first().filter(|_| kind == TaskKind::Standby).and_then(|&source| {
+            Some(self.network.get_delay_ms(index, source) + self.send_bytes(source, index, response_bytes)?)
+        });
+        let rate_start_ms =
+            self.now_ms() + standby_delay_ms.unwrap_or(2 * FETCH_ROUND_TRIPS * link_delay_ms.unwrap_or(0));
         let job = Job {
             template,
             class,
@@ -119,7 +128,7 @@ impl World {
         for &source in &job.sources {
             self.nodes[source].served_fetches.retain(|other_key, end_ms| *other_key != key && *end_ms >= now_ms);
         }
-        if job.class != WorkClass::Repair || job.result.is_some() {
+        if job.sources.is_empty() || job.result.is_some() {
             return u64::MAX;
         }
         let has_files =

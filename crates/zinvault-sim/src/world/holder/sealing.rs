@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
 use zinvault_holder::Event;
-use zinvault_holder::sealing::{SealedVersion, SealingTask, UploadTicket, WorkClass, list_sources};
+use zinvault_holder::sealing::{SealedVersion, SealingTask, TaskKind, UploadTicket, WorkClass, list_sources};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::deal::VolumePrefix;
@@ -88,10 +88,16 @@ impl World {
             self.deliver_holder_event(index, Event::VersionSealed(template.describe_version(&version)));
             return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(0) });
         }
-        let class = WorkClass::select(state.parameters(), !is_staged, max_file_bytes);
-        let source_ids = if is_staged { Vec::new() } else { list_sources(state, volume, is_retry) };
+        let class = WorkClass::select(state.parameters(), task.kind, !is_staged, max_file_bytes);
+        let source_ids = if is_staged {
+            Vec::new()
+        } else if task.kind == TaskKind::Standby && !is_retry {
+            volume.order_holders_for_standby(&self.nodes[index].operator_id.unwrap_or_default()).into()
+        } else {
+            list_sources(state, volume, is_retry)
+        };
         let sources = source_ids.iter().map(|id| self.get_operator_index(id)).filter(|&peer| peer != index).collect();
-        self.add_pool_job(index, template, class, first_chunk, sources);
+        self.add_pool_job(index, template, task.kind, class, first_chunk, sources);
     }
 
     pub(super) fn finish_refresh(

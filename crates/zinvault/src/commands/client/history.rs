@@ -4,6 +4,7 @@ use anyhow::Result;
 use zinvault_client::{FileHistory, HistoryDeal};
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::standby::StandbyStatus;
 
 use super::session::{ConfigArguments, open_optional_catalog};
 use crate::output::Output;
@@ -64,6 +65,17 @@ fn describe_outcome(outcome: &Outcome) -> String {
         Outcome::RepairCancelled { operator_id, .. } => (operator_id, "had its repair cancelled"),
         Outcome::RepairCompleted { operator_id, replaced_id, .. } => {
             (operator_id, &*format!("sealed a new copy and replaced {replaced_id:.12}"))
+        }
+        Outcome::StandbyStarted { operator_id, .. } => (operator_id, "recorded a standby copy"),
+        Outcome::StandbyChanged { operator_id, status, .. } => match status {
+            StandbyStatus::Active => (operator_id, "counts as a standby again"),
+            StandbyStatus::Lapsed => (operator_id, "was late or unavailable as a standby"),
+            StandbyStatus::Dismissed => (operator_id, "failed the holders' checks of its standby copy"),
+        },
+        Outcome::StandbyEnded { operator_id, .. } => (operator_id, "is no longer a standby"),
+        Outcome::ParityStarted { group_id, .. } => return format!("parity group {group_id} covers the volume"),
+        Outcome::ParityLapsed { group_id, .. } => {
+            return format!("parity group {group_id} no longer protects it fully");
         }
         other => return format!("{other:?}"),
     };

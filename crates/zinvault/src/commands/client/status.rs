@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use zinvault_client::{Availability, FileStatus, NetworkStatus, write_checkpoint};
 use zinvault_ledger::ids::{FileId, REPLICA_COUNT};
+use zinvault_ledger::standby::{Protection, ProtectionCounts};
 
 use super::report::{describe_path, format_path, merge_fields};
 use super::session::ConfigArguments;
@@ -42,17 +43,35 @@ fn format_file_status(status: &FileStatus) -> String {
     };
     let (file_id, size, replica_count) = (status.file_id, status.size, status.replicas.len());
     let summary = format!("{file_id}: {state}, {size} bytes, {replica_count} of {REPLICA_COUNT} sealed copies");
-    status.replicas.iter().fold(summary, |text, replica| format!("{text}\n  operator {}", replica.operator_id))
+    let protection = match status.protection {
+        Some(Protection::Parity) => ", covered by parity",
+        Some(Protection::Standbys) => ", covered by standbys",
+        Some(Protection::None) => ", covered by neither standbys nor parity",
+        None => "",
+    };
+    let holders = status.replicas.iter().map(|replica| format!("\n  operator {}", replica.operator_id));
+    let standbys = status.standbys.iter().map(|standby| format!("\n  standby  {}", standby.operator_id));
+    std::iter::once(summary + protection).chain(holders).chain(standbys).collect()
 }
 
 fn format_network_status(status: &NetworkStatus) -> String {
     let NetworkStatus { network_id, tip_height, finalized_height, voter_count, synced_voter_count, .. } = status;
     let receipts = status.pause_reason.as_ref().map_or("being issued".into(), |reason| format!("paused: {reason}"));
+    let describe_counts = |ProtectionCounts { parity, standbys, none }| {
+        format!("\nvolumes    {parity} covered by parity, {standbys} by standbys, {none} by neither")
+    };
+    let volumes = status.volumes_by_protection.map(describe_counts).unwrap_or_default();
+    let size_limit = match voter_count.saturating_sub(REPLICA_COUNT) {
+        0 => " (too few for standbys or parity)",
+        1 => " (too few for a second standby or parity)",
+        2 => " (too few for parity)",
+        _ => "",
+    };
     format!(
         "network    {network_id}\n\
          blocks     tip {tip_height}, final {finalized_height}\n\
-         operators  {synced_voter_count} of {voter_count} voters are reachable and up to date\n\
-         receipts   {receipts}"
+         operators  {synced_voter_count} of {voter_count} voters are reachable and up to date{size_limit}\n\
+         receipts   {receipts}{volumes}"
     )
 }
 

@@ -1,0 +1,143 @@
+//! Standbys: what a receipt waits for, and what silent standbys and false reports achieve.
+
+use zinvault_ledger::error::BatchError;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::standby::{Protection, StandbyStatus};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::TestChain;
+
+use crate::support::*;
+
+fn list_standby_ids(chain: &TestChain, volume_id: VolumeId) -> Vec<OperatorId> {
+    get_volume(chain, volume_id).list_current_standbys().map(|standby| standby.operator_id).collect()
+}
+
+fn run_until_protected(chain: &mut TestChain, volume_id: VolumeId) {
+    chain.run_until(|state| state.get_volume(volume_id).unwrap().list_current_standbys().count() == 2);
+}
+
+#[test]
+fn two_standbys_have_a_file_in_the_block_that_saves_it() {
+    let mut chain = start_chain();
+    let (volume_id, holder_ids) = record_upload(&mut chain, 5 << 10);
+    chain.run_block(Vec::new());
+    let (volume, standby_ids) = (get_volume(&chain, volume_id), list_standby_ids(&chain, volume_id));
+    assert_eq!((volume.saved_prefix.deal_count, volume.find_protection()), (1, Some(Protection::Standbys)));
+    assert_eq!((standby_ids.len(), volume.list_source_ids()), (2, [&holder_ids[..], &standby_ids].concat()));
+}
+
+#[test]
+fn silent_standby_delays_the_receipt_for_three_blocks_and_is_replaced() {
+    let mut chain = start_chain();
+    let (volume_id, _) = record_upload(&mut chain, 5 << 10);
+    let (silent_id, deal_height) = (list_standby_ids(&chain, volume_id)[0], chain.state.height());
+    chain.offline_ids.insert(silent_id);
+    chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
+    assert_eq!((get_volume(&chain, volume_id).saved_prefix.deal_count, chain.state.height()), (1, deal_height + 4));
+    run_until_protected(&mut chain, volume_id);
+    assert!(get_volume(&chain, volume_id).find_standby(&silent_id).is_none());
+}
+
+#[test]
+fn deals_that_no_standby_acknowledges_are_released_and_never_saved() {
+    let mut chain = start_chain();
+    let (volume_id, holder_ids) = record_upload(&mut chain, 5 << 10);
+    let standby_ids = list_standby_ids(&chain, volume_id);
+    chain.offline_ids.extend(&standby_ids);
+    // An outsider cannot acknowledge in their place.
+    let is_outsider = |id: &OperatorId| !holder_ids.contains(id) && !standby_ids.contains(id);
+    let outsider_id = chain.state.list_operators().map(|operator| operator.id).find(is_outsider).unwrap();
+    let forged = chain.sign_seals(outsider_id, chain.build_standby_records(&standby_ids[0]));
+    assert_matches!(chain.state.check_batch(&forged), Err(BatchError::NotHolder { .. }));
+
+    let blocks = chain.run_until(State::is_idle);
+    assert!(list_outcomes(&blocks).any(|outcome| matches!(outcome, Outcome::DealsReleased { .. })));
+    assert!(!list_outcomes(&blocks).any(|outcome| matches!(outcome, Outcome::Saved(_))));
+    assert!(standby_ids.iter().all(|id| get_operator(&chain, *id).freeze.slot_count == 1));
+    assert!(holder_ids.iter().all(|id| get_operator(&chain, *id).freeze.slot_count == 0));
+}
+
+#[test]
+fn small_networks_keep_the_standbys_that_they_can_and_outlast_the_only_one() {
+    for (operator_count, protection) in [(3, Protection::None), (4, Protection::Standbys)] {
+        let mut chain = start_chain_with(build_parameters(), operator_count);
+        let (volume_id, _) = save_upload(&mut chain, 5 << 10);
+        assert_eq!(list_standby_ids(&chain, volume_id).len(), operator_count - 3);
+        assert_eq!(get_volume(&chain, volume_id).find_protection(), Some(protection));
+
+        chain.offline_ids.extend(list_standby_ids(&chain, volume_id));
+        assert_eq!(save_upload(&mut chain, 5 << 10).0, volume_id);
+        assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 2);
+        let counts = chain.state.count_volumes_by_protection();
+        assert_eq!((counts.none, counts.standbys), (1, 0));
+    }
+}
+
+#[test]
+fn standbys_replace_lost_holders_first_and_get_successors() {
+    let mut chain = start_chain_with(build_parameters(), 12);
+    let (volume_id, holder_ids) = save_upload(&mut chain, 5 << 10);
+    let standby_ids = list_standby_ids(&chain, volume_id);
+    chain.offline_ids.extend(holder_ids);
+    chain.run_block(vec![sign_heartbeat_requests(&chain, standby_ids[0], &holder_ids)]);
+    chain
+        .run_until(|state| state.get_volume(volume_id).unwrap().holder_ids().iter().all(|id| !holder_ids.contains(id)));
+    assert!(standby_ids.iter().all(|id| get_volume(&chain, volume_id).holder_ids().contains(id)));
+    run_until_protected(&mut chain, volume_id);
+}
+
+#[test]
+fn dismissal_takes_two_holders_and_two_holders_cannot_repeat_it_forever() {
+    let mut chain = start_chain();
+    let (volume_id, holder_ids) = save_upload(&mut chain, 5 << 10);
+    for required_count in [2, 2, 3] {
+        let [standby_id, other_id] = list_standby_ids(&chain, volume_id)[..] else { panic!("expected two standbys") };
+        let action = OperatorAction::ReportStandby { volume_id, standby_id };
+        let by_standby = chain.sign_operator_action(other_id, action.clone());
+        assert_matches!(chain.state.check_batch(&by_standby), Err(BatchError::NotHolder { .. }));
+        for &holder_id in &holder_ids[..required_count] {
+            assert!(list_standby_ids(&chain, volume_id).contains(&standby_id));
+            let report = chain.sign_operator_action(holder_id, action.clone());
+            include_batch(&mut chain, report.clone());
+            assert!(chain.state.check_batch(&report).is_err());
+        }
+        // It stays a source until its replacement has the files.
+        let volume = get_volume(&chain, volume_id);
+        assert_eq!(volume.find_standby(&standby_id).unwrap().status, StandbyStatus::Dismissed);
+        assert!(volume.list_source_ids().contains(&standby_id));
+        run_until_protected(&mut chain, volume_id);
+        assert!(get_volume(&chain, volume_id).find_standby(&standby_id).is_none());
+        assert_eq!(get_operator(&chain, standby_id).storage_earnings, 0);
+    }
+}
+
+#[test]
+fn standbys_earn_about_what_holders_do_over_a_whole_term() {
+    let parameters =
+        Parameters { retention_ms: 300_000, audit_period_ms: 30_000, parity_group_size: 0, ..build_parameters() };
+    let mut chain = start_chain_with(parameters, 7);
+    let (volume_id, holder_ids) = save_upload(&mut chain, 60 << 10);
+    let standby_ids = list_standby_ids(&chain, volume_id);
+    let equal_share = 3 * get_replica(&chain, volume_id, holder_ids[0]).escrow / 5;
+    let sum_own_escrow = |id| chain.state.list_operator_volumes(id).map(|it| it.find_replica(id).unwrap().escrow).sum();
+    let other_escrows: Vec<u64> = standby_ids.iter().map(sum_own_escrow).collect();
+    chain.run_until(|state| state.get_volume(volume_id).is_none());
+    for (standby_id, other_escrow) in standby_ids.into_iter().zip(other_escrows) {
+        let earnings = get_operator(&chain, standby_id).storage_earnings;
+        let expected = equal_share * 8 / 10..=equal_share * 13 / 10 + other_escrow;
+        assert!(expected.contains(&earnings), "a standby earned {earnings}, expected {expected:?}");
+    }
+}
+
+#[test]
+fn upgrade_gives_old_volumes_standbys() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 7);
+    let volume_ids = [64 << 10, 64 << 10, 5 << 10].map(|size| save_upload(&mut chain, size).0);
+    assert_eq!(chain.state.count_volumes_by_protection().none, 3);
+    chain.activate_next_version();
+    volume_ids.into_iter().for_each(|volume_id| run_until_protected(&mut chain, volume_id));
+    assert_eq!(chain.state.count_volumes_by_protection().none, 0);
+}
