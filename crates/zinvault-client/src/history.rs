@@ -72,7 +72,7 @@ pub struct FileHistory {
 }
 
 impl Client {
-    /// Fetches the history of the deal of [`Client::get_receipt`] from all holders and all configured nodes.
+    /// Fetches the history of the deal of [`Client::get_receipt`] from all holders, standbys and configured nodes.
     pub async fn get_file_history(
         &self,
         file_id: FileId,
@@ -86,7 +86,7 @@ impl Client {
             }
         }
         let (entry, volume_id, volume) = stored_deal.ok_or(ClientError::NotFound { file_id })?;
-        let holder_ids: BTreeSet<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
+        let holder_ids = BTreeSet::from_iter(volume.list_source_ids());
         let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
         nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
 

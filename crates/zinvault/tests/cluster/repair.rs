@@ -112,7 +112,7 @@ fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
 /// The replacement can reach a holder only inside a minority, so its first seal record lands on a fork that loses.
 #[test]
 fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
-    let devnet = Devnet::start("--operators 10");
+    let devnet = Devnet::start("--operators 10 --set standby_count=0");
     let files = save_files(&devnet, 1, 3_000_000);
     let [dead_node, first_holder, second_holder] = files[0].holders[..] else { panic!("expected three holders") };
     let other_nodes = list_other_nodes(&devnet, &files[0].holders);
@@ -164,7 +164,7 @@ fn receipts_continue_after_two_holders_and_then_two_more_operators_fail() {
 
 #[test]
 fn a_stalled_ledger_still_gets_three_sealed_copies() {
-    let mut devnet = Devnet::start("--operators 8");
+    let mut devnet = Devnet::start("--operators 8 --set standby_count=0");
     let files = save_files(&devnet, 1, 3_000_000);
     let pack_prefix = format!("{}.", find_volume_id(&devnet, &files[0]));
     let other_nodes = list_other_nodes(&devnet, &files[0].holders);
