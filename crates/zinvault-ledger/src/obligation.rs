@@ -40,6 +40,8 @@ pub struct Scan {
     pub key: Hash,
     pub threshold: u64,
     pub required_hit_count: u32,
+    /// Only these count in the storage estimate, because a holder can cause the other scans on copies of its choice.
+    pub is_scheduled: bool,
 }
 
 impl Scan {

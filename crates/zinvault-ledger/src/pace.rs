@@ -26,11 +26,13 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Scales the three durations of `parameters` together, so that the lottery mean is at least `link_delay_ms`.
+    /// Scales the three durations of `parameters` together, so that the lottery mean is at least 1.5 times
+    /// `link_delay_ms`, or `delay_bound_ms` if that is less.
     pub fn new(parameters: &Parameters, link_delay_ms: u64) -> Self {
         let link_delay_ms = link_delay_ms.min(parameters.delay_bound_ms);
         let base_ms = parameters.lottery_mean_ms;
-        let lottery_mean_ms = if parameters.protocol_version() == 1 { base_ms } else { base_ms.max(link_delay_ms) };
+        let scaled_ms = (link_delay_ms * 3 / 2).min(parameters.delay_bound_ms);
+        let lottery_mean_ms = if parameters.protocol_version() == 1 { base_ms } else { base_ms.max(scaled_ms) };
         Self {
             link_delay_ms,
             min_delay_ms: multiply_divide(parameters.min_delay_ms, lottery_mean_ms, base_ms),

@@ -78,7 +78,10 @@ impl Transition<'_> {
             volume.id,
             replica,
             samples,
-            Some(self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR)),
+            Some(Scan {
+                is_scheduled: false,
+                ..self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR)
+            }),
             None,
         );
     }
@@ -97,6 +100,7 @@ impl Transition<'_> {
             key: crate::codec::hash_value("scan-key", &self.state.latest_challenge()),
             threshold: multiply_divide(u64::MAX, expected_count, length),
             required_hit_count: required_count as u32,
+            is_scheduled: true,
         }
     }
 
@@ -172,7 +176,9 @@ impl Transition<'_> {
         obligation: &Obligation,
         highest_hash: Option<u64>,
     ) {
-        let Some(scan) = obligation.scan.as_ref().filter(|_| replica.is_holder()) else { return };
+        let Some(scan) = obligation.scan.as_ref().filter(|scan| scan.is_scheduled && replica.is_holder()) else {
+            return;
+        };
         let estimate = &mut self.get_operator_mut(&replica.operator_id).storage_estimate;
         let range_ppm = highest_hash.map_or(0, |highest_hash| scan.estimate_stored_ppm(highest_hash));
         if obligation.is_overdue {

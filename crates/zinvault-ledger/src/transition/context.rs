@@ -71,7 +71,10 @@ impl<'a> Transition<'a> {
             (globals.voters, globals.next_voters, globals.handover_height) =
                 (parent.child_voters().clone(), None, None);
         }
-        transition.pay_producer(&header.producer_id);
+        // Otherwise a producer would gain from ending each idle delay with a batch that only it knows.
+        if transition.is_version1() || header.timestamp_ms >= parent.compute_lottery_start_ms(0) {
+            transition.pay_producer(&header.producer_id);
+        }
         transition.state.advance_clock(header);
         if parent.get_operator(&header.producer_id).is_some() {
             transition.record_activity(&header.producer_id);

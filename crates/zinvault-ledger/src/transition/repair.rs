@@ -22,7 +22,7 @@ impl Transition<'_> {
     /// Records which replacements have finished and which have stalled. Nothing that they record extends a deadline.
     pub(crate) fn update_repair_deadlines(&mut self, volume: &mut Volume) {
         // After a first stall the sources are as suspect as the replacements.
-        let (has_source, is_first_attempt) = (volume.has_live_source(), volume.count_stalled_repairers() == 0);
+        let (has_source, is_first_attempt) = (volume.has_repair_source(), volume.count_stalled_repairers() == 0);
         for index in REPLICA_COUNT..volume.replicas.len() {
             let is_finished = volume.is_repair_finished(&volume.replicas[index]);
             let repairer = &mut volume.replicas[index];
@@ -43,12 +43,20 @@ impl Transition<'_> {
         }
     }
 
+    /// A replacement that gives up before its deadline, by a loss report or a full disk, has stalled the repair too.
+    pub(crate) fn count_abandoned_repair(&mut self, replica: &Replica) {
+        if !self.is_version1() && !replica.is_holder() && replica.seal_deadline_ms.is_some() {
+            self.get_operator_mut(&replica.operator_id).stalled_repair_count += 1;
+        }
+    }
+
     /// Drops replacements that cannot finish, promotes finished ones, and drops those that are no longer needed.
     pub(crate) fn advance_repairs(&mut self, volume: &mut Volume) {
         let chunk_count = volume.prefix.chunk_count;
         let is_finished = |repairer: &Replica| repairer.attested_chunk_count() >= chunk_count.max(1);
         while let Some(index) = find_repairer(volume, |repairer| self.is_disqualified(repairer, is_finished(repairer)))
         {
+            self.count_abandoned_repair(&volume.replicas[index]);
             if self.find_suspension_reason(&volume.replicas[index]) == Some(SuspensionReason::MissedAudit) {
                 self.start_probation(&volume.replicas[index].operator_id);
             }

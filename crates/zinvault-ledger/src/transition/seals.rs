@@ -63,6 +63,7 @@ impl Transition<'_> {
         let expected = replica.version.replica_root;
         ensure!(replica_root == expected, BatchError::WrongReplicaRoot { found: replica_root, expected });
 
+        self.count_abandoned_repair(replica);
         let period_ms = self.parameters.audit_period_ms;
         let previous_loss_ms = replica.last_loss_ms.replace(self.now_ms());
         let is_repeated = previous_loss_ms.is_some_and(|loss_ms| self.now_ms() < loss_ms + period_ms);

@@ -161,6 +161,17 @@ fn replacement_without_two_attesters_takes_over_after_a_scan_audit() {
 }
 
 #[test]
+fn replacement_that_gives_up_by_declaring_a_full_disk_has_stalled() {
+    let mut chain = start_chain();
+    let (_, _, replacement_id) = assign_replacement(&mut chain);
+    let record =
+        chain.sign_operator_action(replacement_id, zinvault_ledger::records::OperatorAction::SetDiskFull(true));
+    assert_eq!(get_operator(&chain, replacement_id).stalled_repair_count, 0);
+    include_batch(&mut chain, record);
+    assert!(get_operator(&chain, replacement_id).stalled_repair_count > 0);
+}
+
+#[test]
 fn replaced_holder_stays_a_source_while_the_volume_lacks_copies() {
     let mut chain = start_chain_with(build_parameters(), 4);
     let (volume_id, [survivor_id, failed_ids @ ..]) = save_upload(&mut chain, 5 << 10);

@@ -174,6 +174,7 @@ fn each_witness_rank_delays_the_due_time_by_one_timeout() {
     let chain = start_chain();
     let template = chain.run_lottery();
     let compute_due_ms = |rank| chain.state.compute_due_ms(&template.producer_id, &template.ticket, rank).unwrap();
+    assert_eq!(chain.state.compute_lottery_start_ms(0), chain.state.timestamp_ms() + 3_000);
     assert!(compute_due_ms(0) >= chain.state.timestamp_ms() + 3_000);
     assert_eq!(compute_due_ms(2), compute_due_ms(0) + 800);
 }

@@ -4,7 +4,7 @@ use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::error::{BatchError, BlockError};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
-use zinvault_ledger::test_utils::{TestChain, derive_operator_id};
+use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, verify_candidate};
 
 fn sign_report(chain: &TestChain, index: usize, link_delay_ms: u32) -> VerifiedBatch {
@@ -27,7 +27,7 @@ fn start_chain() -> TestChain {
 fn durations_scale_together_between_the_floor_and_the_delay_bound() {
     let mut chain = start_chain();
     assert_eq!(chain.state.pace().block_interval_ms(), 6_000);
-    for (delay_ms, expected_interval_ms) in [(0, 750), (200, 750), (1_000, 3_000), (u32::MAX, 6_000), (100, 750)] {
+    for (delay_ms, expected_interval_ms) in [(0, 750), (200, 900), (1_000, 4_500), (u32::MAX, 6_000), (100, 750)] {
         assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_interval_ms);
         assert_eq!(chain.state.pace().witness_timeout_ms, 2 * chain.state.pace().lottery_mean_ms);
     }
@@ -37,9 +37,9 @@ fn durations_scale_together_between_the_floor_and_the_delay_bound() {
 fn a_minority_can_neither_rush_nor_slow_the_chain() {
     let mut chain = start_chain();
     assert_eq!(report_delays(&mut chain, &[0; 4]), 6_000);
-    assert_eq!(report_delays(&mut chain, &[1_000; 10]), 3_000);
-    assert_eq!(report_delays(&mut chain, &[0; 4]), 3_000);
-    assert_eq!(report_delays(&mut chain, &[u32::MAX; 4]), 3_000);
+    assert_eq!(report_delays(&mut chain, &[1_000; 10]), 4_500);
+    assert_eq!(report_delays(&mut chain, &[0; 4]), 4_500);
+    assert_eq!(report_delays(&mut chain, &[u32::MAX; 4]), 4_500);
 }
 
 #[test]
@@ -51,6 +51,23 @@ fn an_old_report_cannot_be_replayed() {
     report_delays(&mut chain, &[100]);
     assert_eq!(chain.state.check_batch(&old_report), Err(BatchError::Stale));
     assert_eq!(chain.state.check_batch(&withheld_report), Err(BatchError::Stale));
+}
+
+#[test]
+fn ending_the_idle_delay_with_a_private_batch_earns_nothing() {
+    let mut chain = start_chain();
+    let volume_id = chain.state.list_open_volumes().next().unwrap().id;
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &[1; 50_000]);
+    chain.run_block(vec![upload]);
+    chain.run_until(|state| state.is_idle());
+    let template = chain.run_lottery();
+    let compute_reward = |timestamp_ms| {
+        let built =
+            chain.build_block(BlockTemplate { timestamp_ms, ..template.clone() }, vec![sign_report(&chain, 0, 1)]);
+        chain.state.producer_pool() - built.applied.state.producer_pool()
+    };
+    assert!(compute_reward(template.timestamp_ms) > 0);
+    assert_eq!(compute_reward(template.timestamp_ms - chain.state.idle_exemption_ms()), 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use clap::ValueEnum;
 use rand::Rng;
+use zinvault_ledger::pace::Pace;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::adversaries::{Coalition, DelayLiar, ShareMeter};
@@ -83,11 +84,11 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.into_metrics()
 }
 
-/// Draws new link delays, and reports as `figure` how long the pace takes to get within a factor of 1.5 of their median.
+/// Draws new link delays, and reports as `figure` how long the pace takes to get within a factor of 1.5 of its target.
 fn change_links(simulation: &mut Simulation, delays_ms: RangeInclusive<u64>, figure: &'static str) {
     let world = &mut simulation.world;
-    let (start_ms, expected_ms) =
-        (world.now_ms(), delays_ms.start().midpoint(*delays_ms.end()).max(world.config.parameters.lottery_mean_ms));
+    let start_ms = world.now_ms();
+    let expected_ms = Pace::new(&world.config.parameters, delays_ms.start().midpoint(*delays_ms.end())).lottery_mean_ms;
     world.set_link_delays(|random, _, _| Some(random.random_range(delays_ms.clone())));
     world.config.link_delay_ms = delays_ms;
     let is_settled =
