@@ -27,6 +27,9 @@ difference in latency is within what the lottery causes.
 | 0 | 7.9 s | 10.0 s | 2.45 MB | 7.5 Mbit/s | 0.046 cores |
 | 2 | 7.8 s | 9.4 s | 2.96 MB | 9.8 Mbit/s | 0.049 cores |
 
+With 3 of the 30 killed (five seeds, simulated), p99 was 11.3 to 12.0 s with standbys and 11.1 to 12.4 s without. The slowest
+receipt took 69 s with them and 31 s without. That one case was not traced.
+
 Measured on 12 processes in the dev profile, with a file's three holders destroyed at its receipt: the read took 0.2 s (limit 6 s),
 and three copies were final after 34 s (limit 90 s).
 
