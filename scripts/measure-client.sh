@@ -133,6 +133,7 @@ measure_resume() {
     create_files tree "$number" 2048
     measure_command "quote of $number files of 2 KiB" put tree --dry-run
     price=$(jq .price result.json)
+    file_price=$(jq '.price - .manifest_price' result.json)
     initial_balance=$(get_balance)
     SECONDS=0
     "$ZINVAULT" put tree "${client_options[@]}" >result.json 2>command.log &
@@ -147,6 +148,12 @@ measure_resume() {
     measure_command "put, with nothing left to do" put tree
     paid=$((initial_balance - $(get_balance)))
     echo "quoted $price credits, paid $paid"
+    node_url=$(jq -r '.nodes[0].url' cluster.json)
+    curl -sSf "$node_url/v1/blocks/[1-$(curl -sSf "$node_url/v1/status" | jq .finalized_height)]" |
+        jq -c '.records[] | select(.type == "deal") | {file_id, sequence, size, price}' | sort -u >deals.json
+    catalog_price=$(jq -s 'map(select(.size != 2048) | .price) | add' deals.json)
+    echo "$((paid - catalog_price)) of them for the files, quoted at $file_price"
+    ((paid - catalog_price == file_price))
     # Above 30,000 files, the sizes of the catalog's commits depend on timing.
     ((number > 30000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command restore restore --output restored --receipt-dir restored-receipts
