@@ -88,3 +88,7 @@ Simulated with `mass-failure`, without standbys. The repair time includes the sh
 | --- | --- | --- | --- |
 | 2 of 20 | 0 | 0 | 698 s |
 | 4 of 31, two seeds | 1 and 2 | 0 | 887 s and 872 s |
+
+Upload path, simulated with `load-swing` on 20 operators, volumes of 32 MiB and no standbys. Receipt p99 without and with
+parity was 55.8 s and 61.7 s for one seed, and 60.0 s and 62.3 s for another. Two seeds do not separate that from noise.
+The simulator charges the sealing of shards, but not the signers' traffic, which is six fetches of each byte.
