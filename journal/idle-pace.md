@@ -18,8 +18,8 @@ The window is 256 KiB, so a 1 GiB volume is refreshed in 4,096 blocks. Since the
 count, the pace is the same with one window as with a peak of uploads. The founding file gives each founder a closed
 volume before the first upload.
 
-With nothing to seal, repair or bury, the minimum delay is three intervals. A lone upload waits for up to one such
-block before the pace returns.
+With nothing to seal, repair or bury, the minimum delay is three intervals. In protocol version 1, a lone upload waits for up
+to one such block. Version 2 [exempts it](block-pace.md).
 
 ## A wrong guess
 

@@ -2,6 +2,8 @@
 
 ## Question
 
+This entry describes protocol version 1, and the simulator before it [charged for CPU and bandwidth](simulator-costs.md).
+
 Do 1,000 real nodes with 600 voters behave as the simulator says through a load swing, the loss of 10% of the operators
 and a partition? 200 nodes filled most of a 32-core machine, so this needed several. 63 machines with 8 cores give each
 node the half core that it is meant to need. [Performance](../docs/performance.md#1000-nodes) has the figures.
