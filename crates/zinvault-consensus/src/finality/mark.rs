@@ -133,12 +133,27 @@ impl SigningGuard {
         self.old_height_bound = Some(height.min(self.old_height_bound.unwrap_or(Height::MAX)));
     }
 
+    fn can_resume_at(&self, height: Height) -> bool {
+        self.mark.is_incomplete && self.old_height_bound.is_some_and(|bound| height > bound)
+    }
+
+    /// Does [`Self::resume_after`] with a lock quorum of a set that the node is not in. It needs no round, because it closes
+    /// that whole set.
+    pub fn resume_in_next_set(&mut self, certificate: &Certificate) {
+        if self.can_resume_at(certificate.target.height) {
+            let set_id = certificate.set_id;
+            self.mark.lowest_open_round = self.mark.lowest_open_round.max((set_id + 1, 0));
+            self.mark.is_incomplete = false;
+            self.record_vote(MarkedVote { round_id: (set_id, LOCK_ROUND), kind: VoteKind::Lock, target: UNKNOWN_LOCK });
+        }
+    }
+
     /// Ends the abstention if the target of `certificate`, which holds precommits of `voters`, is newer than its start.
     ///
     /// A quorum precommitted in that round after the start, so the round was not complete before it, and no
     /// forgotten vote is in a later round. A forgotten lock may be of this set, but of no later one.
     pub fn resume_after(&mut self, certificate: &Certificate, voters: &VoterSet) {
-        if self.mark.is_incomplete && self.old_height_bound.is_some_and(|height| certificate.target.height > height) {
+        if self.can_resume_at(certificate.target.height) {
             let next_round = (certificate.set_id, certificate.round.saturating_add(1));
             self.mark.lowest_open_round = self.mark.lowest_open_round.max(next_round);
             (self.mark.is_incomplete, self.has_unsaved_change) = (false, true);

@@ -230,3 +230,25 @@ fn voters_that_report_false_tips_do_not_prolong_an_abstention_indefinitely() {
     assert!(network.get_view(0).is_abstaining);
     network.wait_for_views(0..1, |view| !view.is_abstaining);
 }
+
+/// A node outside the voter set gets only lock quorums, and no certificate of a round.
+#[test]
+fn operator_without_weight_ends_its_abstention() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.nodes[OBSERVER].config.keyrings = vec![zinvault_ledger::test_utils::derive_operator_keyring(OBSERVER)];
+    network.nodes[OBSERVER].mark = None;
+    network.filter = Box::new(|_, to, message| {
+        let has_round = match &message {
+            Message::Finality(crate::finality::FinalityMessage::Certificate(certificate)) => {
+                !certificate.is_lock_quorum()
+            }
+            other => matches!(other, Message::Finality(_)),
+        };
+        (to != OBSERVER || !has_round).then_some(message)
+    });
+    restart_with_empty_disk(&mut network, OBSERVER);
+    assert!(network.get_view(OBSERVER).is_abstaining);
+    network.wait_until_final(ALL_NODES, 12);
+    assert!(!network.get_view(OBSERVER).is_abstaining);
+}

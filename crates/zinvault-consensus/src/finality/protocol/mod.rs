@@ -177,6 +177,13 @@ impl Protocol {
             }
         }
         let voters = &self.certificates.voters;
+        // A node outside the set may see nothing but lock quorums.
+        if self.get_membership(voters.set_id).is_none()
+            && let Some(lock_quorum) =
+                self.certificates.list_highest().find(|it| it.set_id == voters.set_id && it.is_lock_quorum())
+        {
+            self.guard.resume_in_next_set(lock_quorum);
+        }
         let Some(certificate) = self.certificates.get_round_certificate(voters.set_id).cloned() else { return };
         self.guard.resume_after(&certificate, voters);
         if self
