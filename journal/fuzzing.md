@@ -67,5 +67,5 @@ The tests found two defects:
 - Gossipsub 0.50.1 compares `max_transmit_size` with its whole read buffer, which includes the start of the next message.
   A valid message of the maximum length, followed by another, closed the inbound stream. That link then delivered no
   gossip for the remaining 30 s of the test, while heartbeats kept it open. The limit now has a margin of 32 KiB.
-  Gossipsub reports no event for a closed stream, so a link that loses it for another reason is still not closed.
+  Gossipsub reports no event for a closed stream, so the multiplexer closes the connection (gossip-recovery.md).
 - Junk on the index protocol did not count towards a ban.

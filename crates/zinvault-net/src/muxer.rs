@@ -2,11 +2,14 @@
 //!
 //! libp2p's own adapter lets the receive windows of a connection grow to 1 GiB. Gossipsub's send queues count messages
 //! and cannot be inspected, so their bytes are estimated here, from what its stream accepts.
+//!
+//! Every stream lasts as long as its connection, so a dropped stream closes the connection, and the service dials
+//! again. Gossipsub reports no failed stream: its sender blocks forever, or it disables itself at the fifth attempt.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use futures::{AsyncRead, AsyncWrite, future};
@@ -40,6 +43,7 @@ impl MuxerUpgrade {
         Muxer {
             connection: yamux::Connection::new(CoalescingStream::new(socket), config, mode),
             inbound_streams: Vec::new(),
+            has_dropped_stream: Arc::default(),
             backlog: Arc::new(Mutex::new(backlog)),
             offered_gossip_bytes: self.offered_gossip_bytes,
         }
@@ -86,6 +90,7 @@ pub(crate) struct Muxer<S> {
     connection: yamux::Connection<CoalescingStream<S>>,
     /// The streams that the swarm has not taken yet, oldest first. Yamux bounds them by [`MAX_STREAM_COUNT`].
     inbound_streams: Vec<yamux::Stream>,
+    has_dropped_stream: Arc<AtomicBool>,
     backlog: Arc<Mutex<GossipBacklog>>,
     offered_gossip_bytes: Arc<AtomicU64>,
 }
@@ -99,12 +104,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
         if self.inbound_streams.is_empty() {
             return Poll::Pending;
         }
-        Poll::Ready(Ok(MuxedStream { stream: self.inbound_streams.remove(0), backlog: None, is_identified: true }))
+        Poll::Ready(Ok(MuxedStream {
+            stream: self.inbound_streams.remove(0),
+            backlog: None,
+            is_identified: true,
+            has_dropped_stream: self.has_dropped_stream.clone(),
+        }))
     }
 
     fn poll_outbound(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
         let stream = self.connection.poll_new_outbound(context).map_err(io::Error::other);
-        stream.map_ok(|stream| MuxedStream { stream, backlog: Some(self.backlog.clone()), is_identified: false })
+        stream.map_ok(|stream| MuxedStream {
+            stream,
+            backlog: Some(self.backlog.clone()),
+            is_identified: false,
+            has_dropped_stream: self.has_dropped_stream.clone(),
+        })
     }
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -115,6 +130,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
         // This call performs all I/O of the connection.
         while let Poll::Ready(stream) = self.connection.poll_next_inbound(context) {
             self.inbound_streams.push(stream.ok_or(io::ErrorKind::ConnectionAborted)?.map_err(io::Error::other)?);
+        }
+        // Yamux wakes this task when a stream is dropped.
+        if self.has_dropped_stream.load(Ordering::Relaxed) {
+            return Poll::Ready(Err(io::Error::other("a stream of the connection has failed or ended")));
         }
         let (mut backlog, offered_bytes) = (self.backlog.lock(), self.offered_gossip_bytes.load(Ordering::Relaxed));
         if backlog.is_writable {
@@ -133,6 +152,8 @@ pub(crate) struct MuxedStream {
     backlog: Option<Arc<Mutex<GossipBacklog>>>,
     /// The first write, which proposes the protocol, has been seen.
     is_identified: bool,
+    /// Shared with the [`Muxer`].
+    has_dropped_stream: Arc<AtomicBool>,
 }
 
 impl AsyncRead for MuxedStream {
@@ -172,9 +193,7 @@ impl AsyncWrite for MuxedStream {
 
 impl Drop for MuxedStream {
     fn drop(&mut self) {
-        if let Some(backlog) = self.backlog.as_ref().filter(|_| self.is_identified) {
-            backlog.lock().is_writable = false;
-        }
+        self.has_dropped_stream.store(true, Ordering::Relaxed);
     }
 }
 

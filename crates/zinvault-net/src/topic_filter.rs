@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use libp2p::core::Endpoint;
 use libp2p::core::transport::PortUse;
+use libp2p::swarm::behaviour::ConnectionEstablished;
 use libp2p::swarm::{
     ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, THandler, THandlerInEvent, THandlerOutEvent, ToSwarm,
 };
@@ -62,6 +63,19 @@ impl NetworkBehaviour for TopicFilter {
 
     fn on_swarm_event(&mut self, event: FromSwarm<'_>) {
         self.gossip.on_swarm_event(event);
+        // Gossipsub sends its subscriptions only for a peer's first connection. They may have been lost with the closed
+        // one, or the peer may have discarded them before it reconnected. This event only sends them again.
+        if let FromSwarm::ConnectionClosed(closed) = event
+            && closed.remaining_established > 0
+        {
+            self.gossip.on_swarm_event(FromSwarm::ConnectionEstablished(ConnectionEstablished {
+                peer_id: closed.peer_id,
+                connection_id: closed.connection_id,
+                endpoint: closed.endpoint,
+                failed_addresses: &[],
+                other_established: 0,
+            }));
+        }
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<ToSwarm<gossipsub::Event, THandlerInEvent<Self>>> {

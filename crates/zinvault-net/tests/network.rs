@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::{AsyncWriteExt, FutureExt};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::Hash;
@@ -120,6 +121,8 @@ async fn requests_report_each_failure_and_work_again_after_a_restart() {
 
     let (result, ()) = tokio::join!(send_unserved(TIMEOUT), async { drop(server) });
     assert_eq!(result, Err(RequestError::Disconnected));
+    // The dropped server's thread closes its listener in the background.
+    wait_until(|| std::net::TcpListener::bind(listen_address).is_ok()).await;
     let server = start_node(1, NetworkConfig { listen_address, ..make_config() });
     wait_for_connectivity(&client, &server, true).await;
     assert_eq!(client.request_echo(peer, 1).await, Ok(()));
@@ -362,15 +365,13 @@ async fn silent_connections_of_one_address_leave_handshakes_for_others() {
     assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
 }
 
-/// The peer uses libp2p's own Yamux adapter, and writes gossipsub's frames itself.
-#[tokio::test]
-async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
-    use futures::{AsyncWriteExt, future::poll_fn};
+/// Connects with libp2p's own Yamux adapter. Returns a gossip stream, and a task that ends with the connection.
+async fn open_gossip_stream(server: &TestNode) -> (libp2p::yamux::Stream, tokio::task::JoinHandle<()>) {
+    use futures::future::poll_fn;
     use libp2p::core::muxing::StreamMuxerExt;
     use libp2p::core::transport::{DialOpts, PortUse, Transport};
     use libp2p::core::{Endpoint, upgrade::Version};
 
-    let server = start_node(0, make_config());
     let noise = libp2p::noise::Config::new(&libp2p::identity::Keypair::generate_ed25519()).unwrap();
     let mut transport = (libp2p::tcp::tokio::Transport::default().upgrade(Version::V1))
         .authenticate(noise.with_prologue(Hash::ZERO.0.to_vec()))
@@ -379,8 +380,63 @@ async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
     let options = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
     let (_, mut muxer) = transport.dial(address, options).unwrap().await.unwrap();
     let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
-    tokio::spawn(poll_fn(move |context| muxer.poll_unpin(context)));
+    let connection_task = tokio::spawn(poll_fn(move |context| muxer.poll_unpin(context).map(drop)));
     stream.write_all(b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n").await.unwrap();
+    (stream, connection_task)
+}
+
+#[tokio::test]
+async fn failed_gossip_stream_closes_the_connection() {
+    // With this `time_unit`, the silence timeout exceeds the duration of the test.
+    let server = start_node(0, NetworkConfig { time_unit: Duration::from_secs(60), ..make_config() });
+    // A malformed RPC ends the inbound stream. Without one, the outbound stream's negotiation times out after 10 s,
+    // since the peer never answers it. That of the control stream would close the connection only after 20 s.
+    for (bytes, timeout_seconds) in [(&[1, 0xff][..], 9), (&[], 19)] {
+        let (mut stream, connection_task) = open_gossip_stream(&server).await;
+        stream.write_all(bytes).await.unwrap();
+        let result = timeout(Duration::from_secs(timeout_seconds), connection_task).await;
+        assert!(result.is_ok(), "the connection is still open {timeout_seconds} s after bytes {bytes:?}");
+    }
+}
+
+/// The server accepts the new connection before it sees the old one close.
+#[tokio::test]
+async fn gossip_resumes_after_a_reconnection_that_overlaps_the_old_connection() {
+    let (server, old_client) = (start_node(0, make_config()), start_node(1, make_config()));
+    old_client.set_addresses(&[&server]);
+    wait_for_gossip(&old_client, &server, Topic::Blocks).await;
+    let new_client = start_node(1, make_config());
+    new_client.set_addresses(&[&server]);
+    new_client.request_echo(server.key, 1).await.unwrap();
+    drop(old_client);
+    wait_for_gossip(&new_client, &server, Topic::Votes).await;
+    wait_for_gossip(&server, &new_client, Topic::Batches).await;
+}
+
+/// Gossipsub publishes a body of this length, but with its framing the RPC exceeds the receiver's limit.
+#[tokio::test]
+async fn gossip_resumes_after_an_rpc_above_the_length_limit() {
+    let (server, client) = (start_node(0, make_config()), start_node(1, make_config()));
+    client.set_addresses(&[&server]);
+    wait_for_gossip(&client, &server, Topic::Blocks).await;
+    client.network.publish(Topic::Batches, vec![0; MAX_GOSSIP_LENGTH + (32 << 10)]);
+    wait_for_gossip(&client, &server, Topic::Votes).await;
+}
+
+/// Publishes distinct messages on `topic` until `receiver` gets one.
+async fn wait_for_gossip(author: &TestNode, receiver: &TestNode, topic: Topic) {
+    let started_at = Instant::now();
+    wait_until(|| {
+        author.network.publish(topic, started_at.elapsed().as_nanos().to_le_bytes().to_vec());
+        receiver.network.next_gossip(topic).now_or_never().is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
+    let server = start_node(0, make_config());
+    let (mut stream, _) = open_gossip_stream(&server).await;
     // Each RPC publishes one byte on the topic `x`.
     let frames: Vec<u8> = (0..40).flat_map(|byte| [8, 0x12, 6, 0x12, 1, byte, 0x22, 1, b'x']).collect();
     stream.write_all(&frames).await.unwrap();
