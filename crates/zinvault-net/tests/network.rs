@@ -457,3 +457,12 @@ async fn peer_that_disconnects_before_the_verdicts_is_banned() {
     validations.into_iter().for_each(|validation| validation.report(Verdict::Reject));
     wait_until(|| server.get_ban_count() == 1).await;
 }
+
+#[tokio::test]
+async fn low_connection_limit_allows_concurrent_handshakes_of_one_address() {
+    let server = start_node(0, NetworkConfig { max_connection_count: 8, ..make_config() });
+    let _pending_handshake = std::net::TcpStream::connect(server.network.listen_address()).unwrap();
+    let client = start_node(1, make_config());
+    client.set_addresses(&[&server]);
+    assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
+}

@@ -23,6 +23,8 @@ use crate::source_limits::SourceSlots;
 use crate::transport::to_public_key;
 
 const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
+/// Allows one source address 8 concurrent handshakes, however low `max_connection_count` is.
+const MIN_HANDSHAKE_SLOT_COUNT: usize = 64;
 
 /// Receives a newly opened stream.
 pub(super) type StreamRequest = oneshot::Sender<Stream>;
@@ -41,7 +43,7 @@ impl LinkBehaviour {
         Self {
             shared,
             new_links: VecDeque::new(),
-            handshake_slots: SourceSlots::new(max_connection_count, 8),
+            handshake_slots: SourceSlots::new(max_connection_count.max(MIN_HANDSHAKE_SLOT_COUNT), 8),
             stranger_slots: SourceSlots::new(max_connection_count.saturating_mul(3) / 2, 1),
         }
     }
