@@ -55,3 +55,7 @@ purpose, two cost 25 to 110 s, and leave a margin of 99 s to the limit.
 Under sabotage the worst seed leaves 4 s. The honest operators' sealing alone takes until about 700 s. What the rest of the
 slowest seeds consists of is not known; volumes whose sources refuse can fill over half of the windows at the end, which
 blocks spares. A run with 600 operators did not finish in 13 minutes on a 32-core machine.
+
+With standbys and parity, sabotage, partitions and aimed partitions took 913, 838 and 953 s (simulated, 20 operators, one seed each).
+Background standby copies and trailing spares took slots and rate from the needed repairs. A repair now preempts the former, and
+the latter start only while fewer than two repairs run: 817, 711 and 825 s. The two changes were not measured separately.

@@ -171,7 +171,7 @@ impl Volume {
     }
 
     /// Counts the holders that are to be replaced.
-    pub(crate) fn count_outgoing_holders(&self) -> usize {
+    pub fn count_outgoing_holders(&self) -> usize {
         self.holders().iter().filter(|holder| holder.status != ReplicaStatus::Active).count()
     }
 

@@ -6,6 +6,7 @@ use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::transition::MAX_CONCURRENT_REPAIRS;
 
+use super::plan::is_redundant_repair;
 use super::{SealingTask, TaskKind, plan_sealing_tasks};
 use crate::Action;
 use crate::context::Context;
@@ -14,6 +15,8 @@ use crate::context::Context;
 const BACKOFF_DIVISOR: u64 = 10;
 /// That delay doubles up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+/// A redundant repair starts only while fewer repairs than this run. See `journal/repair-windows.md`.
+const REDUNDANT_REPAIR_SLOTS: usize = 2;
 
 struct RunningTask {
     task: SealingTask,
@@ -48,19 +51,32 @@ impl Scheduler {
         self.running_tasks.values().any(|running| running.is_of_current_round && running.task.kind == TaskKind::Upload)
     }
 
+    /// Lists the running repairs, without background copies and lookups of finished versions.
+    fn list_foreground_repairs(&self) -> impl Iterator<Item = &SealingTask> {
+        self.running_tasks.values().map(|running| &running.task).filter(|task| {
+            task.kind.is_repair()
+                && !task.kind.is_background()
+                && self.finished_targets.get(&task.volume_id) != Some(&task.target)
+        })
+    }
+
     /// Replaces the waiting tasks by those of the tip, and cancels the running ones that left the chain.
+    ///
+    /// While a repair runs, background copies are cancelled too, and later resume from their last commit.
     pub fn start_round(&mut self, context: &mut Context) {
         self.waiting_tasks = plan_sealing_tasks(context.tip(), &context.operator_id);
         let has_task = |volume_id: VolumeId| self.waiting_tasks.iter().any(|task| task.volume_id == volume_id);
         self.backoffs.retain(|volume_id, _| has_task(*volume_id));
         self.finished_targets.retain(|volume_id, _| has_task(*volume_id));
+        let is_repairing = self.list_foreground_repairs().next().is_some();
         for (&volume_id, running) in &mut self.running_tasks {
             running.is_of_current_round = false;
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             let target = &running.task.target;
             let is_on_chain = (context.tip().get_volume(volume_id))
                 .is_some_and(|volume| volume.has_prefix(target) || target.deal_count < volume.saved_prefix.deal_count);
-            if !(is_on_chain && has_task(volume_id) || running.is_cancelled) {
+            let is_preempted = is_repairing && running.task.kind.is_background();
+            if !running.is_cancelled && (is_preempted || !is_on_chain || !has_task(volume_id)) {
                 running.is_cancelled = true;
                 context.push_action(Action::CancelSealing { volume_id });
             }
@@ -78,25 +94,35 @@ impl Scheduler {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        let mut foreground_count = self.list_foreground_repairs().count();
+        let mut retry_count =
+            self.list_foreground_repairs().filter(|task| self.backoffs.contains_key(&task.volume_id)).count();
         let Self { waiting_tasks, running_tasks, backoffs, finished_targets } = self;
-        let repairs = running_tasks.values().filter(|running| running.task.kind.is_repair());
-        let mut repair_count = repairs.clone().count();
-        let mut retry_count = repairs.filter(|running| backoffs.contains_key(&running.task.volume_id)).count();
+        let mut background_count = running_tasks.values().filter(|running| running.task.kind.is_background()).count();
         waiting_tasks.retain(|task| {
             let (volume_id, is_repair) = (task.volume_id, task.kind.is_repair());
             let backoff = backoffs.get(&volume_id);
-            // A volume whose holders are all gone fails again and again, and must not occupy every slot.
-            let has_slot = repair_count < MAX_CONCURRENT_REPAIRS
-                && (backoff.is_none() || retry_count < MAX_CONCURRENT_REPAIRS / 2);
+            let has_slot = || {
+                if task.kind.is_background() {
+                    return foreground_count == 0 && background_count < MAX_CONCURRENT_REPAIRS;
+                }
+                let volume = context.tip().get_volume(volume_id);
+                let is_redundant = volume.is_some_and(|volume| is_redundant_repair(volume, &context.operator_id));
+                let slot_count = if is_redundant { REDUNDANT_REPAIR_SLOTS } else { MAX_CONCURRENT_REPAIRS };
+                // A volume whose holders are all gone fails again and again, and must not occupy every slot.
+                foreground_count < slot_count && (backoff.is_none() || retry_count < MAX_CONCURRENT_REPAIRS / 2)
+            };
             let needs_slot = is_repair && finished_targets.get(&volume_id) != Some(&task.target);
-            if (needs_slot && (!has_slot || context.free_disk_bytes == 0))
+            if (needs_slot && (!has_slot() || context.free_disk_bytes == 0))
                 || running_tasks.contains_key(&volume_id)
                 || backoff.is_some_and(|backoff| !context.is_due(backoff.retry_ms))
             {
                 return true;
             }
-            repair_count = repair_count.saturating_add(is_repair.into());
-            retry_count = retry_count.saturating_add((is_repair && backoff.is_some()).into());
+            let is_foreground = needs_slot && !task.kind.is_background();
+            foreground_count = foreground_count.saturating_add(is_foreground.into());
+            background_count = background_count.saturating_add(task.kind.is_background().into());
+            retry_count = retry_count.saturating_add((is_foreground && backoff.is_some()).into());
             let is_retry = backoff.is_some_and(|backoff| backoff.failure_count % 2 == 1);
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });
