@@ -10,8 +10,10 @@ use crate::harness::{Devnet, generate_content, list_files, parse_success, poll_u
 
 /// 15 minutes in the production profile.
 pub const REPAIR_DEADLINE_INTERVALS: u32 = 90;
-/// A voter set changes every 24 blocks.
-const HANDOVER_BLOCK_COUNT: u64 = 24 + 6;
+/// The ledger fixes the next voter set once in each `epoch_ms`, at any block rate.
+const EPOCH_TICK_COUNT: u64 = 24;
+/// That set takes over `confirmation_depth` blocks later.
+const HANDOVER_BLOCK_COUNT: u64 = 6;
 
 pub struct SavedFile {
     pub content: Vec<u8>,
@@ -142,6 +144,18 @@ fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
     assert_ne!(final_block["hash"], fork_block["hash"]);
 }
 
+/// Waits for one epoch of ledger time and the blocks up to the handover, whether or not any weight has moved.
+fn wait_for_next_voter_set(devnet: &Devnet, node_index: usize) {
+    let get_tip_tick = || devnet.get_node_json(node_index, "/v1/status").unwrap()["tip_tick"].as_u64().unwrap();
+    let end_tick = get_tip_tick() + EPOCH_TICK_COUNT;
+    let timeout = devnet.get_intervals(5 * (EPOCH_TICK_COUNT + HANDOVER_BLOCK_COUNT) as u32);
+    let mut handover_height = None;
+    wait_until("the next voter set has taken over", timeout, || {
+        let (tip_tick, tip_height) = (get_tip_tick(), devnet.get_tip_height(node_index));
+        tip_tick >= end_tick && tip_height >= *handover_height.get_or_insert(tip_height + HANDOVER_BLOCK_COUNT)
+    });
+}
+
 #[test]
 fn receipts_continue_after_two_holders_and_then_two_more_operators_fail() {
     let devnet = Devnet::start("--operators 10");
@@ -152,9 +166,7 @@ fn receipts_continue_after_two_holders_and_then_two_more_operators_fail() {
     devnet.kill_nodes(&dead_nodes);
     assert_repaired(&devnet, &files, &dead_nodes, failure_time);
 
-    let handover_height = devnet.get_tip_height(survivor) + HANDOVER_BLOCK_COUNT;
-    let timeout = devnet.get_intervals(5 * HANDOVER_BLOCK_COUNT as u32);
-    wait_until("the next voter set has taken over", timeout, || devnet.get_tip_height(survivor) >= handover_height);
+    wait_for_next_voter_set(&devnet, survivor);
     dead_nodes.extend(&list_other_nodes(&devnet, &files[0].holders)[..2]);
     let failure_time = Instant::now();
     devnet.kill_nodes(&dead_nodes[2..]);
