@@ -26,6 +26,10 @@ const LAGGARD: usize = 9;
 /// An observer that starts with an empty disk after the activation.
 const NEWCOMER: usize = 10;
 
+fn get_old_binary() -> PathBuf {
+    std::env::var_os("ZINVAULT_OLD_BINARY").expect("ZINVAULT_OLD_BINARY is not set").into()
+}
+
 fn wait_for_status(devnet: &Devnet, index: usize, description: &str, predicate: impl Fn(&Value) -> bool) {
     wait_until(&format!("node {index} {description}"), devnet.get_intervals(120), || {
         devnet.get_node_json(index, "/v1/status").is_some_and(|status| status["synced"] == true && predicate(&status))
@@ -41,7 +45,7 @@ fn start_new_binary(devnet: &mut Devnet, index: usize) {
 #[test]
 #[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
 fn released_network_is_upgraded_one_process_at_a_time_under_load() {
-    let old_binary = PathBuf::from(std::env::var_os("ZINVAULT_OLD_BINARY").expect("ZINVAULT_OLD_BINARY is not set"));
+    let old_binary = get_old_binary();
     let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 10 --observers 1");
     devnet.kill_nodes(&[NEWCOMER]);
     std::fs::remove_dir_all(&devnet.cluster.nodes[NEWCOMER].data_dir).unwrap();
@@ -89,6 +93,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     assert_saved_and_paid_once(&devnet, &uploads, initial_balance);
     office.assert_intact(&devnet);
     assert_same_chain(&devnet);
+    assert_no_damage(&devnet);
 
     let receipt_times = uploads.iter().map(|upload| upload.receipt_time.clamp(start_time, end_time));
     let times: Vec<_> = [start_time].into_iter().chain(receipt_times).chain([end_time]).collect();
@@ -99,6 +104,36 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
         uploads.len()
     );
     assert!(pause <= devnet.get_intervals(MAX_PAUSE_UNITS));
+}
+
+/// The load leaves uploads recorded, staged on their holders, and only in the gateway's spool.
+#[test]
+#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
+    let mut devnet = Devnet::start_with_binary(&get_old_binary(), "--operators 4");
+    let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
+    let office = Office::store_files(&devnet, &get_old_binary());
+    devnet.kill_nodes(&[0, 1, 2, 3]);
+    std::thread::sleep(devnet.get_intervals(2));
+    devnet.crash_and_restart_gateway();
+    devnet.cluster.nodes.iter_mut().for_each(|node| NEW_BINARY.clone_into(&mut node.process.command[0]));
+    devnet.restart_nodes(&[0, 1, 2, 3]);
+    wait_for_status(&devnet, 0, "runs version 2", |it| it["protocol_version"] == 2);
+    assert_saved_and_paid_once(&devnet, &load.wait_for_receipts(), initial_balance);
+    office.assert_intact(&devnet);
+    assert_same_chain(&devnet);
+    assert_no_damage(&devnet);
+}
+
+/// A node replaces unreadable data from its peers, which would hide a broken format.
+fn assert_no_damage(devnet: &Devnet) {
+    for process in devnet.cluster.list_processes() {
+        let log = std::fs::read_to_string(&process.log).unwrap().to_lowercase();
+        let is_damage = |line: &&str| {
+            ["corrupt", "damaged", "ignoring the snapshot", "panicked"].iter().any(|it| line.contains(it))
+        };
+        assert_eq!(log.lines().find(is_damage), None, "{}", process.log.display());
+    }
 }
 
 fn assert_saved_and_paid_once(devnet: &Devnet, uploads: &[Upload], initial_balance: u64) {
@@ -121,7 +156,7 @@ fn assert_same_chain(devnet: &Devnet) {
         wait_for_status(devnet, index, "finalizes the tip", |it| it["finalized_height"].as_u64() >= Some(height));
         devnet.get_node_json(index, &format!("/v1/blocks/{height}")).unwrap()["hash"].clone()
     };
-    (1..=NEWCOMER).for_each(|index| assert_eq!(get_hash(index), get_hash(0)));
+    (1..devnet.cluster.nodes.len()).for_each(|index| assert_eq!(get_hash(index), get_hash(0)));
 }
 
 #[test]

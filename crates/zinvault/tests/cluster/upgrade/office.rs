@@ -52,6 +52,11 @@ impl Office {
             let [receipt, path] = ["receipt_path", "path"].map(|key| file[key].as_str().unwrap());
             run_command(&[&"verify", &receipt, &"--genesis", genesis, &"--file", &path]);
         }
+        for file in self.files.iter().step_by(6) {
+            let file_id = file["file_id"].as_str().unwrap();
+            run_command(&[&"audit", &file_id, &"--config", config]);
+            assert!(!run_command(&[&"history", &file_id, &"--config", config]).is_empty());
+        }
         let new_checkpoint = devnet.get_path("new-checkpoint.json");
         run_command(&[&"checkpoint", &"--output", &new_checkpoint, &"--config", config]);
         for checkpoint in [checkpoint, &new_checkpoint] {
