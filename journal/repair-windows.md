@@ -59,3 +59,7 @@ blocks spares. A run with 600 operators did not finish in 13 minutes on a 32-cor
 With standbys and parity, sabotage, partitions and aimed partitions took 913, 838 and 953 s (simulated, 20 operators, one seed each).
 Background standby copies and trailing spares took slots and rate from the needed repairs. A repair now preempts the former, and
 the latter start only while fewer than two repairs run: 817, 711 and 825 s. The two changes were not measured separately.
+
+Sabotage still misses 900 s in seeds 1 to 3: 1,051, 1,085 and 1,069 s (1,082, 1,070 and 1,141 s before). Volumes whose sources refuse
+are decoded from parity in about 300 s, and the simulator reserves a full share of the sealing rate for such a slow job, which a
+node's shared queue does not. With the unused rate given to the other jobs, the seeds take 884, 857 and 915 s.
