@@ -1,5 +1,6 @@
 //! Requests to gateways and nodes. Each one is recorded in the history.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use sha2::{Digest, Sha256};
 use ureq::{Agent, Body, http};
 
 use crate::cluster::ClusterInfo;
-use crate::history::{Block, Event, Receipt, Recorder, Replica, get_time_ms};
+use crate::history::{Block, Event, Receipt, Record, Recorder, Replica, get_time_ms};
 
 /// A file whose content is derived from `content_seed`, with the account and the gateway that upload it.
 #[derive(Debug, Clone)]
@@ -55,6 +56,8 @@ pub struct Api<'a> {
     pub recorder: &'a Recorder,
     /// Every receipt that arrived, with the file that has its HTTP body.
     pub receipts: Mutex<Vec<(Receipt, PathBuf)>>,
+    /// For each file in an upload or a block, whether a client sent it.
+    is_sent_by_file: Mutex<BTreeMap<String, bool>>,
     receipt_directory: PathBuf,
     agent: Agent,
 }
@@ -63,7 +66,7 @@ impl<'a> Api<'a> {
     pub fn new(info: ClusterInfo, recorder: &'a Recorder, receipt_directory: PathBuf) -> Self {
         let config = Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
         let agent = config.timeout_global(Some(Duration::from_secs(30))).max_idle_connections(64).build().into();
-        Self { info, recorder, receipts: Mutex::default(), receipt_directory, agent }
+        Self { info, recorder, receipts: Mutex::default(), is_sent_by_file: Mutex::default(), receipt_directory, agent }
     }
 
     fn read_response(&self, url: String, result: Result<http::Response<Body>, ureq::Error>) -> Response {
@@ -115,6 +118,7 @@ impl<'a> Api<'a> {
     pub fn send_upload(&self, upload: &Upload) -> u16 {
         let (start_ms, content, gateway) = (get_time_ms(), upload.generate_content(), upload.gateway);
         let url = format!("{}/v1/files?wait=false", self.info.gateways[gateway].url);
+        self.is_sent_by_file.lock().insert(upload.file_id.clone(), true);
         let (name, value) = self.build_authorization(upload.account);
         let result = self.agent.post(&url).header(name, value).send(&content[..]);
         let response = self.read_response(url, result);
@@ -185,6 +189,25 @@ impl<'a> Api<'a> {
         Some(balance)
     }
 
+    /// Lists the files in the recorded blocks that no client sent.
+    pub fn list_unsent_files(&self) -> Vec<String> {
+        self.is_sent_by_file
+            .lock()
+            .iter()
+            .filter(|(_, is_sent)| !**is_sent)
+            .map(|(file_id, _)| file_id.clone())
+            .collect()
+    }
+
+    /// Records the file if it belongs to a catalog. Returns `false` if it cannot be read yet.
+    pub fn classify_file(&self, file_id: &str) -> bool {
+        let response = self.send_get(format!("{}/v1/files/{file_id}", self.info.gateways[0].url), None);
+        if response.status == 200 && response.body.starts_with(b"zinvault-catalog/") {
+            self.recorder.record_event(Event::CatalogFile { file_id: file_id.to_owned() });
+        }
+        matches!(response.status, 200 | 404)
+    }
+
     pub fn get_tip_height(&self, node: usize) -> Option<u64> {
         let response = self.send_get(format!("{}/v1/status", self.info.nodes[node].process.url), None);
         self.parse_success::<serde_json::Value>(&response)?["tip_height"].as_u64()
@@ -195,6 +218,11 @@ impl<'a> Api<'a> {
         let start_ms = get_time_ms();
         let response = self.send_get(format!("{}/v1/blocks/{height}", self.info.nodes[node].process.url), None);
         let block: Block = self.parse_success(&response)?;
+        for record in &block.records {
+            if let Record::Deal { file_id, .. } = record {
+                self.is_sent_by_file.lock().entry(file_id.clone()).or_default();
+            }
+        }
         let depth = block.depth;
         self.recorder.record_response(start_ms, Event::Block { node, block });
         Some(depth)

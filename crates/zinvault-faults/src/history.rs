@@ -123,6 +123,10 @@ pub enum Event {
         size: u64,
         status: u16,
     },
+    /// A file that no client sent starts as the files of a catalog do.
+    CatalogFile {
+        file_id: String,
+    },
     ReceiptPoll {
         gateway: usize,
         account_id: String,

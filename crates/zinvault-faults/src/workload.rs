@@ -224,6 +224,11 @@ impl<'a> Workload<'a> {
         wait_until(self.get_recovery_timeout(), || {
             nodes.iter().all(|&node| self.next_heights[node].load(SeqCst) > tip_height + 1)
         });
+        let mut unsent_files = self.api.list_unsent_files();
+        wait_until(self.get_recovery_timeout(), || {
+            unsent_files.retain(|file_id| !self.api.classify_file(file_id));
+            unsent_files.is_empty()
+        });
     }
 
     /// Runs `zinvault verify` on every receipt that arrived.

@@ -176,3 +176,19 @@ fn second_deal_is_valid_only_if_it_is_released() {
         build_records(2);
     assert_eq!(list_failed_checks(entries), [""; 0]);
 }
+
+#[test]
+fn file_that_no_client_sent_may_be_paid_for_only_if_it_belongs_to_a_catalog() {
+    let mut entries = build_valid_history();
+    for (label, entry) in &mut entries {
+        if label.starts_with("late_block") {
+            entry["event"]["block"]["block"]["records"] =
+                json!([{"type": "deal", "file_id": "unsent", "account_id": "u", "price": 7, "volume_id": 2}]);
+        } else if *label == "last_balance" {
+            entry["event"]["balance"]["balance"] = json!(83);
+        }
+    }
+    assert_eq!(list_failed_checks(entries.clone()), ["charge"]);
+    entries.push(("catalog", json!({"start_ms": 0, "end_ms": 0, "event": {"catalog_file": {"file_id": "unsent"}}})));
+    assert_eq!(list_failed_checks(entries), [""; 0]);
+}

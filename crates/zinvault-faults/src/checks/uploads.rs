@@ -78,7 +78,7 @@ pub fn check_results(history: &History) -> Vec<String> {
 }
 
 /// An account has one unreleased deal for a file, and its balance changes by exactly its deposits, the prices of its
-/// receipts, and the deals of its catalog up to some block. Those are its deals for the files that no client sent.
+/// receipts, and the deals of its catalog up to some block.
 pub fn check_charges(history: &History) -> Vec<String> {
     let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
     let mut deposits = BTreeMap::<&String, u64>::new();
@@ -119,14 +119,12 @@ pub fn check_charges(history: &History) -> Vec<String> {
 
 /// Lists what the account's catalog has cost before its first deal and after each.
 fn list_catalog_charges(history: &History, account_id: &str) -> Vec<u64> {
-    let mut unsent_files = BTreeMap::from_iter(history.deals.iter().map(|(file_id, deals)| (*file_id, deals)));
-    for entry in history.entries {
-        if let Event::Upload { file_id, .. } = &entry.event {
-            unsent_files.remove(file_id.as_str());
+    let first_deals = history.entries.iter().filter_map(|entry| match &entry.event {
+        Event::CatalogFile { file_id } => {
+            history.list_deals(file_id).iter().find(|deal| deal.is_charged_to(account_id))
         }
-    }
-    let first_deals =
-        unsent_files.values().filter_map(|deals| deals.iter().find(|deal| deal.is_charged_to(account_id)));
+        _ => None,
+    });
     let mut deals: Vec<_> = first_deals.collect();
     deals.sort_by_key(|deal| deal.height);
     (0..=deals.len()).map(|count| deals[..count].iter().map(|deal| deal.price).sum()).collect()
