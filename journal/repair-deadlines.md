@@ -37,7 +37,8 @@ reason a holder may replace its own lost copy only once in an audit period.
 A holder without the copy must seal the fraction required / expected of the range to find its hits, and each hit is a
 proof of about 2 KB. The choice is 24 of 64 expected: 37.5%, with a false failure once in 300 million answers
 (calculated). Forcing 56% at similar odds takes 72 of 128, which triples the hits that every node downloads.
-[Audits](../docs/audits.md) shows that this is enough against a CPU, and not against a GPU beside the plaintext.
+That is enough against a CPU, and not against a GPU beside the plaintext. Protocol version 2 uses a
+[storage estimate](storage-estimate.md) instead.
 
 ## Sealing during the deadline
 
