@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use zinvault_sim::report::Report;
-use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
+use zinvault_sim::scenarios::{Condition, Scenario, ScenarioOptions};
 use zinvault_sim::sweep::run_seeds;
 
 fn run_seed(scenario: Scenario, seed: u64, options: &ScenarioOptions) -> Report {
@@ -54,8 +54,21 @@ fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
         ..ScenarioOptions::default()
     };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
+    assert!(report.violations == 0 && (4.0..6.0).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
+}
+
+#[test]
+fn pace_follows_the_links_and_not_a_minority() {
+    let run_condition = |condition| {
+        let (nodes, blocks, uploads_per_minute) = (Some(17), Some(12), Some(30));
+        let options = ScenarioOptions { nodes, blocks, uploads_per_minute, condition, ..ScenarioOptions::default() };
+        run_seed(Scenario::Latency, 0, &options)
+    };
+    let report = run_condition(Condition::LinkChange);
+    assert!(report.violations == 0 && report.extra_figures["slow_down_s"] > 0.0, "{report:#?}");
+    let report = run_condition(Condition::Slowing);
+    assert!(report.violations == 0 && (4.5..12.0).contains(&report.receipt_max_s), "{report:#?}");
 }
 
 #[test]

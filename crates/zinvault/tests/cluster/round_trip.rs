@@ -75,9 +75,10 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     };
     let get_time_ms = |height| get_block(height)["timestamp_ms"].as_u64().unwrap();
     let idle_interval_ms = 3 * devnet.cluster.block_interval_ms;
-    // A new network first buries its founders' seal records.
+    // A new network first confirms its founders' seal records, which takes more blocks the faster they come.
     let is_idle_after = |height| get_time_ms(height + 1) - get_time_ms(height) >= idle_interval_ms;
-    assert!((2..16).any(|height| is_idle_after(height) && is_idle_after(height + 1)));
+    let mut first_heights = (2..).take_while(|&height| get_time_ms(height) < get_time_ms(1) + 16 * devnet.cluster.block_interval_ms);
+    assert!(first_heights.any(|height| is_idle_after(height) && is_idle_after(height + 1)));
 
     let (input, output, config) =
         (devnet.get_path("in.pdf"), devnet.get_path("out.pdf"), &devnet.cluster.clients[0].config);
