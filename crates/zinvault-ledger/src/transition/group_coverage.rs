@@ -61,6 +61,10 @@ impl Transition<'_> {
                     holder.escrow -= holder.escrow / PARITY_PAY_DIVISOR;
                 }
             });
+            if let Ok(mut volume) = self.load_volume(volume_id) {
+                self.settle_standbys(&mut volume);
+                self.state.put_volume(volume);
+            }
             self.outcomes.push(Outcome::ParityStarted { volume_id, group_id });
         }
         self.distribute_escrow(payment, Vec::from_iter((group_id..).take(SHARD_COUNT)));

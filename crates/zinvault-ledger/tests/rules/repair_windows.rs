@@ -78,7 +78,7 @@ fn hold_repairs(chain: &mut TestChain, volume_ids: &[VolumeId]) -> usize {
             Some(SealRecord {
                 volume_id,
                 prefix: volume.prefix,
-                sealed_chunk_count: u64::from(step) * 10_000,
+                sealed_chunk_count: (u64::from(step) * 10_000).min(volume.prefix.chunk_count - 1),
                 previous_root: volume.find_replica(&operator_id)?.version.replica_root,
                 replica_root: Hash([step; 32]),
             })
