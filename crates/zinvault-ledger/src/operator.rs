@@ -219,8 +219,6 @@ pub struct Operator {
     pub demand_close_height: Height,
     /// Rises with each repair that the operator stalls, falls with each that it finishes, and halves at each audit.
     pub stalled_repair_count: u32,
-    /// The ledger time from which the operator may record another refreshed copy.
-    pub next_refresh_record_ms: u64,
 }
 
 impl Operator {
@@ -267,7 +265,6 @@ impl Operator {
             demand_refill_ms: 0,
             demand_close_height: 0,
             stalled_repair_count: 0,
-            next_refresh_record_ms: 0,
         }
     }
 

@@ -124,6 +124,11 @@ impl TestChain {
             .expect("the key is the voter's")
     }
 
+    /// Makes the tip count as a block with work, so that its child has no idle delay.
+    pub fn mark_busy(&mut self) {
+        self.state.globals.last_work_height = self.state.height();
+    }
+
     /// Makes a child the tip.
     pub fn adopt_block(&mut self, applied: &AppliedBlock) {
         self.holdings.add_deals(&applied.appended);

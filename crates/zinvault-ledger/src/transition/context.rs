@@ -72,7 +72,7 @@ impl<'a> Transition<'a> {
                 (parent.child_voters().clone(), None, None);
         }
         // Otherwise a producer would gain from ending each idle delay with a batch that only it knows.
-        if transition.is_version1() || header.timestamp_ms >= parent.compute_lottery_start_ms(0) {
+        if transition.is_version1() || !parent.is_idle() || header.timestamp_ms >= parent.compute_lottery_start_ms(0) {
             transition.pay_producer(&header.producer_id);
         }
         transition.state.advance_clock(header);

@@ -37,13 +37,6 @@ impl Transition<'_> {
         )
     }
 
-    /// A refreshed copy can cause a scan audit, whose answer every node must verify, so their rate is limited.
-    fn limit_refresh_records(&mut self, operator_id: &OperatorId) -> Result<(), BatchError> {
-        ensure!(self.now_ms() >= self.get_operator(operator_id).next_refresh_record_ms, BatchError::Stale);
-        self.get_operator_mut(operator_id).next_refresh_record_ms = self.now_ms() + self.parameters.refresh_min_ms / 2;
-        Ok(())
-    }
-
     fn apply_seal_record(
         &mut self,
         operator_id: OperatorId,
@@ -79,9 +72,6 @@ impl Transition<'_> {
         if self.is_version1() {
             self.record_version1_seal(&mut volume, index, version);
         } else {
-            if sealed_chunk_count == old.sealed_chunk_count && fault.is_none() && !is_upload {
-                self.limit_refresh_records(&operator_id)?;
-            }
             let replica = &mut volume.replicas[index];
             self.remember_replaced_version(replica);
             replica.push_unattested(RecordedVersion { version, height: self.height() }, self.now_ms());

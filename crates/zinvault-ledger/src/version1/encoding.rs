@@ -104,7 +104,6 @@ define_layouts! {
         demand_refill_ms: 0,
         demand_close_height: 0,
         stalled_repair_count: 0,
-        next_refresh_record_ms: 0,
         status_tick: status_height,
     };
 

@@ -63,6 +63,7 @@ fn durations_are_the_same_at_every_block_rate() {
         let mut batches = vec![chain.build_upload(derive_account_id(0), volume_id, b"first"), paced.sign_demand()];
         let mut blocks = Vec::new();
         for index in 0..900_000 / interval_ms as usize {
+            paced.chain.mark_busy();
             blocks.push(paced.add_block(interval_ms, index % 6, batches));
             let is_duty_due = (index as u64 * interval_ms) % 5_000 < interval_ms;
             batches = if is_duty_due { paced.perform_duties() } else { Vec::new() };

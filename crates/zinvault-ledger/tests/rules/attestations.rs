@@ -165,10 +165,24 @@ fn replacement_that_gives_up_by_declaring_a_full_disk_has_stalled() {
     let mut chain = start_chain();
     let (_, _, replacement_id) = assign_replacement(&mut chain);
     let record =
-        chain.sign_operator_action(replacement_id, zinvault_ledger::records::OperatorAction::SetDiskFull(true));
+        chain.sign_operator_action(replacement_id, OperatorAction::SetDiskFull(true));
     assert_eq!(get_operator(&chain, replacement_id).stalled_repair_count, 0);
     include_batch(&mut chain, record);
     assert!(get_operator(&chain, replacement_id).stalled_repair_count > 0);
+}
+
+/// A holder reports an intact copy as lost and ignores its attesters, so that the ledger audits that copy.
+#[test]
+fn scan_that_a_holder_causes_is_not_a_scheduled_one() {
+    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 7);
+    let (volume_id, [holder_id, attester_id, _]) = save_upload(&mut chain, 20_000);
+    chain.non_attester_ids.insert(attester_id);
+    let replica_root = get_replica(&chain, volume_id, holder_id).version.replica_root;
+    let report = chain.sign_operator_action(holder_id, OperatorAction::ReportLoss { volume_id, replica_root });
+    include_batch(&mut chain, report);
+    chain.run_until(|state| state.list_obligations(&holder_id).next().is_some());
+    let (_, obligation) = chain.state.list_obligations(&holder_id).next().unwrap();
+    assert!(!obligation.scan.as_ref().unwrap().is_scheduled);
 }
 
 #[test]

@@ -20,7 +20,10 @@ fn report_delays(chain: &mut TestChain, delays_ms: &[u32]) -> u64 {
 
 fn start_chain() -> TestChain {
     let parameters = Parameters { seal_rounds: 1, refresh_window_chunks: 4, ..Parameters::production() };
-    TestChain::new(parameters, 10, 1)
+    let mut chain = TestChain::new(parameters, 10, 1);
+    // Block 1 repeats the challenge of the genesis document, so records signed at the two cannot be ordered.
+    chain.run_block(Vec::new());
+    chain
 }
 
 #[test]

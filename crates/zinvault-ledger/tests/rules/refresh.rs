@@ -1,7 +1,7 @@
 //! Refresh work, and the ways in which a chain could run out of tickets or voters.
 
 use zinvault_ledger::block::TicketKind;
-use zinvault_ledger::error::{BatchError, BlockError};
+use zinvault_ledger::error::BlockError;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
@@ -106,30 +106,4 @@ fn refresh_windows_wrap_and_a_finished_refresh_does_not_end_the_idle() {
     include_batch(&mut chain, batch);
     assert_eq!(get_replica(&chain, volume.id, operator_id).version, record.to_version());
     assert!(chain.state.is_idle());
-}
-
-/// A holder records new roots for an intact copy and ignores its attesters, so that the ledger audits that copy.
-#[test]
-fn scans_that_a_holder_causes_are_rare_and_leave_its_storage_estimate_unchanged() {
-    let mut chain = start_chain();
-    let (volume_id, [holder_id, attester_id, _]) = save_upload(&mut chain, 20_000);
-    chain.non_attester_ids.insert(attester_id);
-    let sign_refresh = |chain: &mut TestChain, salt_byte| {
-        let (volume, salt) = (get_volume(chain, volume_id).clone(), zinvault_seal::Hash([salt_byte; 32]));
-        let mut chunks = chain.holdings.extend_copy(&holder_id, &volume, salt);
-        chunks[0] = chain.holdings.seal_chunk(&holder_id, volume_id, 0, salt);
-        let record = chain.holdings.store_copy(&holder_id, &volume, chunks);
-        chain.sign_seals(holder_id, vec![record])
-    };
-    let refresh = sign_refresh(&mut chain, 1);
-    include_batch(&mut chain, refresh);
-    chain.run_until(|state| {
-        state.list_obligations(&holder_id).any(|(_, open)| open.scan.as_ref().is_some_and(|scan| !scan.is_scheduled))
-    });
-    let estimate = get_operator(&chain, holder_id).storage_estimate;
-    chain.run_until(|state| state.list_obligations(&holder_id).next().is_none());
-    assert_eq!(get_operator(&chain, holder_id).storage_estimate, estimate);
-
-    let refresh = sign_refresh(&mut chain, 2);
-    assert_eq!(chain.state.check_batch(&refresh), Err(BatchError::Stale));
 }

@@ -18,7 +18,7 @@ const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@"
 
 #[test]
 fn processes_work_within_their_environment() {
-    let mut devnet = Devnet::start("--operators 7");
+    let mut devnet = Devnet::start("--operators 7 --set standby_count=0");
     check_restricted_processes(&mut devnet);
     check_proxy(&devnet);
     check_documented_node(&devnet);

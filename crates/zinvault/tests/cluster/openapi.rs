@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use reqwest::blocking::RequestBuilder;
+use rustix::process::Signal;
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, write_toml_file};
 
@@ -86,7 +87,7 @@ fn reconfigure_gateway(devnet: &mut Devnet) {
 
 #[test]
 fn gateway_responds_as_its_openapi_document_says() {
-    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000");
+    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000 --set standby_count=0");
     reconfigure_gateway(&mut devnet);
     let document = devnet.build_get("/v1/openapi.json").send().unwrap().json().unwrap();
     let mut checker = Checker { document, seen_responses: BTreeSet::new() };
@@ -121,11 +122,16 @@ fn gateway_responds_as_its_openapi_document_says() {
         (devnet.build_upload(token, &[0; 2001]), 413),
         (devnet.build_upload(token, &[0; 1001]), 429),
         (devnet.build_upload(&clients[1].token, b"unpaid"), 402),
-        (devnet.build_upload(&clients[2].token, b"unsigned"), 202),
-        (devnet.build_get(&format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"unsigned"))), 410),
+        (devnet.build_upload(&clients[2].token, b"unsigned"), 400),
     ] {
         checker.check_request(request, expected_status);
     }
+    // While no node answers, the gateway cannot know that the key is wrong.
+    (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
+    checker.check_request(devnet.build_upload(&clients[2].token, b"accepted"), 202);
+    (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
+    let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
+    checker.check_request(devnet.build_get(&receipt_path), 410);
     devnet.kill_nodes(&devnet.list_holders(&receipt));
     checker.check_request(build_read(""), 503);
     assert_eq!(checker.seen_responses, checker.list_responses());
