@@ -8,7 +8,7 @@ use crate::harness::{Devnet, generate_content, poll_until, run_command, wait_unt
 use crate::history::get_events;
 
 /// Blocks of 0.4 s, also while idle, because nodes prune only at a snapshot, every 64 blocks.
-const OPTIONS: &str = "--operators 7 --set time_unit_ms=400 \
+const OPTIONS: &str = "--operators 7 --set standby_count=0 --set time_unit_ms=400 \
     --set min_delay_ms=320 --set lottery_mean_ms=80 --set idle_intervals=1 \
                        --set delay_bound_ms=80 --set audit_period_intervals=8 --set audits_per_scan=1";
 
