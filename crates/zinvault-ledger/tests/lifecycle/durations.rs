@@ -55,7 +55,7 @@ fn durations_are_the_same_at_every_block_rate() {
     for interval_ms in [300, 1_000, 10_000] {
         let mut paced = PacedChain::start();
         let chain = &mut paced.chain;
-        let (start, operator_id) = (chain.state.clone(), derive_operator_id(0));
+        let start = chain.state.clone();
         let [recorded, unsent] = [b"first", b"other"].map(|content| chain.build_deal(derive_account_id(0), content));
         let has_live_holders =
             |volume: &&_| !zinvault_ledger::volume::Volume::holder_ids(volume).contains(&derive_operator_id(6));
@@ -90,7 +90,7 @@ fn durations_are_the_same_at_every_block_rate() {
         let [first, last] = [100_000 / interval_ms as usize, blocks.len()].map(|count| &blocks[count - 1].state);
         let remaining_ppm = last.producer_pool() * 1_000_000 / first.producer_pool();
         assert_near("producers' pool after 80 payouts of 0.2%", remaining_ppm, 852_000, 500);
-        let mut job = start.get_operator(&operator_id).unwrap().refresh.unwrap();
+        let mut job = start.list_operators().find_map(|operator| operator.refresh).unwrap();
         job.prefix.chunk_count = u64::MAX;
         let count_chunks = |state: &State| job.get_window(state).count() as u64;
         assert_near("refresh work", blocks.iter().map(|block| count_chunks(&block.state)).sum(), 90 * 256, 1_000);

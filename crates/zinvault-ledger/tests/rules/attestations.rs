@@ -164,8 +164,7 @@ fn replacement_without_two_attesters_takes_over_after_a_scan_audit() {
 fn replacement_that_gives_up_by_declaring_a_full_disk_has_stalled() {
     let mut chain = start_chain();
     let (_, _, replacement_id) = assign_replacement(&mut chain);
-    let record =
-        chain.sign_operator_action(replacement_id, OperatorAction::SetDiskFull(true));
+    let record = chain.sign_operator_action(replacement_id, OperatorAction::SetDiskFull(true));
     assert_eq!(get_operator(&chain, replacement_id).stalled_repair_count, 0);
     include_batch(&mut chain, record);
     assert!(get_operator(&chain, replacement_id).stalled_repair_count > 0);

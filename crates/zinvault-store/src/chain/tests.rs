@@ -18,7 +18,14 @@ struct Fixture {
 impl Fixture {
     fn new(block_count: usize) -> Self {
         // Retention counts ticks, so each block takes one.
-        let parameters = Parameters { min_delay_ms: 1_000, lottery_mean_ms: 1, witness_timeout_ms: 1, delay_bound_ms: 0, idle_delay_ms: 1_000, ..Parameters::dev() };
+        let parameters = Parameters {
+            min_delay_ms: 1_000,
+            lottery_mean_ms: 1,
+            witness_timeout_ms: 1,
+            delay_bound_ms: 0,
+            idle_delay_ms: 1_000,
+            ..Parameters::dev()
+        };
         let mut chain = TestChain::new(parameters, 3, 1);
         let produce_block = |_| {
             let built = chain.produce_block(Vec::new());

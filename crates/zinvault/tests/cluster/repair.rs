@@ -114,7 +114,9 @@ fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
 /// The replacement can reach a holder only inside a minority, so its first seal record lands on a fork that loses.
 #[test]
 fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
-    let devnet = Devnet::start("--operators 10 --set standby_count=0");
+    // The minority makes only k blocks, which must last until the replacement has sealed.
+    let pace = "--set min_delay_ms=800 --set lottery_mean_ms=200 --set witness_timeout_ms=400";
+    let devnet = Devnet::start(&format!("--operators 10 --set standby_count=0 {pace}"));
     let files = save_files(&devnet, 1, 3_000_000);
     let [dead_node, first_holder, second_holder] = files[0].holders[..] else { panic!("expected three holders") };
     let other_nodes = list_other_nodes(&devnet, &files[0].holders);

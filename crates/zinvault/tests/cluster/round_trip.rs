@@ -77,7 +77,8 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     let idle_interval_ms = 3 * devnet.cluster.block_interval_ms;
     // A new network first confirms its founders' seal records, which takes more blocks the faster they come.
     let is_idle_after = |height| get_time_ms(height + 1) - get_time_ms(height) >= idle_interval_ms;
-    let mut first_heights = (2..).take_while(|&height| get_time_ms(height) < get_time_ms(1) + 16 * devnet.cluster.block_interval_ms);
+    let mut first_heights =
+        (2..).take_while(|&height| get_time_ms(height) < get_time_ms(1) + 16 * devnet.cluster.block_interval_ms);
     assert!(first_heights.any(|height| is_idle_after(height) && is_idle_after(height + 1)));
 
     let (input, output, config) =
