@@ -78,7 +78,9 @@ fn check_batches((index, batches): (u8, Vec<Batch>)) -> bool {
         parent_witness: header.parent_witness,
         timestamp_ms: header.timestamp_ms,
         producer_id: header.producer_id,
-        ticket, activation: None };
+        ticket,
+        activation: None,
+    };
     let built = parent.build_block(template, batches);
     let state = &built.applied.state;
     assert_eq!(state.sum_credits(), state.supply());
