@@ -42,7 +42,7 @@ Simulated with `latency --nodes 100 --uploads-per-minute 4000 --blocks 24`, one 
 
 The wrong guess was that faster blocks always help. The coalition that tried to slow the chain improved the p99, because
 the witness timeout was too short for slow links and each fork made holders seal again. The lottery mean is therefore
-1.5 times the median delay. That factor is inferred from the last row.
+1.5 times the median delay. With that factor, one `load-swing` seed on 110 nodes had a p99 of 64.6 s and 1.4% reorgs.
 
 With the factor at 1, the pace followed a change to slow links in 22 s and the change back in 14 s. Operators at 200 ms
 from everybody got 70% of their share of blocks. With every link at 2 s the p99 was 150 s.

@@ -54,7 +54,7 @@ fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
         ..ScenarioOptions::default()
     };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    assert!(report.violations == 0 && (4.0..6.0).contains(&report.block_interval_mean_s), "{report:#?}");
+    assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 

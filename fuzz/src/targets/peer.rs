@@ -82,7 +82,7 @@ fn list_ingest_cases() -> Vec<Case> {
         panic!("the fixture has no deal batch");
     };
     let request = ingest::AcknowledgeRequest {
-        offer: zinvault_holder::ingest::DealOffer { volume_id: 0, tip_height: 1, deals: batch.deals.clone() },
+        offer: zinvault_holder::ingest::DealOffer { volume_id: 0, tip_height: 1, deals: batch.deals.clone() }.into(),
         contents: vec![CONTENT.into()],
     };
     vec![
