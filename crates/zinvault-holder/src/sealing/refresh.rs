@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zinvault_consensus::ChainView;
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
@@ -20,6 +20,9 @@ pub(crate) struct Refresh {
     window_time_ms: Option<u64>,
     /// The refreshes that are being finished (`None`), or that wait for their record to become final.
     versions: BTreeMap<VolumeId, Option<SealedVersion>>,
+    /// The last tip at which each volume had such a refresh, until its superseded version may be deleted. Another
+    /// refresh before then would postpone that deletion, and repeated ones would fill the disk.
+    active_heights: BTreeMap<VolumeId, Height>,
 }
 
 impl Refresh {
@@ -34,10 +37,12 @@ impl Refresh {
         let (tip, finalized) = (&view.tip.state, &view.finalized.state);
         let find_recorded =
             |state: &State, volume_id| Some(state.get_volume(volume_id)?.find_replica(&operator_id)?.version);
+        self.active_heights.retain(|_, height| !finalized.has_challenge_expired(height.saturating_add(1)));
         if let Some(job) = previous_view.tip.state.get_operator(&operator_id).and_then(|operator| operator.refresh)
             && job.is_finished(tip)
             && job.renews_copy(tip)
             && !self.versions.contains_key(&job.volume_id)
+            && !self.active_heights.contains_key(&job.volume_id)
             && let Some(recorded) = find_recorded(tip, job.volume_id)
         {
             context.push_action(Action::FinishRefresh { volume_id: job.volume_id, recorded, salt: view.challenge });
@@ -45,6 +50,7 @@ impl Refresh {
         }
         self.versions.retain(|&volume_id, version| {
             context.push_action(Action::RetainVersions { volume_id, tip_height: tip.height() });
+            self.active_heights.insert(volume_id, tip.height());
             version.as_ref().is_none_or(|version| {
                 find_recorded(tip, volume_id).is_some_and(|recorded| recorded.sealed_chunk_count == version.chunk_count)
                     && find_recorded(finalized, volume_id).is_none_or(|it| it.replica_root != version.replica_root)
