@@ -39,6 +39,9 @@ fn send_to_network(devnet: &Devnet, deal: &SignedDeal, content: &[u8]) -> Result
 #[test]
 fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
     let devnet = Devnet::start("--operators 4");
+    wait_until("tick 0 has ended on every node", devnet.get_intervals(30), || {
+        (0..4).all(|index| devnet.get_node_json(index, "/v1/status").unwrap()["tip_tick"].as_u64() > Some(0))
+    });
     let balance = devnet.get_balance();
     let (content, large_content) = (generate_content(1, 50_000), generate_content(2, 3_000_000));
     let (deal, large_deal) = (build_deal(&devnet, &content), build_deal(&devnet, &large_content));
