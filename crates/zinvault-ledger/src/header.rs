@@ -8,9 +8,9 @@ use zinvault_seal::Hash;
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest, VrfProof};
 use crate::ids::{Height, NetworkId, OperatorId, Tick};
+use crate::layout::Layout;
 use crate::parameters::Parameters;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
-use crate::version1::encoding::Version1Encoding;
 
 /// Follows the version at the start of an encoded header. Version 1 starts with its height, which is never as large.
 const VERSION_MARKER: [u8; 7] = [0xFF; 7];
@@ -77,11 +77,10 @@ pub struct Header {
 impl BorshSerialize for Header {
     fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
         if self.protocol_version == 1 {
-            return self.write_version1(writer);
+            return self.write_layout(1, writer);
         }
         (self.protocol_version, VERSION_MARKER).serialize(writer)?;
-        self.write_version1(writer)?;
-        (self.tick, self.set_id, self.handover_height).serialize(writer)
+        self.write_layout(2, writer)
     }
 }
 
@@ -90,14 +89,13 @@ impl BorshDeserialize for Header {
         let start = <[u8; 8]>::deserialize_reader(reader)?;
         let [protocol_version, marker @ ..] = start;
         if marker != VERSION_MARKER {
-            return Self::read_version1(&mut start.as_slice().chain(reader));
+            let mut chained: &mut dyn Read = &mut start.as_slice().chain(reader);
+            return Self::read_layout(1, &mut chained);
         }
-        if protocol_version != PROTOCOL_VERSION {
+        if !(2..=PROTOCOL_VERSION).contains(&protocol_version) {
             return Err(UnsupportedVersion { found: protocol_version }.into());
         }
-        let shared_fields = Self::read_version1(reader)?;
-        let (tick, set_id, handover_height) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { protocol_version, tick, set_id, handover_height, ..shared_fields })
+        Ok(Self { protocol_version, ..Self::read_layout(2, reader)? })
     }
 }
 

@@ -59,17 +59,21 @@ macro_rules! define_parameters {
             #[borsh(skip)]
             #[serde(skip)]
             pub version1: Option<version1::Parameters>,
+            /// Whether the network runs version 2.
+            #[borsh(skip)]
+            #[serde(skip)]
+            pub is_version2: bool,
         }
 
         impl Parameters {
             /// Returns the profile for real networks.
             pub fn production() -> Self {
-                Self { $($name: $production,)* version1: None }
+                Self { $($name: $production,)* version1: None, is_version2: false }
             }
 
             /// Returns the profile with every time divided by ten, small volumes and one sealing round.
             pub fn dev() -> Self {
-                Self { $($name: $dev,)* version1: None }
+                Self { $($name: $dev,)* version1: None, is_version2: false }
             }
 
             /// Lists every parameter.
@@ -251,7 +255,13 @@ impl Parameters {
 
     /// Returns the version of the network that has these parameters.
     pub fn protocol_version(&self) -> ProtocolVersion {
-        if self.version1.is_some() { 1 } else { PROTOCOL_VERSION }
+        if self.version1.is_some() {
+            1
+        } else if self.is_version2 {
+            2
+        } else {
+            PROTOCOL_VERSION
+        }
     }
 
     /// Returns the silence under a demand after which replacements start sealing in a mass failure, or 0 for never.

@@ -68,7 +68,7 @@ pub(crate) fn read_set_id(reader: &mut impl Read) -> io::Result<(u64, ProtocolVe
     let packed = u64::deserialize_reader(reader)?;
     match (packed >> VERSION_SHIFT) as ProtocolVersion {
         0 => Ok((packed, 1)),
-        PROTOCOL_VERSION => Ok((packed % (1 << VERSION_SHIFT), PROTOCOL_VERSION)),
+        version @ 2..=PROTOCOL_VERSION => Ok((packed % (1 << VERSION_SHIFT), version)),
         found => Err(UnsupportedVersion { found }.into()),
     }
 }

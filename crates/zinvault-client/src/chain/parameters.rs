@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
+use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::proposal::ParameterStatus;
 
 use super::LightClient;
@@ -29,7 +30,8 @@ impl LightClient {
                 Ok((anchor, proof)) => {
                     let header = self.verify_state_anchor(&node, &anchor, known_block).await?;
                     proof.verify(&header.state_root).map_err(CallError::from_invalid)?;
-                    let (parameters, proposals) = (proof.parameters, proof.proposals);
+                    let parameters = Parameters { is_version2: header.protocol_version == 2, ..proof.parameters };
+                    let proposals = proof.proposals;
                     Ok(ParameterStatus { parameters, proposals, ledger_time_ms: proof.ledger_time_ms })
                 }
                 // Version 1 has no such proof, because its parameters never change.

@@ -12,10 +12,11 @@ use crate::codec::{self, DecodeError, hash_value};
 use crate::genesis::Genesis;
 use crate::header::Header;
 use crate::ids::{AccountId, OperatorId, VolumeId};
+use crate::layout::{InVersion, Layout};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::proposal::Proposal;
-use crate::version1::encoding::{AsVersion1, Version1Encoding};
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
 use crate::volume::Volume;
 
 /// The limit on a snapshot's length.
@@ -104,10 +105,13 @@ impl State {
     pub(super) fn hash_base_globals(&self) -> Hash {
         let version = self.protocol_version();
         match version {
-            1 => hash_value("state-globals", &(AsVersion1(&self.globals), self.recent_ids.deals.compute_hash())),
+            1 => hash_value("state-globals", &(InVersion(1, &self.globals), self.recent_ids.deals.compute_hash())),
             _ => hash_value(
                 "state-globals",
-                &(Globals { transfers: Default::default(), ..self.globals.clone() }, self.recent_ids.compute_hash()),
+                &(
+                    InVersion(version, &Globals { transfers: Default::default(), ..self.globals.clone() }),
+                    self.recent_ids.compute_hash(),
+                ),
             ),
         }
     }
@@ -169,21 +173,26 @@ impl State {
     /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let Self { globals, accounts, operators, volumes, recent_ids, .. } = self;
-        if self.protocol_version() == 1 {
-            let maps = (AsVersion1(accounts), AsVersion1(operators), AsVersion1(volumes));
-            return codec::encode(&(AsVersion1(globals), maps, &recent_ids.deals));
-        }
-        codec::encode(&(globals, accounts, operators, volumes, recent_ids))
+        let version = self.protocol_version();
+        let maps = (InVersion(version, accounts), InVersion(version, operators), InVersion(version, volumes));
+        let entries = (InVersion(version, globals), maps);
+        if version == 1 { codec::encode(&(entries, &recent_ids.deals)) } else { codec::encode(&(entries, recent_ids)) }
     }
 
     /// Decodes a snapshot and checks that it is the state after `header`, which the caller has verified.
     pub fn from_snapshot(genesis: &Genesis, header: &Header, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (globals, accounts, operators, volumes, recent_ids) = if header.protocol_version == 1 {
-            let Version1Snapshot(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
-            parts.0.parameters = genesis.parameters.clone().into();
-            parts
-        } else {
-            codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?
+        let (globals, accounts, operators, volumes, recent_ids) = match header.protocol_version {
+            1 => {
+                let Snapshot::<1>(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
+                parts.0.parameters = genesis.parameters.clone().into();
+                parts
+            }
+            2 => {
+                let Snapshot::<2>(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
+                parts.0.parameters = parts.0.parameters.to_version2().into();
+                parts
+            }
+            _ => codec::decode::<Snapshot<PROTOCOL_VERSION>>(bytes, MAX_SNAPSHOT_LENGTH)?.0,
         };
         let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
         let mut state =
@@ -213,12 +222,16 @@ impl State {
 type SnapshotParts =
     (Globals, MerkleMap<AccountId, Account>, MerkleMap<OperatorId, Operator>, MerkleMap<VolumeId, Volume>, RecentIds);
 
-struct Version1Snapshot(SnapshotParts);
+struct Snapshot<const VERSION: ProtocolVersion>(SnapshotParts);
 
-impl BorshDeserialize for Version1Snapshot {
+impl<const VERSION: ProtocolVersion> BorshDeserialize for Snapshot<VERSION> {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (globals, accounts) = (Globals::read_version1(reader)?, MerkleMap::read_version1(reader)?);
-        let (operators, volumes) = (MerkleMap::read_version1(reader)?, MerkleMap::read_version1(reader)?);
-        Ok(Self((globals, accounts, operators, volumes, IdWindow::deserialize_reader(reader)?.into())))
+        let (globals, accounts) = (Layout::read_layout(VERSION, reader)?, Layout::read_layout(VERSION, reader)?);
+        let (operators, volumes) = (Layout::read_layout(VERSION, reader)?, Layout::read_layout(VERSION, reader)?);
+        let recent_ids = match VERSION {
+            1 => IdWindow::deserialize_reader(reader)?.into(),
+            _ => RecentIds::deserialize_reader(reader)?,
+        };
+        Ok(Self((globals, accounts, operators, volumes, recent_ids)))
     }
 }

@@ -11,8 +11,8 @@ use zinvault_seal::Hash;
 
 use crate::codec::hash_value;
 use crate::ids::{AccountId, OperatorId, VolumeId};
+use crate::layout::{InVersion, Layout};
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
-use crate::version1::encoding::{AsVersion1, Version1Encoding};
 
 /// A key of fixed length.
 pub trait MapKey: Copy + Eq + BorshSerialize + BorshDeserialize {
@@ -48,9 +48,9 @@ impl MapKey for VolumeId {
 }
 
 /// An entry of the state, which each version encodes in its own way.
-pub trait MapValue: Clone + BorshSerialize + BorshDeserialize + Version1Encoding {}
+pub trait MapValue: Clone + BorshSerialize + BorshDeserialize + Layout {}
 
-impl<V: Clone + BorshSerialize + BorshDeserialize + Version1Encoding> MapValue for V {}
+impl<V: Clone + BorshSerialize + BorshDeserialize + Layout> MapValue for V {}
 
 fn get_bit(key: impl MapKey, bit_index: u8) -> usize {
     let byte = key.to_bytes().as_ref().get(usize::from(bit_index / 8)).copied().unwrap_or(0);
@@ -65,11 +65,7 @@ fn find_first_different_bit<K: MapKey>(left: K, right: K) -> Option<u8> {
 }
 
 fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl MapValue) -> Hash {
-    if version == 1 {
-        hash_value("map-entry", &(key, AsVersion1(value)))
-    } else {
-        hash_value("map-entry", &(key, value))
-    }
+    hash_value("map-entry", &(key, InVersion(version, value)))
 }
 
 fn hash_branch(bit_index: u8, children: [Hash; 2]) -> Hash {
@@ -282,13 +278,13 @@ impl<K: MapKey, V: MapValue> BorshDeserialize for MerkleMap<K, V> {
     }
 }
 
-impl<K: MapKey, V: MapValue> Version1Encoding for MerkleMap<K, V> {
-    fn write_version1(&self, writer: &mut impl Write) -> std::io::Result<()> {
-        self.iter().map(|(key, value)| (key, AsVersion1(value))).collect::<Vec<_>>().serialize(writer)
+impl<K: MapKey, V: MapValue> Layout for MerkleMap<K, V> {
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> std::io::Result<()> {
+        self.iter().map(|(key, value)| (key, InVersion(version, value))).collect::<Vec<_>>().serialize(writer)
     }
 
-    fn read_version1(reader: &mut impl Read) -> std::io::Result<Self> {
-        read_map(reader, V::read_version1)
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> std::io::Result<Self> {
+        read_map(reader, |reader| V::read_layout(version, reader))
     }
 }
 
@@ -329,22 +325,23 @@ impl<K: MapKey, V: MapValue> MapProof<K, V> {
 /// The first byte is the version. Version 1 omits it, and starts with the tag of `closest_entry`, which is 0 or 1.
 impl<K: MapKey, V: MapValue> BorshSerialize for MapProof<K, V> {
     fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        match self.version {
-            1 => self.closest_entry.as_ref().map(|(key, value)| (key, AsVersion1(value))).serialize(writer),
-            version => (version, &self.closest_entry).serialize(writer),
-        }?;
+        if self.version > 1 {
+            self.version.serialize(writer)?;
+        }
+        self.closest_entry.as_ref().map(|(key, value)| (key, InVersion(self.version, value))).serialize(writer)?;
         self.siblings.serialize(writer)
     }
 }
 
 impl<K: MapKey, V: MapValue> BorshDeserialize for MapProof<K, V> {
     fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (version, closest_entry) = match u8::deserialize_reader(reader)? {
-            0 => (1, None),
-            1 => (1, Some((K::deserialize_reader(reader)?, V::read_version1(reader)?))),
-            PROTOCOL_VERSION => (PROTOCOL_VERSION, Option::deserialize_reader(reader)?),
+        let (version, has_entry) = match u8::deserialize_reader(reader)? {
+            tag @ 0..=1 => (1, tag == 1),
+            version @ 2..=PROTOCOL_VERSION => (version, bool::deserialize_reader(reader)?),
             found => return Err(UnsupportedVersion { found }.into()),
         };
+        let closest_entry =
+            if has_entry { Some((K::deserialize_reader(reader)?, V::read_layout(version, reader)?)) } else { None };
         Ok(Self { version, closest_entry, siblings: Vec::deserialize_reader(reader)? })
     }
 }

@@ -28,6 +28,7 @@ use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
 pub(crate) use self::recent_ids::NewIds;
 use self::recent_ids::RecentIds;
+pub(crate) use self::transfers::TransferList;
 pub use self::transfers::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind, TransferProof};
 pub(crate) use self::usage::compute_queue_distance;
 use crate::account::Account;

@@ -5,11 +5,8 @@ use std::sync::Arc;
 use crate::state::{Clock, State};
 
 impl State {
-    /// Returns the same ledger under version 2. It no longer matches the tip's `state_root`.
-    ///
-    /// A new field needs a step here only if the value that `encoding` gives it is not its initial value.
-    pub fn migrate(&self) -> Self {
-        let Some(old_parameters) = self.parameters().version1 else { return self.clone() };
+    /// A new field needs a step here only if the value that `layout` gives it is not its initial value.
+    pub(crate) fn migrate_version1(&self, old_parameters: super::Parameters) -> Self {
         let mut state = self.clone();
         state.globals.handover_height = self.handover_height();
         state.globals.protocol_version = 2;

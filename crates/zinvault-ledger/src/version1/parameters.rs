@@ -8,6 +8,7 @@ use crate::parameters::{
     CATCH_UP_VOLUMES, EARLY_REPAIR_UNITS, FOUNDER_RETENTION_UNITS, ParameterError, Parameters as CurrentParameters,
     check_range,
 };
+use crate::version2::parameters::{DEV_PACE, PRODUCTION_PACE};
 
 fn is_zero(value: &u64) -> bool {
     *value == 0
@@ -161,11 +162,9 @@ impl Parameters {
 
     /// Returns the parameters with which version 2 starts.
     pub fn migrate(self) -> CurrentParameters {
-        let production = CurrentParameters::production();
-        let profile =
-            if self.block_interval_ms() < production.time_unit_ms / 2 { CurrentParameters::dev() } else { production };
-        let CurrentParameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, .. } = profile;
-        CurrentParameters { version1: None, min_delay_ms, lottery_mean_ms, witness_timeout_ms, ..self.to_current() }
+        let is_dev = self.block_interval_ms() < CurrentParameters::production().time_unit_ms / 2;
+        let [min_delay_ms, lottery_mean_ms, witness_timeout_ms] = if is_dev { DEV_PACE } else { PRODUCTION_PACE };
+        CurrentParameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, ..self.to_current().to_version2() }
     }
 
     /// Disables the optional rules, as in a genesis document that has none.

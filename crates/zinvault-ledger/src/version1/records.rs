@@ -1,4 +1,4 @@
-//! Which records each version has.
+//! Which records version 1 has.
 
 use crate::batch::Batch;
 use crate::chunk_proof::ReplicaVersion;
@@ -7,13 +7,8 @@ use crate::records::{AccountAction, BadChunkReport, OperatorAction};
 use crate::version::ProtocolVersion;
 
 impl Batch {
-    /// Returns whether blocks of `version` may contain the batch.
-    pub fn is_in_version(&self, version: ProtocolVersion) -> bool {
-        if version == 1 { self.is_in_version1() } else { !self.is_retired() }
-    }
-
     /// A variant that is not listed here is later than version 1.
-    fn is_in_version1(&self) -> bool {
+    pub(crate) fn is_in_version1(&self) -> bool {
         match self {
             Self::Operator(signed) => matches!(
                 signed.body.action,
@@ -42,7 +37,7 @@ impl Batch {
     }
 
     /// Returns whether only version 1 has the batch.
-    fn is_retired(&self) -> bool {
+    pub(crate) fn is_retired(&self) -> bool {
         match self {
             Self::Deals(batch) => batch.acknowledgements.iter().any(|holder| holder.clock_ms.is_none()),
             Self::Operator(signed) => {

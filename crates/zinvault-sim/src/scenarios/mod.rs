@@ -100,7 +100,7 @@ pub struct ScenarioOptions {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub file_bytes: Option<u32>,
     /// Rules with which the network starts [default: the latest]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=2))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=i64::from(zinvault_ledger::version::PROTOCOL_VERSION)))]
     pub protocol_version: Option<u8>,
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
@@ -158,6 +158,9 @@ impl ScenarioOptions {
             config.version1_overrides = Some(self.overrides.clone());
         } else {
             config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");
+            if self.protocol_version == Some(2) {
+                config.parameters = config.parameters.to_version2();
+            }
         }
         let (min_ms, max_ms) =
             (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));

@@ -10,6 +10,8 @@ use super::network::{ALL_NODES, Network, OBSERVER};
 use super::{OPERATOR_COUNT, derive_peer_id};
 use crate::*;
 
+const NEXT_VERSION: u8 = zinvault_ledger::version::PROTOCOL_VERSION + 1;
+
 fn start_version1_network(notice_ms: u64) -> Network {
     let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() }.to_version1();
     let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
@@ -31,7 +33,7 @@ fn set_laggards(network: &mut Network, laggard_count: usize) {
 }
 
 fn runs_version2(view: &ChainView) -> bool {
-    view.finalized.state.protocol_version() == 2
+    view.finalized.state.protocol_version() >= 2
 }
 
 fn deliver_readiness(network: &mut Network, message: &Message) -> Verdict {
@@ -110,11 +112,11 @@ fn forks_of_both_versions_converge() {
 #[test]
 fn forged_and_flooded_statements_are_not_relayed() {
     let mut network = Network::start();
-    let Message::Readiness(mut forged) = sign_readiness(&network, 0, 3, 5) else { unreachable!() };
+    let Message::Readiness(mut forged) = sign_readiness(&network, 0, NEXT_VERSION, 5) else { unreachable!() };
     forged.body.not_before_ms = 0;
     assert_eq!(deliver_readiness(&mut network, &Message::Readiness(forged)), Verdict::Reject(MessageError::Readiness));
-    let irrelevant = [sign_readiness(&network, 99, 3, 0), sign_readiness(&network, 1, 4, 0)];
-    let flood = (0..100).rev().map(|not_before_ms| sign_readiness(&network, 0, 3, not_before_ms));
+    let irrelevant = [sign_readiness(&network, 99, NEXT_VERSION, 0), sign_readiness(&network, 1, NEXT_VERSION + 1, 0)];
+    let flood = (0..100).rev().map(|not_before_ms| sign_readiness(&network, 0, NEXT_VERSION, not_before_ms));
     let messages: Vec<_> = flood.chain(irrelevant).collect();
     let verdicts: Vec<_> = messages.iter().map(|message| deliver_readiness(&mut network, message)).collect();
     assert_eq!(verdicts[0], Verdict::Accept);
@@ -126,13 +128,13 @@ fn outdated_release_says_so_before_and_after_the_activation() {
     let mut network = Network::start();
     for index in 0..3 {
         assert!(!network.get_view(OBSERVER).upgrade.is_some_and(|upgrade| upgrade.is_release_outdated()));
-        let message = sign_readiness(&network, index, 3, 0);
+        let message = sign_readiness(&network, index, NEXT_VERSION, 0);
         deliver_readiness(&mut network, &message);
     }
     assert!(network.get_view(OBSERVER).upgrade.unwrap().is_release_outdated());
 
     let mut block = network.chain.clone().run_block(Vec::new()).block;
-    block.signed_header.header.protocol_version = 3;
+    block.signed_header.header.protocol_version = NEXT_VERSION;
     let bytes = Message::Candidate { block: block.into(), batches: Vec::new() }.encode();
     let Err(DecodeError::Protocol(error)) = Message::decode(&bytes) else { panic!("the version is not reported") };
     network.stop_nodes(0..OPERATOR_COUNT);

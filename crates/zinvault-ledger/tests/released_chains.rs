@@ -1,6 +1,6 @@
-//! Replays chains that commit 223d6c2 recorded from random records and outages. Each has every kind of outcome.
+//! Replays chains that commits 223d6c2 and 09a35f1 recorded from random records and outages.
 //!
-//! A failure means that this code would leave a network that still runs version 1. Never record the chains again.
+//! A failure means that this code would leave a network that still runs version 1 or 2. Never record the chains again.
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -25,8 +25,11 @@ fn hash_encodings(state: &State) -> Hash {
     hash_value("test", &(state.encode_snapshot(), (account_proof, operator_proof, volume_proof)))
 }
 
-fn replay_chain(bytes: &[u8]) {
-    let recorded: RecordedChain = decode(bytes, bytes.len()).unwrap();
+/// Replays the chain at `path` in this directory, and returns the number of kinds of outcome in it.
+fn replay_chain(path: &str) -> usize {
+    println!("{path}");
+    let bytes = std::fs::read(PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests").join(path)).unwrap();
+    let recorded: RecordedChain = decode(&bytes, bytes.len()).unwrap();
     assert!(encode(&recorded) == bytes, "blocks or batches have another encoding");
     let (json, blocks) = recorded;
     let genesis = Genesis::from_json(&json).unwrap();
@@ -40,20 +43,25 @@ fn replay_chain(bytes: &[u8]) {
         state = applied.state;
         assert_eq!(hash_encodings(&state), expected_hash, "snapshot or state proofs at height {height}");
 
-        // Version 1 does not store later fields, so a rule that wrote one would make nodes disagree at the upgrade.
+        // An old version does not store later fields, so a rule that wrote one would make nodes disagree at the upgrade.
         let restored = State::from_snapshot(&genesis, block.header(), &state.encode_snapshot()).unwrap();
         let migrated = state.migrate();
         assert_eq!(restored.migrate().compute_root(), migrated.compute_root(), "migration at height {height}");
         assert_eq!(migrated.sum_credits(), state.supply());
     }
-    assert_eq!(outcome_kinds.len(), 22);
+    outcome_kinds.len()
 }
 
 #[test]
-fn recorded_chains_replay_with_identical_commitments() {
-    let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/version1-chains");
+fn chains_of_version_1_replay_with_identical_commitments() {
     for name in ["optional-rules-a.bin", "optional-rules-b.bin", "no-optional-rules.bin"] {
-        println!("{name}");
-        replay_chain(&std::fs::read(directory.join(name)).unwrap());
+        assert_eq!(replay_chain(&format!("version1-chains/{name}")), 22);
     }
+}
+
+#[test]
+fn chains_of_version_2_replay_with_identical_commitments() {
+    assert_eq!(replay_chain("version2-chains/all-outcomes.bin"), 28);
+    assert_eq!(replay_chain("version2-chains/short-deadlines.bin"), 27);
+    assert_eq!(replay_chain("version2-chains/upgraded.bin"), 26);
 }

@@ -1,0 +1,330 @@
+//! The encodings of headers and state entries in the released protocol versions.
+//!
+//! The types in memory are always those of the current version. While a network runs an older one, the fields that it
+//! lacks keep the values that this table gives them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{Read, Result, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::Accumulator;
+
+use crate::account::Account;
+use crate::chunk_proof::ReplicaVersion;
+use crate::crypto::PublicKey;
+use crate::deal::VolumePrefix;
+use crate::header::{Header, WitnessProof};
+use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT};
+use crate::obligation::{Demander, Obligation, Scan};
+use crate::operator::{Membership, Operator, OperatorKeys, OperatorProfile, RefreshJob, Usage};
+use crate::saved::RecordedSeal;
+use crate::state::Globals;
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+use crate::volume::{Append, Replica, ReplicaStatus, SuspensionReason, Volume};
+use crate::voters::VoterSet;
+
+/// A type whose fields depend on the protocol version.
+pub trait Layout: Sized {
+    /// Writes the fields that `version` has.
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()>;
+
+    /// Reads the fields that `version` has, and gives the others their initial values.
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self>;
+}
+
+/// Makes Borsh write a value's encoding in one version.
+pub(crate) struct InVersion<'a, T>(pub(crate) ProtocolVersion, pub(crate) &'a T);
+
+impl<T: Layout> BorshSerialize for InVersion<'_, T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.1.write_layout(self.0, writer)
+    }
+}
+
+macro_rules! read_fields {
+    ($version:ident, $reader:ident, [$($field:ident),*], $({ $($lacked:ident: $value:expr),* $(,)? })*) => {{
+        $(let $field = Layout::read_layout($version, $reader)?;)*
+        Ok(Self { $($($lacked: $value,)*)* $($field,)* })
+    }};
+}
+
+/// Each row lists the fields of a version in their order, and then each field that the next version adds, with its
+/// initial value. That value may depend on the listed fields. A type that version 1 lacks omits that part.
+macro_rules! define_layouts {
+    ($($type:ident {
+        $(version1 { $($field1:ident),* } lacks $lacked1:tt)?
+        version2 { $($field2:ident),* } lacks $lacked2:tt
+    })*) => {$(
+        impl Layout for $type {
+            fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+                match version {
+                    PROTOCOL_VERSION => self.serialize(writer)?,
+                    $(1 => { $(self.$field1.write_layout(version, writer)?;)* })?
+                    _ => { $(self.$field2.write_layout(version, writer)?;)* }
+                }
+                Ok(())
+            }
+
+            fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+                match version {
+                    PROTOCOL_VERSION => Self::deserialize_reader(reader),
+                    $(1 => read_fields!(version, reader, [$($field1),*], $lacked1 $lacked2),)?
+                    _ => read_fields!(version, reader, [$($field2),*], $lacked2),
+                }
+            }
+        }
+    )*};
+}
+
+define_layouts! {
+    Header {
+        version1 {
+            height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, records_root, proofs_root,
+            outcomes_root, outcome_count, state_root, voter_set_hash, next_voter_set_hash, history_root
+        }
+        lacks {
+            tick: height,
+            set_id: 0,
+            handover_height: None,
+        }
+        version2 {
+            height, parent_hash, parent_witness, timestamp_ms, producer_id, producer_key, records_root, proofs_root,
+            outcomes_root, outcome_count, state_root, voter_set_hash, next_voter_set_hash, history_root, tick, set_id,
+            handover_height
+        }
+        lacks {
+            // A header's own encoding states its version.
+            protocol_version: 1,
+        }
+    }
+
+    Globals {
+        version1 {
+            height, timestamp_ms, ledger_time_ms, recent_challenges, history, voters, next_voters, last_work_height,
+            volume_count, registration_count, obligation_count, assignment_count, deposit_count, supply,
+            producer_pool, lost_operator_ids
+        }
+        lacks {
+            clock: Default::default(),
+            link_delays: Default::default(),
+            proposals: Arc::default(),
+            handover_height: None,
+            protocol_version: 1,
+            shared_demand_refill_ms: 0,
+            forming_groups: Arc::default(),
+            parameters: Arc::default(),
+            transfers: Default::default(),
+        }
+        version2 {
+            protocol_version, parameters, proposals, height, timestamp_ms, ledger_time_ms, clock, link_delays,
+            recent_challenges, history, voters, next_voters, handover_height, last_work_height, volume_count,
+            forming_groups, registration_count, obligation_count, shared_demand_refill_ms, assignment_count,
+            deposit_count, transfers, supply, producer_pool, lost_operator_ids
+        }
+        lacks {
+        }
+    }
+
+    Account {
+        version1 { key, balance, nonce, manifest, last_deposit_sequence }
+        lacks {
+            last_transfer_index: None,
+            withdrawal_refill_ms: 0,
+            former_keys: Default::default(),
+        }
+        version2 {
+            key, balance, nonce, manifest, last_deposit_sequence, last_transfer_index, withdrawal_refill_ms,
+            former_keys
+        }
+        lacks {
+        }
+    }
+
+    Operator {
+        version1 {
+            id, registration_index, owner_id, keys, profile, membership, bond, active_capacity_bytes, queue_position,
+            usage, has_founder_weight, is_suspended, is_disk_full, is_expelled, status_height, last_active_ms,
+            next_audit_ms, probation_end_ms, refresh, storage_earnings, block_earnings, passed_audit_count,
+            failed_audit_count
+        }
+        lacks {
+            freeze: Default::default(),
+            storage_estimate: Default::default(),
+            last_heartbeat_request: None,
+            demand_refill_ms: 0,
+            demand_close_height: 0,
+            stalled_repair_count: 0,
+            status_tick: status_height,
+        }
+        version2 {
+            id, registration_index, owner_id, keys, profile, membership, bond, active_capacity_bytes, queue_position,
+            usage, has_founder_weight, is_suspended, is_disk_full, is_expelled, status_height, status_tick,
+            last_active_ms, next_audit_ms, probation_end_ms, freeze, refresh, storage_earnings, block_earnings,
+            passed_audit_count, failed_audit_count, storage_estimate, last_heartbeat_request, demand_refill_ms,
+            demand_close_height, stalled_repair_count
+        }
+        lacks {
+        }
+    }
+
+    Usage {
+        version1 { reserved_bytes, sealed_bytes, backlog_bytes, open_volume_count, founding_copy_count }
+        lacks {
+        }
+        version2 { reserved_bytes, sealed_bytes, backlog_bytes, open_volume_count, founding_copy_count }
+        lacks {
+        }
+    }
+
+    RefreshJob {
+        version1 { volume_id, prefix, start_height, end_tick }
+        lacks {
+            start_offset: 0,
+        }
+        version2 { volume_id, prefix, start_height, end_tick, start_offset }
+        lacks {
+        }
+    }
+
+    Volume {
+        version1 {
+            id, prefix, accumulator, saved_prefix, appends, replicas, opened_ms, closed_height, is_truncated,
+            void_deadline_ms, expires_at_ms
+        }
+        lacks {
+            progress: None,
+            former_holder_ids: Vec::new(),
+            silence_reports: Vec::new(),
+            closed_tick: closed_height,
+            parity: Default::default(),
+            standbys: Default::default(),
+        }
+        version2 {
+            id, prefix, accumulator, saved_prefix, appends, replicas, former_holder_ids, progress, silence_reports,
+            opened_ms, closed_height, closed_tick, is_truncated, void_deadline_ms, expires_at_ms, parity, standbys
+        }
+        lacks {
+        }
+    }
+
+    Append {
+        version1 { height, ledger_time_ms, first_chunk, previous_accumulator, prefix, charges, seals, is_demanded }
+        lacks {
+            deal_ids: Vec::new(),
+            first_recorded_ms: 0,
+        }
+        version2 {
+            height, ledger_time_ms, first_chunk, previous_accumulator, prefix, charges, deal_ids, first_recorded_ms,
+            seals, is_demanded
+        }
+        lacks {
+        }
+    }
+
+    Replica {
+        version1 {
+            operator_id, status, version, seal_height, assigned_height, seal_deadline_ms, fault, last_loss_ms,
+            obligations, answer_height, escrow, paid_until_ms
+        }
+        lacks {
+            unsettled: None,
+            attestations: Vec::new(),
+        }
+        version2 {
+            operator_id, status, version, seal_height, unsettled, attestations, assigned_height, seal_deadline_ms,
+            fault, last_loss_ms, obligations, answer_height, escrow, paid_until_ms
+        }
+        lacks {
+        }
+    }
+
+    Obligation {
+        version1 { id, height, version, positions, scan, demander, deposit, deadline_ms, is_overdue }
+        lacks {
+        }
+        version2 { id, height, version, positions, scan, demander, deposit, deadline_ms, is_overdue }
+        lacks {
+        }
+    }
+
+    Scan {
+        version1 { positions, key, threshold, required_hit_count }
+        lacks {
+            is_scheduled: true,
+        }
+        version2 { positions, key, threshold, required_hit_count, is_scheduled }
+        lacks {
+        }
+    }
+}
+
+/// Lists the types that have one encoding in all versions. They may gain enum variants at the end, but no fields.
+macro_rules! define_unchanged {
+    ($($type:ty),* $(,)?) => {$(
+        impl Layout for $type {
+            fn write_layout(&self, _: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+                self.serialize(writer)
+            }
+
+            fn read_layout(_: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+                Self::deserialize_reader(reader)
+            }
+        }
+    )*};
+}
+
+define_unchanged! {
+    bool, u8, u32, u64, Range<u64>, Hash, AccountId, OperatorId, PublicKey, Accumulator, WitnessProof, VoterSet,
+    OperatorKeys, OperatorProfile, Membership, VolumePrefix, ReplicaVersion, ReplicaStatus, SuspensionReason, Demander,
+    VecDeque<(Hash, Height)>, BTreeMap<AccountId, Credits>, [RecordedSeal; REPLICA_COUNT], [bool; REPLICA_COUNT],
+    (Hash, Height), (OperatorId, OperatorId), [Option<PublicKey>; 4],
+    crate::ids::DealId,
+    crate::parameters::Parameters,
+    crate::proposal::Proposal,
+    crate::state::Clock,
+    crate::pace::LinkDelays,
+    crate::parity::FormingGroups,
+    crate::parity::VolumeParity,
+    crate::state::Transfer,
+    crate::state::TransferList,
+    crate::standby::VolumeStandbys,
+    crate::storage_estimate::StorageEstimate,
+    crate::operator::SlotFreeze,
+    crate::operator::HeartbeatRequest,
+    crate::volume::ProgressMark,
+    Box<crate::attestation::UnsettledVersions>,
+}
+
+impl<T: Layout> Layout for Arc<T> {
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        T::write_layout(self, version, writer)
+    }
+
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+        T::read_layout(version, reader).map(Self::new)
+    }
+}
+
+impl<T: Layout> Layout for Option<T> {
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        self.as_ref().map(|value| InVersion(version, value)).serialize(writer)
+    }
+
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+        bool::deserialize_reader(reader)?.then(|| T::read_layout(version, reader)).transpose()
+    }
+}
+
+impl<T: Layout> Layout for Vec<T> {
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        (self.len() as u32).serialize(writer)?;
+        self.iter().try_for_each(|item| item.write_layout(version, writer))
+    }
+
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+        (0..u32::deserialize_reader(reader)?).map(|_| T::read_layout(version, reader)).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! Every rule in which protocol version 3 differs from version 2. Version 1 has the values of version 2.
+//!
+//! Other code reads a row, and never compares a version with 2 or 3. A row is a number, a flag, or a function whose
+//! old form lies in [`crate::version2`]. Fields are listed in `layout`, and records in `version2::records`.
+
+use crate::parameters::Parameters;
+use crate::state::State;
+use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+
+/// Each row is `name: type = value in version 2 => value in version 3;`.
+macro_rules! define_rules {
+    ($($(#[$documentation:meta])* $visibility:vis $name:ident: $type:ty = $old:expr => $new:expr;)*) => {
+        /// The rules of one protocol version.
+        pub struct Rules {
+            $($(#[$documentation])* $visibility $name: $type,)*
+        }
+
+        static VERSION_2: Rules = Rules { $($name: $old,)* };
+        static VERSION_3: Rules = Rules { $($name: $new,)* };
+    };
+}
+
+define_rules! {
+    // Uploads
+
+    // Catalogs
+
+    // Repair, standbys and parity
+
+    // Blocks and votes
+
+    // History and withholding
+}
+
+impl Rules {
+    /// Returns the rules of `version`.
+    pub fn for_version(version: ProtocolVersion) -> &'static Self {
+        if version < PROTOCOL_VERSION { &VERSION_2 } else { &VERSION_3 }
+    }
+}
+
+impl Parameters {
+    /// Returns the rules of the network that has these parameters.
+    pub fn rules(&self) -> &'static Rules {
+        Rules::for_version(self.protocol_version())
+    }
+}
+
+impl State {
+    /// Returns the rules of the tip.
+    pub fn rules(&self) -> &'static Rules {
+        Rules::for_version(self.protocol_version())
+    }
+}

@@ -1,0 +1,26 @@
+//! Turns the state of version 2 into that of version 3, at the start of the first block of version 3.
+
+use std::sync::Arc;
+
+use crate::parameters::Parameters;
+use crate::state::State;
+
+impl State {
+    /// Returns the same ledger under the next version. It no longer matches the tip's `state_root`.
+    pub fn migrate(&self) -> Self {
+        match self.parameters().version1 {
+            Some(old_parameters) => self.migrate_version1(old_parameters),
+            None if self.parameters().is_version2 => self.migrate_version2(),
+            None => self.clone(),
+        }
+    }
+
+    /// A new field needs a step here only if the value that `layout` gives it is not its initial value.
+    fn migrate_version2(&self) -> Self {
+        let mut state = self.clone();
+        state.globals.protocol_version = 3;
+        state.globals.parameters = Arc::new(Parameters { is_version2: false, ..self.parameters().clone() });
+        state.rebuild_derived_data();
+        state
+    }
+}

@@ -1,0 +1,7 @@
+//! The rules of protocol version 2 that version 3 replaces. A change here splits a running network.
+//!
+//! [`crate::rules`] selects between the two.
+
+mod migration;
+pub(crate) mod parameters;
+mod records;
