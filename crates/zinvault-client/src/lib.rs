@@ -46,6 +46,7 @@ pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;
 pub use secrets::SecretScanner;
+pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
 pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_wire::{self as wire, run_blocking, time};

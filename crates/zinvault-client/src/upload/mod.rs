@@ -4,6 +4,7 @@ mod content;
 mod funds;
 mod progress;
 mod sender;
+pub(crate) mod stages;
 mod table;
 mod tracker;
 
@@ -113,6 +114,7 @@ impl Driver<'_> {
 
     async fn send_deal(&mut self, deal_id: DealId) -> Step {
         self.registration.update_deal(|deal| {
+            deal.report_finished_stage(stages::Stage::Lookup);
             deal.is_reported_as_recorded = false;
             if deal.deal_id != deal_id {
                 (deal.deal_id, deal.position) = (deal_id, None);

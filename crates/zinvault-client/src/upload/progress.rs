@@ -3,6 +3,8 @@
 use serde::Serialize;
 use zinvault_ledger::ids::REPLICA_COUNT;
 
+use super::stages::Stage;
+
 /// How far an upload has come. It rests on operators' hints, and a reorg or a resend moves it back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "stage", rename_all = "snake_case")]
@@ -36,6 +38,9 @@ impl std::fmt::Display for Progress {
 pub trait ProgressObserver: Send + Sync {
     /// Runs under a lock that all uploads share, so it must not block or call the client.
     fn report_progress(&self, progress: Progress);
+
+    /// Runs under the same lock when `stage` and all earlier ones have ended. A resend ends them again.
+    fn report_finished_stage(&self, _stage: Stage) {}
 }
 
 impl<F: Fn(Progress) + Send + Sync> ProgressObserver for F {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tokio::sync::oneshot;
 use zinvault_ledger::ids::{AccountId, DealId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 
+use super::stages::Stage;
 use super::{Progress, ProgressObserver};
 use crate::wire::{BlockEvents, MAX_BATCH_LENGTH, SealEvent};
 
@@ -75,7 +76,13 @@ impl TrackedDeal {
             && let Some(observer) = &self.observer
         {
             observer.report_progress(progress);
+            Stage::from_progress(progress).into_iter().for_each(|stage| observer.report_finished_stage(stage));
         }
+    }
+
+    /// Tells the observer that `stage` has ended.
+    pub fn report_finished_stage(&self, stage: Stage) {
+        self.observer.iter().for_each(|observer| observer.report_finished_stage(stage));
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{Client, ClientError, Progress};
+use zinvault_client::{Client, ClientError, Progress, SERVER_TIMING_HEADER};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::Services;
@@ -27,6 +27,12 @@ struct Parameters {
 
 pub(super) fn build_receipt_response(receipt: &Receipt) -> Response {
     Json(receipt.to_document(ReceiptForm::Standalone)).into_response()
+}
+
+/// Responds with the `receipt` that `upload` has ended in, and the time that each of its stages took.
+pub(super) fn build_timed_response(upload: &Upload, receipt: &Receipt) -> Response {
+    let timing = [(SERVER_TIMING_HEADER, upload.get_stage_durations().to_header())];
+    (timing, build_receipt_response(receipt)).into_response()
 }
 
 pub(super) fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
@@ -83,7 +89,7 @@ async fn prefer_earlier_receipt(client: &Client, known_receipt: &Receipt, accoun
 
 async fn wait_for_upload(upload: &Upload, deadline: Instant) -> Result<Response, WireError> {
     match timeout_at(deadline, upload.result.wait()).await {
-        Ok(Ok(receipt)) => Ok(build_receipt_response(receipt)),
+        Ok(Ok(receipt)) => Ok(build_timed_response(upload, receipt)),
         Ok(Err(error)) => {
             Err(WireError::new(ErrorCode::UploadFailed, format!("the upload failed at no charge: {error}")))
         }

@@ -15,7 +15,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
-use super::receipt::{build_pending_response, build_receipt_response};
+use super::receipt::{build_pending_response, build_timed_response};
 use crate::uploads::Submission;
 
 const MAX_NAMING_WAIT_MS: u64 = 1000;
@@ -61,7 +61,7 @@ pub(super) async fn post_file(
             let _ = tokio::time::timeout_at(deadline.min(compute_deadline(MAX_NAMING_WAIT_MS)), naming_task).await;
         }
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
-        return Ok((StatusCode::CREATED, location, build_receipt_response(&result.clone()?)).into_response());
+        return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result.clone()?)).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
     if services.uploads.list_uploads(&file_id).len() > 1 {

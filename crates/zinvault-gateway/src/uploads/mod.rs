@@ -15,7 +15,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, Client, FileDigest, UploadRequest};
+use zinvault_client::{AccountKey, Client, FileDigest, StageTimer, UploadRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::{AccountId, FileId};
 
@@ -36,6 +36,7 @@ pub(crate) struct Admission {
     pub spool_bytes: Reservation,
     pending_slot: Reservation,
     unsent_slot: Reservation,
+    stage_timer: StageTimer,
 }
 
 /// A complete request body that is not durable yet.
@@ -124,6 +125,7 @@ impl Uploads {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
                     unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
+                    stage_timer: StageTimer::start(),
                 };
                 uploads.start_upload(account.key.clone(), record, admission, true);
             } else {
@@ -148,7 +150,8 @@ impl Uploads {
                 continue;
             }
             self.failure_keys.lock().insert((file_id, account_id));
-            let (upload, mut registry) = (Upload::new(file_id, account_id, 0, None), self.registry.lock());
+            let (upload, mut registry) =
+                (Upload::new(file_id, account_id, 0, None, StageTimer::start()), self.registry.lock());
             registry.insert_upload(upload.clone());
             registry.finish_upload(upload, Err(error));
         }
@@ -201,6 +204,7 @@ impl Uploads {
             unsent_slot: self.unsent_quota.try_reserve(account_id, 1)?,
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
+            stage_timer: StageTimer::start(),
         })
     }
 
@@ -252,7 +256,13 @@ impl Uploads {
         let (upload, request) = match earlier_upload.filter(|it| has_marker || it.is_live(get_current_time_ms())) {
             Some(upload) => (upload, None),
             None => {
-                let upload = Upload::new(file_id, account.id, record.digest.size, Some(admission.unsent_slot));
+                let upload = Upload::new(
+                    file_id,
+                    account.id,
+                    record.digest.size,
+                    Some(admission.unsent_slot),
+                    admission.stage_timer,
+                );
                 registry.insert_upload(upload.clone());
                 let request = UploadRequest {
                     is_resumed,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
-use zinvault_client::{Progress, ProgressObserver};
+use zinvault_client::{Progress, ProgressObserver, Stage, StageDurations, StageTimer};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use crate::admission::Reservation;
@@ -26,18 +26,21 @@ pub(crate) struct Upload {
     pub size: u64,
     pub result: SetOnce<Result<Receipt, WireError>>,
     progress: Mutex<Progress>,
+    stage_timer: Mutex<StageTimer>,
     /// Held until three holders have acknowledged the bytes.
     unsent_reservation: Mutex<Option<Reservation>>,
 }
 
 impl Upload {
-    /// Creates a pending upload.
+    /// Creates a pending upload whose content is in the spool.
     pub(super) fn new(
         file_id: FileId,
         account_id: AccountId,
         size: u64,
         unsent_reservation: Option<Reservation>,
+        mut stage_timer: StageTimer,
     ) -> Arc<Self> {
+        stage_timer.finish_stage(Stage::Spool);
         let unsent_reservation = Mutex::new(unsent_reservation);
         Arc::new(Self {
             file_id,
@@ -45,6 +48,7 @@ impl Upload {
             size,
             result: SetOnce::new(),
             progress: Mutex::default(),
+            stage_timer: Mutex::new(stage_timer),
             unsent_reservation,
         })
     }
@@ -52,6 +56,11 @@ impl Upload {
     /// Returns the last reported progress.
     pub fn get_progress(&self) -> Progress {
         *self.progress.lock()
+    }
+
+    /// Returns the time that each finished stage took.
+    pub fn get_stage_durations(&self) -> StageDurations {
+        self.stage_timer.lock().get_durations()
     }
 
     /// Returns whether the upload ended without a receipt.
@@ -72,6 +81,10 @@ impl ProgressObserver for Upload {
         if progress != Progress::Sending {
             self.unsent_reservation.lock().take();
         }
+    }
+
+    fn report_finished_stage(&self, stage: Stage) {
+        self.stage_timer.lock().finish_stage(stage);
     }
 }
 
@@ -109,6 +122,7 @@ impl Registry {
             Err(_) => (&mut self.failed_uploads, MAX_FAILURES),
         };
         upload.unsent_reservation.lock().take();
+        upload.report_finished_stage(Stage::Proof);
         let _ = upload.result.set(result);
         if queue.len() == capacity
             && let Some(oldest) = queue.pop_front()

@@ -10,6 +10,7 @@ mod record;
 mod report;
 pub mod resources;
 mod scrape;
+mod stages;
 mod statistics;
 mod upload;
 mod workload;

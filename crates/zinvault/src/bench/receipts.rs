@@ -13,6 +13,7 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
+use zinvault_client::{SERVER_TIMING_HEADER, StageDurations};
 use zinvault_ledger::ids::{FileId, Height};
 
 use crate::devnet::probe::get_json;
@@ -25,6 +26,13 @@ const MAX_BLOCKS_BETWEEN_SWEEPS: u64 = 3;
 struct GatewayStatus {
     tip_height: Height,
     pending_uploads: usize,
+}
+
+/// A receipt that is not verified yet.
+#[derive(Debug)]
+pub struct ReceiptResponse {
+    pub json: Bytes,
+    pub stage_durations: Option<StageDurations>,
 }
 
 /// The receipt requests to one gateway.
@@ -85,7 +93,11 @@ impl ReceiptFetcher {
     }
 
     /// Waits for the receipt of an upload that was just accepted. Holding the permit delays the next request.
-    pub async fn wait_for_receipt(&self, file_id: FileId, token: &str) -> Result<(Bytes, SemaphorePermit<'_>)> {
+    pub async fn wait_for_receipt(
+        &self,
+        file_id: FileId,
+        token: &str,
+    ) -> Result<(ReceiptResponse, SemaphorePermit<'_>)> {
         // The deal takes one block and its seals another.
         let earliest_height = self.tip_height.load(Relaxed) + 2 + self.confirmation_depth;
         let mut sweeps = self.sweeps.subscribe();
@@ -111,12 +123,14 @@ impl ReceiptFetcher {
         }
     }
 
-    async fn request_receipt(&self, file_id: FileId, token: &str, wait_ms: u64) -> Result<Option<Bytes>> {
+    async fn request_receipt(&self, file_id: FileId, token: &str, wait_ms: u64) -> Result<Option<ReceiptResponse>> {
         let url = format!("{}/v1/files/{file_id}/receipt?wait_ms={wait_ms}", self.gateway_url);
         let response = self.http.get(url).bearer_auth(token).send().await?;
         self.response_count.fetch_add(1, Relaxed);
+        let timing = response.headers().get(SERVER_TIMING_HEADER);
+        let stage_durations = timing.and_then(|header| StageDurations::parse_header(header.to_str().ok()?));
         match (response.status(), response.bytes().await?) {
-            (StatusCode::OK, body) => Ok(Some(body)),
+            (StatusCode::OK, json) => Ok(Some(ReceiptResponse { json, stage_durations })),
             (StatusCode::ACCEPTED | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _) => Ok(None),
             (status, body) => bail!("the receipt request got status {status}: {}", String::from_utf8_lossy(&body)),
         }
@@ -143,7 +157,7 @@ mod tests {
         tokio::select! {
             biased;
             result = fetcher.wait_for_receipt(slow_id, "token") => panic!("the slow upload ended: {result:?}"),
-            result = fetcher.wait_for_receipt(saved_id, "token") => assert_eq!(result.unwrap().0, "receipt"),
+            result = fetcher.wait_for_receipt(saved_id, "token") => assert_eq!(result.unwrap().0.json, "receipt"),
             _ = tokio::time::timeout(Duration::from_secs(10), fetcher.schedule_sweeps()) => panic!("no sweep in 10 s"),
         }
     }

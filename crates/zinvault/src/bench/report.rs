@@ -10,6 +10,7 @@ use super::chain::{Agreement, ChainSummary};
 use super::failure::RepairReport;
 use super::node_report::{NodeUsage, Reorgs};
 use super::resources::LocalUsage;
+use super::stages::StageReport;
 use super::statistics::{Latencies, SavedFile, Violations};
 
 /// The result of a load test. Upload and read times run from the scheduled send.
@@ -75,6 +76,8 @@ struct PeriodReport {
     reorgs: Reorgs,
     #[serde(flatten)]
     node_usage: NodeUsage,
+    #[serde(flatten)]
+    stages: StageReport,
 }
 
 impl PeriodReport {
@@ -95,6 +98,7 @@ impl PeriodReport {
             block_interval_p99_s: intervals.get_quantile_s(0.99),
             reorgs: Reorgs::new(&nodes, period),
             node_usage: NodeUsage::new(&nodes, &intersect_period(Duration::ZERO..run.schedule.get_duration())),
+            stages: StageReport::new(files.iter().filter(|file| period.contains(&file.send_offset))),
         }
     }
 }
@@ -177,6 +181,8 @@ mod tests {
             send_offset: Duration::ZERO,
             accept_offset: Duration::from_secs(accept_s),
             receipt_offset: Duration::from_secs(receipt_s),
+            stage_durations: None,
+            seal_distance: 1,
         });
         let load_periods = [0, 90].map(|start_s| Duration::from_secs(start_s)..Duration::from_secs(start_s + 30));
         assert_eq!(compute_saved_per_minute(&files, &load_periods), 3);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use hdrhistogram::Histogram;
 use serde::Serialize;
+use zinvault_client::StageDurations;
 use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
@@ -58,6 +59,10 @@ pub struct SavedFile {
     pub send_offset: Duration,
     pub accept_offset: Duration,
     pub receipt_offset: Duration,
+    /// `None` if the gateway did not report them.
+    pub stage_durations: Option<StageDurations>,
+    /// The height of the receipt's block less that of the deal's block.
+    pub seal_distance: u64,
 }
 
 impl SavedFile {

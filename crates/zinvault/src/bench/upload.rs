@@ -11,11 +11,13 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
+use zinvault_client::StageDurations;
 use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
 use super::Run;
+use super::receipts::ReceiptResponse;
 use super::statistics::SavedFile;
 use super::workload::PlannedUpload;
 
@@ -58,9 +60,16 @@ async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadC
     };
     let accept_offset = run.start_time.elapsed();
     run.append_record(accepted, None)?;
-    let (receipt, receipt_offset) = fetch_verified_receipt(run, accepted, deadline).await?;
+    let (receipt, receipt_offset, stage_durations) = fetch_verified_receipt(run, accepted, deadline).await?;
     run.append_record(accepted, Some(receipt.shared_proof().seal_block().hash))?;
-    let file = SavedFile { file_id: accepted.file_id, send_offset: upload.offset, accept_offset, receipt_offset };
+    let file = SavedFile {
+        file_id: accepted.file_id,
+        send_offset: upload.offset,
+        accept_offset,
+        receipt_offset,
+        stage_durations,
+        seal_distance: receipt.saved().seal_height().saturating_sub(receipt.entry().height),
+    };
     let mut statistics = run.statistics.lock();
     statistics.record_saved_file(file, class);
     statistics.record_receipt(&receipt)
@@ -129,17 +138,18 @@ async fn send_file(run: &Run, upload: PlannedUpload) -> Result<SendOutcome> {
     }
 }
 
-/// Returns the receipt of `upload`, and the time of its arrival from the start of the run.
+/// Returns the receipt of `upload`, the time of its arrival from the start of the run, and the gateway's timing.
 pub async fn fetch_verified_receipt(
     run: &Arc<Run>,
     upload: AcceptedUpload,
     deadline: Instant,
-) -> Result<(Receipt, Duration)> {
+) -> Result<(Receipt, Duration, Option<StageDurations>)> {
     let fetch_receipt = async {
         let token = &run.cluster.clients[upload.client_index].token;
         let result =
             timeout_at(deadline, run.fetchers[upload.gateway_index].wait_for_receipt(upload.file_id, token)).await;
-        let (json, connection_permit) = result.context("no receipt before the timeout")??;
+        let (ReceiptResponse { json, stage_durations }, connection_permit) =
+            result.context("no receipt before the timeout")??;
         let receipt_offset = run.start_time.elapsed();
         let _queue_permit = run.verification_permits.acquire().await?;
         drop(connection_permit);
@@ -153,7 +163,7 @@ pub async fn fetch_verified_receipt(
             (entry.file_id, entry.sha256, entry.size, entry.account_id) == expected,
             "the receipt is for {entry:?}"
         );
-        Ok((receipt, receipt_offset))
+        Ok((receipt, receipt_offset, stage_durations))
     };
     fetch_receipt.await.with_context(|| format!("file {}", upload.file_id))
 }
