@@ -7,6 +7,7 @@ mod config;
 mod delay_probe;
 mod engine;
 pub mod finality;
+mod lag;
 mod message;
 mod peers;
 mod storage;

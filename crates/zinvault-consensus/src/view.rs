@@ -73,6 +73,9 @@ pub struct ChainView {
     pub is_abstaining: bool,
     /// `None` while no voter is ready for the next protocol version.
     pub upgrade: Option<crate::UpgradeStatus>,
+    /// How long inputs have recently waited for the engine, in steps of 50 ms. It is zero on a node that keeps up, and
+    /// slow finality does not raise it.
+    pub queue_delay_ms: u64,
     pub tip: ChainPoint,
     /// The salt under which the tickets for the tip's child are sealed.
     pub challenge: Hash,

@@ -15,6 +15,7 @@ use super::tree::BlockTree;
 use crate::backend::Backend;
 use crate::config::EngineConfig;
 use crate::finality::{Finality, FinalityConfig, FinalityHost, FinalityStart, RoundSnapshot, VoteMark};
+use crate::lag::QueueDelay;
 use crate::peers::VoterWeights;
 use crate::voter_sets::find_voter_set;
 
@@ -26,6 +27,7 @@ pub(super) struct Chain<B> {
     pub is_online: bool,
     pub settled_height: Height,
     pub clock: Clock,
+    pub queue_delay: QueueDelay,
 }
 
 impl<B: Backend> Chain<B> {

@@ -65,6 +65,7 @@ struct ViewKey {
     certified: BlockRef,
     is_abstaining: bool,
     readiness_revision: u64,
+    queue_delay_ms: u64,
 }
 
 /// One node's lottery, witnessing, fork choice, finality and sync.
@@ -154,6 +155,11 @@ impl<B: Backend> Engine<B> {
         self.wake_now();
     }
 
+    /// Records that the next input has waited for `wait_ms`. Call this before every input, timeouts included.
+    pub fn record_queue_delay(&mut self, now_ms: u64, wait_ms: u64) {
+        self.chain.queue_delay.record_wait(now_ms, wait_ms);
+    }
+
     /// Call this at [`Engine::poll_timeout`]. An early call is harmless.
     pub fn handle_timeout(&mut self, now_ms: u64) {
         self.handle_input(now_ms, Self::wake_now);
@@ -177,7 +183,7 @@ impl<B: Backend> Engine<B> {
 
     /// Builds the current view.
     pub fn build_view(&self) -> Arc<ChainView> {
-        let ViewKey { unsynced_reason, pause_reason, fault, is_abstaining, .. } = self.get_view_key();
+        let ViewKey { unsynced_reason, pause_reason, fault, is_abstaining, queue_delay_ms, .. } = self.get_view_key();
         let tip = self.tip_node();
         let final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block);
         Arc::new(ChainView {
@@ -186,6 +192,7 @@ impl<B: Backend> Engine<B> {
             fault,
             is_abstaining,
             upgrade: self.get_upgrade_status(),
+            queue_delay_ms,
             tip: tip.point.clone(),
             challenge: tip.compute_challenge(),
             witness_rank: tip.witness_rank(),
@@ -316,6 +323,7 @@ impl<B: Backend> Engine<B> {
                 .or(self.sync.get_unsynced_reason(finalized_height, self.mark.finalized_height)),
             pause_reason: pause_reason.map(|reason| self.explain_pause(reason)),
             readiness_revision: self.readiness.revision,
+            queue_delay_ms: self.chain.queue_delay.get_average_ms(),
             fault: self.find_fault().filter(|_| !self.is_halted),
             certified: self.finality.get_certified(),
             is_abstaining: self.is_abstaining(),

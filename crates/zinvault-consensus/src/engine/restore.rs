@@ -107,6 +107,7 @@ impl<B: Backend> Engine<B> {
             is_online: false,
             settled_height: 0,
             clock: Clock { now_ms, unix_offset_ms: 0 },
+            queue_delay: Default::default(),
         };
         let is_restarted = chain.apply_restart()?;
         let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());

@@ -34,6 +34,7 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
     };
     ChainView {
         upgrade: None,
+        queue_delay_ms: 0,
         unsynced_reason: None,
         pause_reason: None,
         fault: None,
