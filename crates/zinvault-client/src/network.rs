@@ -74,6 +74,10 @@ impl Network {
         self.current_parameters.read().compute_price(size)
     }
 
+    pub(crate) fn get_current_parameters(&self) -> Parameters {
+        self.current_parameters.read().clone()
+    }
+
     pub(crate) fn set_prices(&self, parameters: &Parameters) {
         self.current_parameters.write().clone_from(parameters);
     }

@@ -1,6 +1,7 @@
 //! The network's current parameters, which proposals can change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use zinvault_ledger::parameters::Parameters;
@@ -10,6 +11,8 @@ use super::LightClient;
 use crate::transport::{CallError, Node};
 use crate::wire::{ParametersRequest, StateRequest};
 use crate::{Client, ClientError};
+
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl LightClient {
     /// Updates the prices of [`crate::Network::compute_price`], at most once per time unit.
@@ -55,5 +58,11 @@ impl Client {
     /// Reads the parameters, prices included, from proven ledger state.
     pub async fn fetch_parameters(&self) -> Result<ParameterStatus, ClientError> {
         self.light_client.fetch_parameters().await
+    }
+
+    /// Returns the parameters as of the last time unit, or the last known ones while the network does not answer.
+    pub async fn get_recent_parameters(&self) -> Parameters {
+        let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.light_client.refresh_prices()).await;
+        self.network().get_current_parameters()
     }
 }

@@ -72,6 +72,7 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))
         .route("/v1/account/files", get(catalog::list_files))
+        .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
         .route("/v1/network", get(status::get_network_activity))
         .route("/v1/receipts/verify", post(verify::verify_receipt))

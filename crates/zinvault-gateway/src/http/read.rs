@@ -60,6 +60,7 @@ pub(super) async fn get_file(
         // Anyone can store a file, so a browser must never run one in the gateway's origin.
         (header::CONTENT_TYPE, "application/octet-stream"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, "sandbox"),
         (header::ACCEPT_RANGES, "bytes"),
     ];
     let body =

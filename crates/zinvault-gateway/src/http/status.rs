@@ -51,6 +51,16 @@ pub(super) async fn get_account(
     Ok(Json(services.client.get_account(account.key.id).await?))
 }
 
+pub(super) async fn get_prices(State(services): State<Arc<Services>>) -> Json<Value> {
+    let parameters = services.client.get_recent_parameters().await;
+    Json(json!({
+        "price_per_file": parameters.price_per_file,
+        "price_per_byte": parameters.price_per_byte,
+        "max_file_bytes": parameters.max_file_bytes,
+        "retention_ms": parameters.retention_ms,
+    }))
+}
+
 /// A readiness check that answers from memory: it fails until the gateway has verified a final block.
 pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) -> Result<Json<Value>, WireError> {
     let (position, uploads) = (services.client.get_chain_position(), &services.uploads);

@@ -6,59 +6,149 @@
  *   | {stage: "buried", depth: number, confirmation_depth: number}} Progress
  * @typedef {{file_id: string, state: "pending", progress: Progress}} Pending
  * @typedef {{operator_id: string}} Replica
- * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[],
- *   availability?: "available" | "unreachable" | "expired"}} FileStatus
+ * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[], expires_at?: string,
+ *   availability?: "available" | "unreachable" | "expired" | "withheld"}} FileStatus
  * @typedef {{height: number, timestamp_ms: number, deal_count: number, repair_backlog: number}} BlockActivity
  * @typedef {{file_id: string, size: number, sha256: string, account_id: string, price: number, recorded_at: string,
  *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[]}} Receipt
+ * @typedef {{path: string, file_id: string, sha256: string, size: number, modified_at: string | null,
+ *   expires_at: string | null}} ListedFile
+ * @typedef {{files: ListedFile[], next_cursor: string | null}} FilePage
+ * @typedef {{price_per_file: number, price_per_byte: number, max_file_bytes: number, retention_ms: number}} Prices
+ * @typedef {{token?: string, signal?: AbortSignal, body?: Blob, range?: string}} RequestOptions
  */
 
-/** An error response of the gateway. */
+/** A response whose headers take longer counts as a failed connection. */
+const RESPONSE_TIMEOUT_MS = 60_000;
+const DEFAULT_RETRY_DELAY_S = 2;
+
+/** A failure with an error code of the gateway or of `errors.js`. */
 export class ApiError extends Error {
   /**
-   * @param {number} status
-   * @param {{error?: {message: string}} | null} body
+   * @param {string} code
+   * @param {string} message
+   * @param {number | null} retryDelayMs Null if the same request cannot succeed later.
    */
-  constructor(status, body) {
-    super(body?.error?.message ?? `HTTP status ${status}`);
-    this.isTemporary = status === 429 || status >= 500;
+  constructor(code, message = "", retryDelayMs = null) {
+    super(message);
+    this.code = code;
+    this.retryDelayMs = retryDelayMs;
   }
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+export function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
+}
+
+function createConnectionError() {
+  return new ApiError("no_connection", "", 1000 * DEFAULT_RETRY_DELAY_S);
+}
+
+/**
+ * @param {number} status
+ * @param {{error?: {code: string, message: string}} | null} body Null if it is not JSON, as from a proxy.
+ * @param {string | null} retryAfter
+ */
+function createResponseError(status, body, retryAfter) {
+  const isTemporary = status === 429 || status >= 500;
+  const proxyCode = status === 413 ? "file_too_large" : isTemporary ? "no_connection" : "unknown";
+  const { code = proxyCode, message = `HTTP status ${status}` } = body?.error ?? {};
+  return new ApiError(code, message, isTemporary ? 1000 * (Number(retryAfter) || DEFAULT_RETRY_DELAY_S) : null);
+}
+
+/**
+ * Returns a successful response, or the 416 that any range of an empty file gets.
+ * @param {string} path
+ * @param {RequestOptions} options
+ */
+export async function sendRequest(path, { token, signal, body, range } = {}) {
+  const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(range && { Range: range }) };
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MS);
+  const anySignal = AbortSignal.any(signal ? [signal, timeout.signal] : [timeout.signal]);
+  const method = body ? "POST" : "GET";
+  const response = await fetch(path, { method, headers, body, cache: "no-store", signal: anySignal })
+    .catch(() => Promise.reject(signal?.aborted ? signal.reason : createConnectionError()))
+    .finally(() => clearTimeout(timer));
+  if (response.ok || response.status === 416) return response;
+  const errorBody = await response.json().catch(() => null);
+  throw createResponseError(response.status, errorBody, response.headers.get("Retry-After"));
+}
+
+/**
+ * Turns a failure in mid-body into an `ApiError`.
+ * @template T
+ * @param {Promise<T>} body
+ */
+export function receiveBody(body) {
+  return body.catch((error) => Promise.reject(error.name === "AbortError" ? error : createConnectionError()));
 }
 
 /**
  * @template T
  * @param {string} path
- * @param {RequestInit} [options]
+ * @param {RequestOptions} [options]
  * @returns {Promise<T>}
  */
 export async function fetchJson(path, options) {
-  const response = await fetch(path, options);
-  if (!response.ok) throw new ApiError(response.status, await response.json().catch(() => null));
-  return response.json();
+  return receiveBody((await sendRequest(path, options)).json());
+}
+
+/**
+ * @param {Record<string, string>} query
+ * @param {RequestOptions} options
+ * @returns {Promise<FilePage>}
+ */
+export function listFiles(query, options) {
+  return fetchJson(`v1/account/files?${new URLSearchParams(query)}`, options);
 }
 
 /**
  * Uses `XMLHttpRequest`, because `fetch` does not report the progress of a request body.
- * @param {File} file
+ * @param {Blob} content
+ * @param {string} name
  * @param {string} token
  * @param {(fraction: number) => void} reportProgress
  * @returns {Promise<Pending>}
  */
-export function sendFile(file, token, reportProgress) {
+export function sendFile(content, name, token, reportProgress) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
-    request.open("POST", "v1/files?wait=false");
+    request.open("POST", `v1/files?${new URLSearchParams({ wait: "false", name })}`);
     request.setRequestHeader("Authorization", `Bearer ${token}`);
+    // A saved web page has a multipart type, which the gateway would take for a form.
+    if (content.type.startsWith("multipart/")) request.setRequestHeader("Content-Type", "application/octet-stream");
     request.responseType = "json";
     request.upload.onprogress = (event) => reportProgress(event.loaded / Math.max(event.total, 1));
-    request.onerror = () => reject(new Error("the connection to the gateway failed"));
+    request.onabort = request.onerror = () => reject(createConnectionError());
     request.onload = () =>
-      request.status === 202 ? resolve(request.response) : reject(new ApiError(request.status, request.response));
-    request.send(file);
+      request.status === 202
+        ? resolve(request.response)
+        : reject(createResponseError(request.status, request.response, request.getResponseHeader("Retry-After")));
+    request.send(content);
   });
 }
 
 /** @param {number} delayMs */
 export function sleep(delayMs) {
   return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+/**
+ * Runs `task` on each of `items`, in order, with at most `concurrency` calls at a time.
+ * @template T
+ * @param {T[]} items
+ * @param {number} concurrency
+ * @param {(item: T) => Promise<void>} task
+ */
+export async function runConcurrently(items, concurrency, task) {
+  const remainingItems = items.values();
+  const runWorker = async () => {
+    for (const item of remainingItems) await task(item);
+  };
+  await Promise.all(Array.from({ length: concurrency }, runWorker));
 }

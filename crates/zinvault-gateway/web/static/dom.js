@@ -1,4 +1,6 @@
-/** @file Builds elements. Text always becomes a text node, so no response can inject markup. */
+/** @file Builds elements. Text always becomes a text node, so no response or file name can inject markup. */
+
+/** @typedef {Node | string} Child */
 
 /**
  * @template {HTMLElement} T
@@ -16,7 +18,7 @@ export function getElement(id, type) {
  * @template {keyof HTMLElementTagNameMap} K
  * @param {K} tagName
  * @param {Partial<HTMLElementTagNameMap[K]>} properties
- * @param {(Node | string)[]} children
+ * @param {Child[]} children
  * @returns {HTMLElementTagNameMap[K]}
  */
 export function createElement(tagName, properties, ...children) {
@@ -25,42 +27,66 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
-/** @param {Record<string, string>} valuesByLabel */
-export function createFieldList(valuesByLabel) {
-  const rows = Object.entries(valuesByLabel);
-  return createElement(
-    "dl",
-    {},
-    ...rows.flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]),
-  );
+/**
+ * @param {string} label
+ * @param {() => unknown} handleClick The button is disabled until its promise settles.
+ */
+export function createButton(label, handleClick) {
+  const button = createElement("button", { type: "button" }, label);
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    await Promise.resolve(handleClick()).finally(() => (button.disabled = false));
+  });
+  return button;
+}
+
+/** @param {Child[]} children */
+export function createActionBar(...children) {
+  return createElement("div", { className: "actions" }, ...children);
+}
+
+/** @param {Child[]} children */
+export function createNote(...children) {
+  return createElement("p", { className: "note" }, ...children);
 }
 
 /**
- * Runs `handler` when the form `#{name}-form` is submitted, and shows its failure in `#{name}-result`.
- * @param {string} name
- * @param {(result: HTMLElement) => Promise<void>} handler
+ * @param {"success" | "info" | "warning" | "error"} severity
+ * @param {string} title
+ * @param {string} text
  */
-export function registerFormHandler(name, handler) {
-  const form = getElement(`${name}-form`, HTMLFormElement);
-  const result = getElement(`${name}-result`, HTMLElement);
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
-    form.querySelector("button")?.toggleAttribute("disabled", true);
-    result.replaceChildren();
-    try {
-      await handler(result);
-    } catch (error) {
-      const message = error instanceof Error ? error.message : String(error);
-      result.replaceChildren(createElement("p", { className: "error" }, `Failed: ${message}`));
-    } finally {
-      form.querySelector("button")?.toggleAttribute("disabled", false);
-    }
-  });
+export function createNotice(severity, title, text) {
+  const paragraph = createElement("p", {}, createElement("strong", {}, title), " ", text);
+  return createElement("div", { className: `notice ${severity}` }, paragraph);
 }
 
-/** @param {string} inputId */
-export function getSelectedFile(inputId) {
-  const file = getElement(inputId, HTMLInputElement).files?.[0];
-  if (!file) throw new Error("no file is selected");
-  return file;
+/**
+ * @param {string} summary
+ * @param {Child[]} children
+ */
+export function createDetails(summary, ...children) {
+  return createElement("details", {}, createElement("summary", {}, summary), ...children);
+}
+
+/** @param {string} id */
+export function createIdLabel(id) {
+  return createElement("code", {}, id);
+}
+
+/**
+ * @param {string} fileId
+ * @param {string} label
+ */
+export function createFileLink(fileId, label) {
+  return createElement("a", { href: `#${fileId}` }, label);
+}
+
+/** @param {Record<string, Child | Child[] | undefined>} valuesByLabel Labels without a value are left out. */
+export function createFieldList(valuesByLabel) {
+  const list = createElement("dl", {});
+  for (const [label, value = []] of Object.entries(valuesByLabel)) {
+    const children = [value].flat();
+    if (children.length > 0) list.append(createElement("dt", {}, label), createElement("dd", {}, ...children));
+  }
+  return list;
 }

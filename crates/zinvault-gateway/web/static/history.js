@@ -1,45 +1,62 @@
-/** @file Shows a file's history as a table. */
+/** @file Shows a file's history, newest first. */
 
 import { fetchJson } from "./api.js";
-import { createElement } from "./dom.js";
+import { createElement, createNote } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
 
 /**
- * @typedef {{type: string, height: number, recorded_at?: string, operator_id?: string, reason?: string}} HistoryEvent
- * @typedef {{deal: {height: number, recorded_at: string}, seals: {height: number, operator_id: string}[],
- *   events: HistoryEvent[]}} FileHistory
+ * @typedef {{height: number, recorded_at: string, account_id?: string | null}} HistoryRecord
+ * @typedef {HistoryRecord & {type: string, operator_id?: string, reason?: string}} HistoryEvent
+ * @typedef {{deals: HistoryRecord[], events: HistoryEvent[]}} FileHistory
  */
 
-/**
- * @param {"th" | "td"} cellTagName
- * @param {string[]} cells
- */
-function createRow(cellTagName, cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement(cellTagName, {}, cell)));
-}
+/** @type {Record<string, string>} */
+const EVENT_TEXTS = {
+  deal_recorded: "Stored",
+  audit_failed: "A copy failed a check",
+  fraud_proven: "A copy was proven false",
+  copy_suspended: "A copy stopped counting",
+  copy_reinstated: "A copy counts again",
+  repair_assigned: "A replacement copy was ordered",
+  repair_cancelled: "A replacement copy was cancelled",
+  repair_completed: "A replacement copy was completed",
+  standby_started: "A spare copy was ordered",
+  standby_changed: "A spare copy changed",
+  standby_ended: "A spare copy ended",
+  parity_started: "Recovery data began to protect the file",
+  parity_lapsed: "Recovery data stopped protecting the file",
+};
 
 /** @param {HistoryEvent} event */
 function createEventRow(event) {
-  const description = (event.reason ? `${event.type}: ${event.reason}` : event.type).replaceAll("_", " ");
-  return createRow("td", [String(event.height), description, event.operator_id ?? "", event.recorded_at ?? ""]);
+  const text = EVENT_TEXTS[event.type] ?? event.type.replaceAll("_", " ");
+  const facts = [
+    event.account_id && `account ${event.account_id.slice(0, 8)}`,
+    event.operator_id && `operator ${event.operator_id.slice(0, 8)}`,
+    event.reason?.replaceAll("_", " "),
+    `block ${event.height.toLocaleString()}`,
+  ];
+  const time = createElement("time", { dateTime: event.recorded_at }, formatTime(event.recorded_at));
+  return createElement("li", {}, time, createElement("div", {}, text, createNote(facts.filter(Boolean).join(" · "))));
 }
 
 /**
- * A failure becomes a note, since the rest of the look-up is useful without the history.
- * @param {string} path
+ * Routine audits are counted, not listed.
+ * @param {string} fileId
+ * @param {AbortSignal} signal
  */
-export async function createHistoryView(path) {
-  try {
-    /** @type {FileHistory} */
-    const { deal, seals, events } = await fetchJson(path);
-    const records = [
-      { ...deal, type: "deal_recorded" },
-      ...seals.map((seal) => ({ ...seal, type: "copy_sealed" })),
-      ...events,
-    ];
-    records.sort((left, right) => right.height - left.height);
-    const rows = [createRow("th", ["Block", "Event", "Operator", "Time"]), ...records.map(createEventRow)];
-    return createElement("div", { className: "scroll" }, createElement("table", {}, ...rows));
-  } catch (error) {
-    return createElement("p", { className: "note" }, `The history is not available. ${error}`);
-  }
+export async function describeHistory(fileId, signal) {
+  /** @type {FileHistory} */
+  const { deals, events } = await fetchJson(`v1/files/${fileId}/history`, { signal });
+  const notableEvents = [
+    ...deals.map((deal) => ({ ...deal, type: "deal_recorded" })),
+    ...events.filter(({ type }) => type !== "audit_opened" && type !== "audit_passed"),
+  ];
+  notableEvents.sort((left, right) => left.height - right.height).reverse();
+  const list = createElement("ol", { className: "history" }, ...notableEvents.map(createEventRow));
+  const passedAudits = events.filter(({ type }) => type === "audit_passed");
+  const lastAudit = passedAudits.at(-1);
+  if (!lastAudit) return [list];
+  const countText = formatCount(passedAudits.length, "routine check");
+  return [createNote(`The copies have passed ${countText}, the last on ${formatTime(lastAudit.recorded_at)}.`), list];
 }

@@ -1,12 +1,17 @@
-/** @file Keeps the network summary and the plots current. */
+/** @file Keeps the warning about outages and the plots current. */
 
 import { fetchJson, sleep } from "./api.js";
 import { getElement } from "./dom.js";
+import { createErrorNotice, toApiError } from "./errors.js";
+import { formatTime } from "./format.js";
 import { createPlot } from "./plot.js";
 
 /** @import { BlockActivity } from "./api.js" */
 
 const REFRESH_INTERVAL_MS = 2000;
+
+/** @type {string | undefined} The error code of the warning on display. */
+let warningCode;
 
 /** @type {[title: string, unit: string, getValue: (block: BlockActivity & {intervalMs: number}) => number][]} */
 const PLOTS = [
@@ -34,25 +39,38 @@ function showPlots(blocks) {
   getElement("plots", HTMLElement).replaceChildren(...plots);
 }
 
-async function refreshNetwork() {
-  const summary = getElement("network-summary", HTMLElement);
-  try {
-    /** @type {{network_id: string, blocks: BlockActivity[]}} */
-    const { network_id: networkId, blocks } = await fetchJson("v1/network");
-    const last = blocks.at(-1);
-    const position = last
-      ? `final block ${last.height} at ${new Date(last.timestamp_ms).toLocaleString()}`
-      : "no final block yet";
-    summary.textContent = `Network ${networkId.slice(0, 12)}, ${position}`;
-    showPlots(blocks);
-  } catch {
-    summary.textContent = "The gateway does not answer.";
-  }
+export async function refreshPlots() {
+  if (getElement("network-view", HTMLElement).hidden) return;
+  /** @type {{network_id: string, blocks: BlockActivity[]} | null} */
+  const network = await fetchJson("v1/network").catch(() => null);
+  if (!network) return;
+  const last = network.blocks.at(-1);
+  const position = last ? `last final block ${last.height} on ${formatTime(last.timestamp_ms)}` : "no final block yet";
+  getElement("network-summary", HTMLElement).textContent = `Network ${network.network_id.slice(0, 12)}, ${position}.`;
+  showPlots(network.blocks);
+}
+
+/** Returns whether the ledger has stopped, so that its record of copies may be out of date. */
+export function isArchivePaused() {
+  return warningCode === "paused" || warningCode === "syncing";
+}
+
+async function fetchWarning() {
+  /** @type {{pause_reason: string | null}} */
+  const status = await fetchJson("v1/status");
+  return status.pause_reason === null ? null : { code: "paused", message: status.pause_reason };
+}
+
+async function refreshWarning() {
+  const warning = await fetchWarning().catch(toApiError);
+  if (warning?.code === warningCode) return;
+  warningCode = warning?.code;
+  getElement("warning", HTMLElement).replaceChildren(...(warning ? [createErrorNotice(warning)] : []));
 }
 
 async function followNetwork() {
   for (;;) {
-    if (!document.hidden) await refreshNetwork();
+    if (!document.hidden) await Promise.all([refreshWarning(), refreshPlots()]);
     await sleep(REFRESH_INTERVAL_MS);
   }
 }

@@ -1,15 +1,75 @@
-/** @file The form that checks a receipt. */
+/** @file Checks a receipt at the gateway, and a document against it in the browser. */
 
-import { fetchJson } from "./api.js";
-import { createElement, getSelectedFile, registerFormHandler } from "./dom.js";
-import { createReceiptFields } from "./receipt.js";
+import { ApiError, fetchJson } from "./api.js";
+import { createActionBar, createFieldList, createFileLink, createIdLabel, createNotice, getElement } from "./dom.js";
+import { formatCount, formatDate, formatTime } from "./format.js";
+import { ResultArea } from "./result-area.js";
+import { computeSha256 } from "./sha256.js";
 
-registerFormHandler("verify", async (result) => {
-  /** @type {import("./api.js").Receipt} */
-  const receipt = await fetchJson("v1/receipts/verify", { method: "POST", body: getSelectedFile("verify-file") });
-  result.append(
-    createElement("p", { className: "success" }, "The receipt is valid."),
-    createReceiptFields(receipt),
-    createElement("a", { href: `#${receipt.file_id}` }, "See whether the copies exist today"),
-  );
+/** @import { Receipt } from "./api.js" */
+
+/** The gateway's limit. */
+const MAX_RECEIPT_BYTES = 2 << 20;
+
+const receiptInput = getElement("check-receipt", HTMLInputElement);
+const documentInput = getElement("check-document", HTMLInputElement);
+const result = new ResultArea(getElement("check-result", HTMLElement));
+
+/**
+ * Sends only what looks like a receipt, so a document in the wrong field stays on this computer.
+ * @param {File} file
+ * @param {AbortSignal} signal
+ * @returns {Promise<Receipt>}
+ */
+async function verifyReceipt(file, signal) {
+  // Without its zero bytes, the ASCII of a receipt that an editor saved as UTF-16 reads as UTF-8.
+  const text = file.size <= MAX_RECEIPT_BYTES ? (await file.text()).replaceAll("\0", "") : "";
+  if (!text.includes('"file_id"') || !text.includes('"network_id"')) throw new ApiError("not_a_receipt");
+  if (text.includes('"chain_hash"')) throw new ApiError("compact_receipt");
+  return fetchJson("v1/receipts/verify", { body: file, signal });
+}
+
+/**
+ * @param {Receipt} receipt
+ * @param {File | undefined} file
+ * @param {AbortSignal} signal
+ */
+async function createVerdict(receipt, file, signal) {
+  if (!file) {
+    const advice = "No document has been compared with it. Choose one above to see whether the receipt is for it.";
+    return createNotice("info", "The receipt is valid.", advice);
+  }
+  if (file.size === receipt.size && (await computeSha256(file, signal)) === receipt.sha256) {
+    const text = `The archive recorded exactly the contents of “${file.name}” on ${formatTime(receipt.recorded_at)}.`;
+    return createNotice("success", "The receipt is valid, and it is for this document.", text);
+  }
+  const text = `It is a real receipt, but for other contents than those of “${file.name}”. Even saving a document again can change it, so try the original file.`;
+  return createNotice("error", "The receipt is not for this document.", text);
+}
+
+function checkReceipt() {
+  const [receiptFile, documentFile] = [receiptInput.files?.[0], documentInput.files?.[0]];
+  if (!receiptFile) return result.clearResult();
+  result.runTask("Checking…", async (signal) => {
+    const receipt = await verifyReceipt(receiptFile, signal);
+    const fields = createFieldList({
+      Receipt: receiptFile.name,
+      Recorded: formatTime(receipt.recorded_at),
+      "Paid until": formatDate(receipt.expires_at),
+      Size: formatCount(receipt.size, "byte"),
+      Price: formatCount(receipt.price, "credit"),
+      "Stored by account": createIdLabel(receipt.account_id),
+      "File id": createIdLabel(receipt.file_id),
+      "SHA-256": createIdLabel(receipt.sha256),
+    });
+    const link = createFileLink(receipt.file_id, "See whether the copies exist today");
+    return [await createVerdict(receipt, documentFile, signal), fields, createActionBar(link)];
+  });
+}
+
+receiptInput.form?.addEventListener("change", checkReceipt);
+receiptInput.form?.addEventListener("reset", () => result.clearResult());
+receiptInput.form?.addEventListener("submit", (event) => {
+  event.preventDefault();
+  checkReceipt();
 });

@@ -31,12 +31,13 @@ fn curl_examples_of_the_manual_work() {
 }
 
 #[test]
-#[ignore = "needs Chromium and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
+#[ignore = "needs Chromium, Python and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
 fn web_page_works_in_chromium() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../zinvault-gateway/web/test/page.test.js");
     let screenshot_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/screenshots");
-    let devnet = Devnet::start("--operators 4");
-    run_against_gateway(&devnet, Command::new("node").arg(script).env("SCREENSHOT_DIRECTORY", screenshot_directory));
+    let (devnet, mut command) = (Devnet::start("--operators 7"), Command::new("node"));
+    command.env("CLUSTER_FILE", devnet.get_path("cluster.json")).env("SCREENSHOT_DIRECTORY", screenshot_directory);
+    run_against_gateway(&devnet, command.arg(script));
 }
 
 #[test]

@@ -117,6 +117,7 @@ fn gateway_responds_as_its_openapi_document_says() {
         (devnet.build_get("/v1/account/files").bearer_auth(token), 200),
         (devnet.build_get("/v1/account/files"), 401),
         (devnet.build_get("/v1/network"), 200),
+        (devnet.build_get("/v1/prices"), 200),
         (devnet.build_get("/v1/status"), 200),
         (devnet.build_get(&format!("/v1/files/{}", compute_file_id(b"unknown"))), 404),
         (devnet.build_upload(token, &[0; 2001]), 413),

@@ -1,0 +1,106 @@
+/**
+ * @file Saves files and receipts under useful names.
+ *
+ * Stored bytes only ever reach the browser as `application/octet-stream`, so HTML and SVG cannot run on this origin.
+ */
+
+import { ApiError, hasErrorCode, receiveBody, sendRequest } from "./api.js";
+import { createButton } from "./dom.js";
+import { session } from "./session.js";
+
+const OBJECT_URL_LIFETIME_MS = 60_000;
+/** Patterns for the hexadecimal form of a file's first bytes. No extension here is that of a program or a web page. */
+const SIGNATURES = {
+  pdf: /^255044462d/,
+  tiff: /^(49492[ab]00|4d4d002[ab])/,
+  jpg: /^ffd8ff/,
+  jp2: /^0000000c6a502020/,
+  png: /^89504e47/,
+  gif: /^47494638/,
+  rtf: /^7b5c727466/,
+  zip: /^504b0304/,
+  txt: /^(0[9acd]|[2-9a-f].)+$/,
+};
+
+/** @param {string} path */
+export function getReceiptName(path) {
+  return `${path}.receipt.json`;
+}
+
+/**
+ * Names a file that is not in the account's catalog. Names are private, so the archive cannot supply one.
+ * @param {string} fileId
+ * @param {Uint8Array} firstBytes
+ */
+export function deriveFileName(fileId, firstBytes) {
+  const hex = Array.from(firstBytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const extension = Object.entries(SIGNATURES).find(([, pattern]) => pattern.test(hex))?.[0];
+  return `document-${fileId.slice(0, 8)}${extension ? `.${extension}` : ""}`;
+}
+
+/**
+ * @param {string} href
+ * @param {string} path Only its last component is used.
+ */
+function saveUrl(href, path) {
+  Object.assign(document.createElement("a"), { href, download: path.split("/").at(-1) }).click();
+}
+
+/**
+ * @param {Blob} blob
+ * @param {string} path
+ */
+export function saveBlob(blob, path) {
+  const url = URL.createObjectURL(new Blob([blob], { type: "application/octet-stream" }));
+  saveUrl(url, path);
+  setTimeout(() => URL.revokeObjectURL(url), OBJECT_URL_LIFETIME_MS);
+}
+
+/**
+ * Reads the start of a file as the public does, which also proves that it is readable now.
+ * @param {string} fileId
+ * @param {AbortSignal} [signal]
+ */
+export async function readFirstBytes(fileId, signal) {
+  const response = await sendRequest(`v1/files/${fileId}`, { range: "bytes=0-255", signal });
+  return new Uint8Array(response.ok ? await receiveBody(response.arrayBuffer()) : new ArrayBuffer(0));
+}
+
+/**
+ * The browser's own download shows progress, but can neither explain a failure nor send a token.
+ * @param {string} fileId
+ * @param {string} path
+ */
+async function downloadFile(fileId, path) {
+  try {
+    await readFirstBytes(fileId);
+    saveUrl(`v1/files/${fileId}`, path);
+  } catch (error) {
+    if (!session || !hasErrorCode(error, "withheld")) throw error;
+    saveBlob(await receiveBody((await sendRequest(`v1/files/${fileId}`, session)).blob()), path);
+  }
+}
+
+/**
+ * @param {string} fileId
+ * @param {string} path
+ */
+async function downloadReceipt(fileId, path) {
+  const response = await sendRequest(`v1/files/${fileId}/receipt`, { token: session?.token });
+  if (response.status !== 200) throw new ApiError("no_receipt_yet");
+  saveBlob(await receiveBody(response.blob()), getReceiptName(path));
+}
+
+/**
+ * @param {string} fileId
+ * @param {string} path
+ * @param {import("./result-area.js").ResultArea} result Shows the progress and any failure.
+ */
+export function createDownloadButtons(fileId, path, result) {
+  return {
+    fileButton: createButton("Download", () => result.runTask("Fetching the file…", () => downloadFile(fileId, path))),
+    receiptButton: createButton("Download receipt", () =>
+      result.runTask("Fetching the receipt…", () => downloadReceipt(fileId, path)),
+    ),
+  };
+}

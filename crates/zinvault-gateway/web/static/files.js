@@ -1,0 +1,68 @@
+/** @file Lists and searches the account's files. */
+
+import { listFiles, sleep } from "./api.js";
+import { createActionBar, createButton, createElement, createFileLink, createNote, getElement } from "./dom.js";
+import { createDownloadButtons } from "./download.js";
+import { formatDate, formatSize } from "./format.js";
+import { ResultArea } from "./result-area.js";
+import { session } from "./session.js";
+
+const PAGE_LENGTH = 50;
+const DEBOUNCE_DELAY_MS = 250;
+
+const searchInput = getElement("files-search", HTMLInputElement);
+const result = new ResultArea(getElement("files-result", HTMLElement));
+
+/** @param {import("./api.js").ListedFile} file */
+function createFileRow({ file_id: fileId, path, size, modified_at: modifiedAt, expires_at: expiresAt }) {
+  const facts = [
+    formatSize(size),
+    modifiedAt && `stored ${formatDate(modifiedAt)}`,
+    expiresAt && `${Date.parse(expiresAt) > Date.now() ? "paid until" : "expired"} ${formatDate(expiresAt)}`,
+  ];
+  const downloadResult = new ResultArea(createElement("div", { ariaLive: "polite" }));
+  const { fileButton, receiptButton } = createDownloadButtons(fileId, path, downloadResult);
+  const link = Object.assign(createFileLink(fileId, path), { className: "name" });
+  const description = [link, createNote(facts.filter(Boolean).join(" · ")), downloadResult.element];
+  return createElement("li", {}, createElement("div", {}, ...description), createActionBar(fileButton, receiptButton));
+}
+
+/**
+ * Returns the next rows, followed by a button that replaces itself with the rows after them.
+ * @param {string} search
+ * @param {string | null} cursor
+ * @param {AbortSignal} signal
+ * @returns {Promise<Node[]>}
+ */
+async function createPage(search, cursor, signal) {
+  const [list, isFirstPage] = [createElement("ul", { className: "rows" }), cursor === null];
+  // Any page of a search may be empty.
+  do {
+    const query = { search, limit: String(PAGE_LENGTH), ...(cursor && { cursor }) };
+    const page = await listFiles(query, { token: session?.token, signal });
+    list.append(...page.files.map(createFileRow));
+    cursor = page.next_cursor;
+  } while (cursor && list.childElementCount === 0);
+
+  if (list.childElementCount === 0) {
+    if (!isFirstPage) return [createNote("There are no more files.")];
+    return [createNote(search ? "No name contains all of these words." : "This account has stored no files yet.")];
+  }
+  const nextPage = new ResultArea(createElement("div", {}));
+  const showNextPage = () => nextPage.runTask("Loading…", () => createPage(search, cursor, signal));
+  if (cursor) nextPage.element.append(createActionBar(createButton("Show more", showNextPage)));
+  return [list, nextPage.element];
+}
+
+export function searchFiles(delayMs = 0) {
+  if (!session) return;
+  result.runTask("Searching…", (signal) =>
+    sleep(delayMs).then(() => createPage(searchInput.value.trim(), null, signal)),
+  );
+}
+
+searchInput.addEventListener("input", () => searchFiles(DEBOUNCE_DELAY_MS));
+searchInput.form?.addEventListener("submit", (event) => {
+  event.preventDefault();
+  searchFiles();
+});

@@ -1,0 +1,167 @@
+/** @file The files that are chosen but not yet confirmed, with their names, their price and open questions. */
+
+import { fetchJson, runConcurrently, sleep } from "./api.js";
+import { createActionBar, createButton, createElement, createNote, createNotice, getElement } from "./dom.js";
+import { createErrorNotice, toApiError } from "./errors.js";
+import { registerFilePicker } from "./file-picker.js";
+import { formatCount, formatDate, formatSize } from "./format.js";
+import { quoteFile } from "./quote.js";
+import { ResultArea } from "./result-area.js";
+import { refreshBalance, session } from "./session.js";
+import { addUploads, uploads } from "./upload-queue.js";
+
+/** @import { Prices } from "./api.js" */
+/** @import { Quote } from "./quote.js" */
+
+const QUOTE_CONCURRENCY = 3;
+/** A review starts when typing has paused for this long. */
+const DEBOUNCE_DELAY_MS = 250;
+/** After this time the review uses the last known balance. */
+const BALANCE_TIMEOUT_MS = 2000;
+
+const prefixInput = getElement("store-prefix", HTMLInputElement);
+const summary = new ResultArea(getElement("selection-summary", HTMLElement));
+const pickerResult = new ResultArea(getElement("picker-result", HTMLElement));
+/** @type {Set<SelectedFile>} */
+const selectedFiles = new Set();
+
+/** One row of the selection. */
+class SelectedFile {
+  /** @type {Quote} */
+  quote = { price: 0 };
+  /** @type {string | null} The path for which `quote` holds. */
+  quotedPath = null;
+  #confirmation = createElement("input", { type: "checkbox", onchange: reviewSelection });
+  #notes = createElement("div", {});
+
+  /** @param {import("./file-picker.js").PickedFile} pickedFile */
+  constructor({ file, name }) {
+    this.file = file;
+    this.nameInput = createElement("input", { value: name, ariaLabel: `Name for ${name}`, oninput: reviewSelection });
+    const removeButton = createButton("Remove", () => removeFiles([this]));
+    this.#notes.append(createNote(formatSize(file.size)));
+    this.row = createElement(
+      "li",
+      {},
+      createElement("div", {}, this.nameInput, this.#notes),
+      createActionBar(removeButton),
+    );
+  }
+
+  get path() {
+    const prefixComponents = prefixInput.value.split(/[/\\]/).map((component) => component.trim());
+    return [...prefixComponents.filter(Boolean), this.nameInput.value.trim()].join("/");
+  }
+
+  get isReady() {
+    return !this.quote.objection && (!this.quote.question || this.#confirmation.checked);
+  }
+
+  /**
+   * @param {Quote} quote
+   * @param {string | null} quotedPath Null if the next review must quote the file again.
+   */
+  showQuote(quote, quotedPath) {
+    [this.quote, this.quotedPath, this.#confirmation.checked] = [quote, quotedPath, false];
+    const facts = [formatSize(this.file.size), !quote.objection && formatCount(quote.price, "credit"), quote.remark];
+    this.#notes.replaceChildren(createNote(facts.filter(Boolean).join(" · ")));
+    if (quote.objection) this.#notes.append(createNotice("error", "This file cannot be stored.", quote.objection));
+    if (quote.question) {
+      const notice = this.#notes.appendChild(createNotice("warning", "", quote.question));
+      notice.append(createElement("label", { className: "checkbox" }, this.#confirmation, "Store it anyway"));
+    }
+  }
+}
+
+/** @param {SelectedFile[]} files */
+function removeFiles(files) {
+  for (const file of files) {
+    selectedFiles.delete(file);
+    file.row.remove();
+  }
+  reviewSelection();
+}
+
+/**
+ * @param {Prices} prices
+ * @param {AbortSignal} signal
+ */
+async function quoteSelection(prices, signal) {
+  const runningUploads = [...uploads].filter(({ status }) => status.state !== "saved" && status.state !== "failed");
+  const takenPaths = new Set(runningUploads.map((upload) => upload.path));
+  await runConcurrently([...selectedFiles], QUOTE_CONCURRENCY, async (selectedFile) => {
+    const { file, path, quotedPath } = selectedFile;
+    if (takenPaths.has(path)) {
+      const objection = "Another file on this page has the same name. Change the name, or remove this file.";
+      return selectedFile.showQuote({ price: 0, objection }, null);
+    }
+    takenPaths.add(path);
+    if (path === quotedPath) return;
+    const quote = await quoteFile(file, path, prices, { token: session?.token, signal });
+    signal.throwIfAborted();
+    selectedFile.showQuote(quote, path);
+  });
+}
+
+/** @param {Prices} prices */
+function describeSelection(prices) {
+  const readyFiles = [...selectedFiles].filter((file) => file.isReady);
+  const clearButton = createButton("Remove all", () => removeFiles([...selectedFiles]));
+  if (readyFiles.length === 0)
+    return [createNote("No file is ready. See the notes above."), createActionBar(clearButton)];
+
+  const price = readyFiles.reduce((sum, file) => sum + file.quote.price, 0);
+  const term = `for storage until ${formatDate(Date.now() + prices.retention_ms)}.`;
+  /** @type {HTMLElement[]} */
+  const elements = [
+    createElement("p", {}, createElement("strong", {}, `Price: ${formatCount(price, "credit")}`), ` ${term}`),
+    createNote("Recording the names costs a little extra. Content that this account has stored before is free."),
+  ];
+  if (session && price > session.balance) {
+    const advice = `It has ${formatCount(session.balance, "credit")}. Remove files, or ask your administrator for more.`;
+    elements.push(createNotice("warning", "The account cannot pay for all of this.", advice));
+  }
+  if (readyFiles.length < selectedFiles.size) {
+    const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
+    elements.push(createNotice("warning", title, "See the notes above."));
+  }
+  const storeButton = createButton(`Store ${formatCount(readyFiles.length, "file")} publicly`, () => {
+    addUploads(readyFiles);
+    removeFiles(readyFiles);
+  });
+  storeButton.className = "primary";
+  return [...elements, createActionBar(storeButton, clearButton)];
+}
+
+/** Withdraws the button that stores the selection, until each file is quoted under its current name. */
+function reviewSelection() {
+  getElement("selection", HTMLElement).hidden = selectedFiles.size === 0;
+  if (selectedFiles.size === 0) return summary.clearResult();
+  summary.runTask("Working out the price…", async (signal) => {
+    await sleep(DEBOUNCE_DELAY_MS);
+    try {
+      /** @type {Prices} */
+      const prices = await fetchJson("v1/prices", { signal });
+      await Promise.all([quoteSelection(prices, signal), Promise.race([refreshBalance(), sleep(BALANCE_TIMEOUT_MS)])]);
+      return describeSelection(prices);
+    } catch (error) {
+      return [createErrorNotice(toApiError(error)), createActionBar(createButton("Try again", reviewSelection))];
+    }
+  });
+}
+
+prefixInput.addEventListener("input", reviewSelection);
+addEventListener("beforeunload", (event) => {
+  if (selectedFiles.size > 0) event.preventDefault();
+});
+registerFilePicker((pickedFiles) =>
+  pickerResult.runTask("Listing the files…", async () => {
+    for (const pickedFile of await pickedFiles) {
+      const file = new SelectedFile(pickedFile);
+      selectedFiles.add(file);
+      getElement("selection-list", HTMLElement).append(file.row);
+    }
+    reviewSelection();
+    getElement("selection", HTMLElement).scrollIntoView({ block: "nearest" });
+  }),
+);

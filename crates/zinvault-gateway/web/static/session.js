@@ -1,0 +1,59 @@
+/** @file Signing in and out. The token stays in the tab's session storage, so it survives a reload but not the tab. */
+
+import { ApiError, fetchJson } from "./api.js";
+import { getElement } from "./dom.js";
+import { formatCount } from "./format.js";
+import { ResultArea } from "./result-area.js";
+
+/** @typedef {{token: string, accountId: string, balance: number}} Session */
+
+const STORAGE_KEY = "session";
+
+/**
+ * Signing in or out reloads the page, so nothing of one account stays in memory for the next.
+ * @type {Session | null}
+ */
+export const session = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null");
+
+/**
+ * @param {string} token
+ * @returns {Promise<Session>}
+ */
+async function fetchSession(token) {
+  if (!/^[ -~]+$/.test(token)) throw new ApiError("unauthorized", "a token consists of printable ASCII characters");
+  /** @type {{account_id: string, balance: number}} */
+  const account = await fetchJson("v1/account", { token });
+  return { token, accountId: account.account_id, balance: account.balance };
+}
+
+function showAccount() {
+  if (!session) return;
+  const text = `Account ${session.accountId.slice(0, 8)} · ${formatCount(session.balance, "credit")}`;
+  getElement("account-summary", HTMLElement).textContent = text;
+}
+
+/** Keeps the last known balance if the gateway cannot supply it. */
+export async function refreshBalance() {
+  if (!session) return;
+  Object.assign(session, await fetchSession(session.token).catch(() => null));
+  showAccount();
+}
+
+const tokenInput = getElement("token", HTMLInputElement);
+const signInResult = new ResultArea(getElement("sign-in-result", HTMLElement));
+tokenInput.addEventListener("input", () => signInResult.clearResult());
+tokenInput.form?.addEventListener("submit", (event) => {
+  event.preventDefault();
+  signInResult.runTask("Signing in…", async () => {
+    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(await fetchSession(tokenInput.value.trim())));
+    location.reload();
+  });
+});
+getElement("sign-out", HTMLButtonElement).addEventListener("click", () => {
+  sessionStorage.removeItem(STORAGE_KEY);
+  location.reload();
+});
+
+document.body.classList.toggle("signed-in", session !== null);
+showAccount();
+refreshBalance();

@@ -1,0 +1,142 @@
+/** @file Shows the upload queue: each file's progress, failure or receipt. */
+
+import { createActionBar, createButton, createElement, createFileLink, createNote, getElement } from "./dom.js";
+import { getReceiptName, saveBlob } from "./download.js";
+import { createErrorNotice } from "./errors.js";
+import { formatCount, formatSize, formatTime } from "./format.js";
+import { session } from "./session.js";
+import { enqueueUpload, needsPage, removeUpload, runQueue, uploads } from "./upload-queue.js";
+import { createZip } from "./zip.js";
+
+/** @import { Upload, UploadStatus } from "./upload-queue.js" */
+
+/** The part of the progress bar that stands for the transfer to the gateway. */
+const TRANSFER_FRACTION = 0.3;
+/** Keeps an archive of receipts, of up to 100 KB each, within the limits of `createZip`. */
+const RECEIPTS_PER_ZIP = 10_000;
+
+/** @type {Map<Upload, HTMLElement>} */
+const rows = new Map();
+/** @type {Set<Upload>} */
+const changedUploads = new Set();
+
+/**
+ * @param {Extract<UploadStatus, {state: "queued" | "sending" | "pending"}>} status
+ * @returns {[fraction: number, text: string]}
+ */
+function describeProgress(status) {
+  if (status.state === "sending") {
+    return [status.fraction * TRANSFER_FRACTION, `Sending, ${Math.floor(100 * status.fraction)}%`];
+  }
+  if (status.state === "queued") {
+    if (!status.delayCode) return [0, "Waiting to be sent"];
+    const cause = status.delayCode === "no_connection" ? "does not answer" : "is busy";
+    return [0, `The gateway ${cause}, so this page will try again by itself`];
+  }
+  const { progress } = status;
+  switch (progress.stage) {
+    case "sending":
+      return [TRANSFER_FRACTION, "Passing it to three operators"];
+    case "buried":
+      return [
+        0.6 + (0.35 * progress.depth) / progress.confirmation_depth,
+        `Waiting for confirmations, ${progress.depth} of ${progress.confirmation_depth} so far`,
+      ];
+    default:
+      return [progress.stage === "sent" ? 0.4 : 0.5, "The operators are making their copies"];
+  }
+}
+
+/**
+ * @param {Upload} upload
+ * @returns {[statusElements: Node[], actions: Node[]]}
+ */
+function describeUpload(upload) {
+  const { status, path } = upload;
+  if (status.state === "saved") {
+    const label = createElement("strong", { className: "saved" }, "Saved.");
+    const saveReceipt = () => saveBlob(new Blob([status.receiptText]), getReceiptName(path));
+    return [
+      [createNote(label, ` Recorded ${formatTime(status.recordedAt)}`)],
+      [createButton("Download receipt", saveReceipt), createFileLink(status.fileId, "Details")],
+    ];
+  }
+  const removeButton = createButton("Remove", () => removeUpload(upload));
+  if (status.state === "failed") {
+    return [[createErrorNotice(status)], [createButton("Try again", () => enqueueUpload(upload)), removeButton]];
+  }
+  const [value, text] = describeProgress(status);
+  const bar = createElement("progress", { value, ariaLabel: `Progress of ${path}` });
+  // After a failed connection the gateway may have the file, so removing it here would not stop it.
+  const isRemovable = status.state === "queued" && status.delayCode !== "no_connection";
+  return [[createNote(`Not saved yet. ${text}.`), bar], isRemovable ? [removeButton] : []];
+}
+
+/** @param {Upload} upload */
+function showUpload(upload) {
+  if (!uploads.has(upload)) {
+    rows.get(upload)?.remove();
+    rows.delete(upload);
+    return;
+  }
+  let row = rows.get(upload);
+  if (!row) {
+    rows.set(upload, (row = createElement("li", {})));
+    getElement("upload-list", HTMLElement).prepend(row);
+  }
+  const [statusElements, actions] = describeUpload(upload);
+  const size = createElement("span", { className: "note" }, formatSize(upload.size));
+  const title = createElement("p", {}, createElement("bdi", { className: "name" }, upload.path), " ", size);
+  row.replaceChildren(createElement("div", {}, title, ...statusElements), createActionBar(...actions));
+}
+
+/** @param {UploadStatus["state"]} state */
+function listUploads(state) {
+  return [...uploads].filter((upload) => upload.status.state === state);
+}
+
+function showChanges() {
+  changedUploads.forEach(showUpload);
+  changedUploads.clear();
+  const [savedCount, failedCount] = [listUploads("saved").length, listUploads("failed").length];
+  const sentences = [`${savedCount.toLocaleString()} of ${formatCount(uploads.size, "file")} saved.`];
+  if (failedCount > 0) sentences.push(`${failedCount.toLocaleString()} failed.`);
+  if ([...uploads].some(needsPage)) sentences.push("Keep this page open while files are being sent.");
+  else if (savedCount + failedCount < uploads.size) sentences.push("You can close this page and come back later.");
+  const summary = getElement("upload-summary", HTMLElement);
+  // A screen reader announces every assignment.
+  if (summary.textContent !== sentences.join(" ")) summary.textContent = sentences.join(" ");
+  getElement("uploads", HTMLElement).hidden = uploads.size === 0;
+  saveAllButton.hidden = clearButton.hidden = savedCount === 0;
+  retryAllButton.hidden = failedCount < 2;
+}
+
+function saveAllReceipts() {
+  /** @type {Map<string, [name: string, text: string]>} The key is in lower case, as file systems compare names. */
+  const entries = new Map();
+  for (const { path, status } of uploads) {
+    if (status.state !== "saved") continue;
+    const isTaken = entries.has(getReceiptName(path).toLowerCase());
+    const name = getReceiptName(isTaken ? `${path}.${status.fileId.slice(0, 12)}` : path);
+    entries.set(name.toLowerCase(), [name, status.receiptText]);
+  }
+  for (const remainingEntries = [...entries.values()]; remainingEntries.length > 0;) {
+    saveBlob(createZip(remainingEntries.splice(0, RECEIPTS_PER_ZIP)), "receipts.zip");
+  }
+}
+
+const saveAllButton = createButton("Download all receipts", saveAllReceipts);
+const retryAllButton = createButton("Try all again", () => listUploads("failed").forEach(enqueueUpload));
+const clearButton = createButton("Clear saved files from this list", () => listUploads("saved").forEach(removeUpload));
+getElement("upload-summary", HTMLElement).after(createActionBar(saveAllButton, retryAllButton, clearButton));
+
+addEventListener("beforeunload", (event) => {
+  if ([...uploads].some(needsPage)) event.preventDefault();
+});
+
+if (session) {
+  runQueue(session, (upload) => {
+    if (changedUploads.size === 0) requestAnimationFrame(showChanges);
+    changedUploads.add(upload);
+  });
+}
