@@ -23,9 +23,9 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far the chain has come, as far as the client knows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ChainPosition {
-    /// Reported by an operator, but at most k above `finalized_height`.
+    /// Reported by operators, but at most 4k above `finalized_height`.
     pub tip_height: Height,
-    /// Verified.
+    /// Verified. It may be one time unit old.
     pub finalized_height: Height,
 }
 
@@ -71,7 +71,7 @@ impl Client {
     /// Fetches one node's unverified figures of the recent final blocks from `first_height` on.
     pub async fn fetch_block_activity(&self, first_height: Height) -> Result<Vec<BlockActivity>, ClientError> {
         let call_node = |node: Arc<Node>| async move { node.send_request(&ActivityRequest { first_height }).await };
-        self.light_client.hedge_across_nodes(call_node).get_first_response("block activity").await
+        self.light_client.hedge_across_followed_nodes(call_node).get_first_response("block activity").await
     }
 
     /// Returns the newest verified checkpoint, after asking several nodes for theirs.

@@ -47,5 +47,5 @@ async fn outdated_client_asks_for_a_newer_release() {
     let network = MockNetwork::start().await;
     network.set_behavior(0..mock_network::OPERATOR_COUNT, Behavior::NewerVersion);
     let error = network.start_client().fetch_checkpoint().await.unwrap_err().to_string();
-    assert!(error.contains("protocol version is 3") && error.contains("install a newer release"), "{error}");
+    assert!(error.contains("protocol version is 4") && error.contains("install a newer release"), "{error}");
 }

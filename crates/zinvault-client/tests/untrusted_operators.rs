@@ -84,6 +84,8 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
         WrongDealProofs,
         WrongChainProofs,
         WrongTip,
+        WrongFinalHeight(5),
+        WrongFinalHeight(u64::MAX),
         NewerVersion,
         DeniesFiles,
         DropsUploads,
@@ -98,6 +100,22 @@ async fn many_uploads_share_their_queries() {
     store_many(&network.start_client(), 400).await;
     let query_count = network.query_count.load(Ordering::Relaxed);
     assert!(query_count < 200, "400 uploads made {query_count} queries");
+}
+
+#[tokio::test]
+async fn finality_proofs_are_rare_until_a_read_needs_a_current_one() {
+    let network = MockNetwork::start_with(false, 10_000).await;
+    let client = network.start_client();
+    let mut last_receipt = None;
+    for index in 0..4 {
+        last_receipt = Some(run_upload(&client, make_request(&[index])).await.unwrap());
+    }
+    let (receipt, block_count) = (last_receipt.unwrap(), network.chain.lock().get_tip().height);
+    let request_count = network.finality_request_count.load(Ordering::Relaxed) as u64;
+    assert!(request_count < block_count / 3, "{block_count} blocks took {request_count} finality proofs");
+
+    client.get_receipt(receipt.entry().file_id, None).await.unwrap();
+    assert!(client.get_chain_position().finalized_height >= receipt.saved().seal_height() + 2);
 }
 
 #[tokio::test]

@@ -171,6 +171,8 @@ impl Client {
     /// Waits until no read of the state can return an older one than this client has seen.
     pub async fn wait_until_state_is_visible(&self) {
         let height = self.light_client.get_finalized_height() + MAX_STATE_LAG_BLOCKS;
-        self.light_client.wait_for_status(|status| ChainPosition::from(status).finalized_height >= height).await;
+        self.light_client.wait_for_status(|status| status.reported_final_height >= height).await;
+        self.light_client.get_recent_final_block().await;
+        self.light_client.wait_for_status(|status| status.finalized_height >= height).await;
     }
 }

@@ -4,13 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 
 use super::LightClient;
-use crate::transport::{CallError, Node, OperatorUrls};
-use crate::wire::FinalityRequest;
+use crate::transport::{CallError, Hedge, Node, OperatorUrls};
+use crate::wire::{ErrorCode, FinalityRequest, WireError};
 use crate::{ClientError, Network, SetupError};
 use zinvault_config::write_checkpoint;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
@@ -53,7 +54,10 @@ impl LightClient {
         }
         if trusted.block.height > checkpoint.block.height {
             *checkpoint = Arc::new(trusted);
+            *self.checkpoint_time.lock() = Some(Instant::now());
         }
+        drop(checkpoint);
+        self.publish_status();
         Ok(())
     }
 
@@ -100,12 +104,32 @@ impl LightClient {
         Ok(())
     }
 
-    /// Returns the block against which the age of an answer is judged. The first call updates the checkpoint, since
-    /// a client that has just started would otherwise accept state as old as its last run.
-    pub async fn get_recent_final_block(&self) -> BlockRef {
+    /// Returns the checkpoint's block, which may be one time unit old. The first call updates the checkpoint, since a
+    /// client that has just started would otherwise accept state as old as its last run.
+    pub async fn get_known_final_block(&self) -> BlockRef {
         let update =
             async || drop(tokio::time::timeout(FIRST_UPDATE_TIMEOUT, Box::pin(self.update_checkpoint())).await);
         self.first_checkpoint_update.get_or_init(update).await;
+        self.checkpoint.lock().block
+    }
+
+    /// Returns the block against which the age of an answer is judged, after verifying the reported final height.
+    pub async fn get_recent_final_block(&self) -> BlockRef {
+        let first_reported_height = self.status.borrow().reported_final_height;
+        let get_target_height = || self.status.borrow().reported_final_height.min(first_reported_height);
+        if self.get_known_final_block().await.height < first_reported_height {
+            let update = async {
+                let _guard = self.finality_fetch_lock.lock().await;
+                let height = get_target_height();
+                if self.get_finalized_height() < height {
+                    let call_node = |node: Arc<Node>| async move { self.request_finality(&node, height).await };
+                    let hedge = Hedge::new(self.list_followed_nodes(), &self.query_delay, call_node);
+                    drop(hedge.get_first_response("a finality proof").await);
+                }
+            };
+            let timeout = FIRST_UPDATE_TIMEOUT.max(self.network.time_unit() / 2);
+            drop(tokio::time::timeout(timeout, Box::pin(update)).await);
+        }
         self.checkpoint.lock().block
     }
 
@@ -114,9 +138,19 @@ impl LightClient {
         // The timeout keeps a frozen node, which holds the lock, from delaying the others.
         let _guard = tokio::time::timeout(self.network.time_unit() / 10, self.finality_fetch_lock.lock()).await;
         if self.get_final_position().is_none_or(|(height, _)| height < finalized_height) {
-            self.verify_anchor(node, &node.send_request(&FinalityRequest { set_id: None }).await?).await?;
+            self.request_finality(node, finalized_height).await?;
         }
         Ok(())
+    }
+
+    /// Adopts the last final block of `node`, and fails if that is below `min_height`.
+    async fn request_finality(&self, node: &Node, min_height: Height) -> Result<(), CallError> {
+        let proof = node.send_request(&FinalityRequest { set_id: None }).await?;
+        self.verify_anchor(node, &proof).await?;
+        let message = || format!("the final height is {}, expected at least {min_height}", proof.header.height);
+        (proof.header.height >= min_height)
+            .then_some(())
+            .ok_or_else(|| CallError::Refused(WireError::new(ErrorCode::Syncing, message())))
     }
 
     /// Loads the checkpoint and the directory. Both can be fetched again, so unusable files are ignored.

@@ -37,6 +37,9 @@ pub(crate) struct LightClient {
     unsupported_version: std::sync::OnceLock<UnsupportedVersion>,
     data_directory: Option<PathBuf>,
     checkpoint: Mutex<Arc<TrustedVoters>>,
+    /// When the checkpoint last advanced in this process.
+    checkpoint_time: Mutex<Option<Instant>>,
+    reports: follower::Reports,
     /// `None` until a header of at least the height of the stored checkpoint has been verified.
     final_tick: Mutex<Option<Tick>>,
     first_checkpoint_update: tokio::sync::OnceCell<()>,
@@ -57,6 +60,8 @@ impl LightClient {
             status: watch::Sender::default(),
             data_directory,
             checkpoint: Mutex::new(Arc::new(network.founders().clone())),
+            checkpoint_time: Mutex::default(),
+            reports: Mutex::default(),
             final_tick: Mutex::default(),
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
@@ -76,6 +81,17 @@ impl LightClient {
         F: Future<Output = Result<T, CallError>> + Send + 'a,
     {
         Hedge::new(self.directory.list_nodes(), &self.query_delay, call_node)
+    }
+
+    /// Like [`Self::hedge_across_nodes`], but first asks the nodes that the client follows.
+    pub fn hedge_across_followed_nodes<'a, T, C, F>(&'a self, call_node: C) -> Hedge<'a, T, C>
+    where
+        C: Fn(Arc<Node>) -> F,
+        F: Future<Output = Result<T, CallError>> + Send + 'a,
+    {
+        let mut hedge = self.hedge_across_nodes(call_node);
+        hedge.prioritize_nodes(self.list_followed_nodes());
+        hedge
     }
 
     /// Spawns the tasks that follow the tip and keep the directory and the stored checkpoint current.

@@ -19,6 +19,9 @@ const CACHE_CAPACITY: usize = 64;
 /// The most nodes that hold one request at a time. All of them answer when its block is certified.
 const MAX_CALL_COUNT: usize = 8;
 
+/// This many nodes are asked at once, so that a frozen or lagging one delays no receipt.
+const FIRST_CALL_COUNT: usize = 2;
+
 type ProofResult = Result<Arc<SharedProof>, ClientError>;
 
 /// Recent chain proofs, and the requests for them that are running.
@@ -46,7 +49,19 @@ impl ProofCache {
     }
 
     /// Returns the verified proof. Concurrent callers share one request, and a failure is not cached.
-    pub fn get_proof(&self, request: ChainProofRequest) -> impl Future<Output = ProofResult> + use<> {
+    pub async fn get_proof(&self, request: ChainProofRequest) -> ProofResult {
+        // The seal records of one block have their outcomes in several, and one proof has the headers of them all.
+        let ChainProofRequest { seal_height, outcome_height } = request;
+        if outcome_height <= seal_height.saturating_add(self.light_client.network.confirmation_depth()) {
+            let proof = self.get_shared_proof(ChainProofRequest { seal_height, outcome_height: seal_height }).await?;
+            if proof.matches_request(&request) {
+                return Ok(proof);
+            }
+        }
+        self.get_shared_proof(request).await
+    }
+
+    fn get_shared_proof(&self, request: ChainProofRequest) -> impl Future<Output = ProofResult> + use<> {
         let mut entries = self.entries.lock();
         if let Some(index) = entries.iter().position(|(key, _)| *key == request) {
             if !matches!(entries[index].1.peek(), Some(Err(_))) {
@@ -73,18 +88,22 @@ async fn fetch_proof(
     let call_node = |node: Arc<Node>| async move {
         let proof =
             node.send_long_poll(&request, CHAIN_PROOF_WAIT_TIME_UNITS * light_client.network.time_unit()).await?;
-        // The checkpoint convinces this client, and the founders convince anyone who verifies the receipt later.
-        light_client.verify_certified(&node, &proof.anchor).await?;
+        // The founders convince anyone who verifies the receipt later, and the checkpoint convinces this client.
         let network = &light_client.network;
-        let proof = SharedProof::verify(&proof, network.founders(), network.confirmation_depth())
+        let verified = SharedProof::verify(&proof, network.founders(), network.confirmation_depth())
             .map_err(CallError::from_invalid)?;
-        if !proof.matches_request(&request) {
+        // The first check has verified the anchor's signatures.
+        if light_client.get_checkpoint().verify_finality_with(&proof.anchor, |_| true).is_err() {
+            light_client.verify_certified(&node, &proof.anchor).await?;
+        }
+        if !verified.matches_request(&request) {
             return Err(CallError::Invalid(format!("the chain proof does not answer {request:?}")));
         }
-        Ok(Arc::new(proof))
+        Ok(Arc::new(verified))
     };
     let mut hedge =
         Hedge::new(light_client.directory.list_nodes(), &hedge_delay, call_node).with_max_concurrency(MAX_CALL_COUNT);
-    hedge.prioritize_nodes(light_client.status.borrow().source.iter().cloned().collect());
+    hedge.prioritize_nodes(light_client.list_followed_nodes());
+    hedge.start_calls(FIRST_CALL_COUNT);
     hedge.get_first_response("the chain proof of a receipt").await
 }

@@ -84,7 +84,7 @@ impl UnverifiedReceipt {
     /// Returns whether a chain at `status` is long enough to prove the receipt.
     pub fn is_buried(&self, status: &ChainStatus, confirmation_depth: u64) -> bool {
         status.tip_height >= self.seal_height().saturating_add(confirmation_depth)
-            && status.finalized_height >= self.volume.proof.outcome_height
+            && status.reported_final_height >= self.volume.proof.outcome_height
     }
 
     /// Fetches the chain proof and verifies the receipt.

@@ -79,7 +79,7 @@ impl Lookup {
 
     /// Like [`Self::find_deals`], for an upload. It may omit the newest deals, whose ids the ledger still remembers.
     pub async fn find_duplicates(&self, file_id: FileId, account_id: AccountId) -> DealSearch {
-        let min_height = self.light_client.get_recent_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
+        let min_height = self.light_client.get_known_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
         self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await
     }
 

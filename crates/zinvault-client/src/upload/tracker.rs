@@ -46,19 +46,21 @@ impl Tracker {
     /// Updates the table after each change of the tip or the finalized height, and at least once per time unit.
     pub async fn follow_events(self: Arc<Self>) {
         let first_status = self.light_client.wait_for_status(|_| true).await;
-        let mut cursor = Cursor { height: first_status.finalized_height.max(1), parent_hash: None };
+        let mut cursor = Cursor { height: first_status.reported_final_height.max(1), parent_hash: None };
         let mut receiver = self.light_client.status.subscribe();
         loop {
             let status = receiver.borrow_and_update().clone();
             if self.table.lock().deals.is_empty() {
                 // An idle client fetches nothing. It resumes early enough to find a deal that is not yet final.
                 self.table.lock().revert_blocks(0);
-                cursor = Cursor { height: status.finalized_height.max(1), parent_hash: None };
+                cursor = Cursor { height: status.reported_final_height.max(1), parent_hash: None };
             } else {
                 if let Err(error) = self.apply_new_blocks(&mut cursor, &status).await {
                     tracing::debug!(%error, height = cursor.height, "cannot fetch block events");
                 }
-                self.table.lock().update_deals(status.tip_height, status.finalized_height);
+                // Blocks have become final during the request, and their uploads need not wait for another.
+                let final_height = self.light_client.status.borrow().reported_final_height.min(status.tip_height);
+                self.table.lock().update_deals(status.tip_height, final_height);
             }
             let _ = tokio::time::timeout(self.light_client.network.time_unit(), receiver.changed()).await;
         }
@@ -96,8 +98,7 @@ impl Tracker {
             }
             Ok(blocks)
         };
-        let mut hedge = self.light_client.hedge_across_nodes(call_node).with_max_concurrency(4);
-        hedge.prioritize_nodes(status.source.iter().cloned().collect());
+        let hedge = self.light_client.hedge_across_followed_nodes(call_node).with_max_concurrency(4);
         hedge.get_first_response("block events").await
     }
 }

@@ -22,11 +22,14 @@ pub const OPERATOR_COUNT: usize = 7;
 /// The operators with these indices hold every file.
 pub const HOLDERS: std::ops::Range<usize> = 0..3;
 
+const BLOCK_INTERVAL_MS: u64 = 50;
+
 pub struct MockNetwork {
     pub genesis: Genesis,
     pub chain: Mutex<Chain>,
     /// Counts requests other than uploads and tip polls.
     pub query_count: AtomicUsize,
+    pub finality_request_count: AtomicUsize,
     behaviors: Mutex<[Behavior; OPERATOR_COUNT]>,
     block_signal: tokio::sync::Notify,
 }
@@ -39,15 +42,20 @@ impl MockNetwork {
 
     /// With `rotates_keys`, the chain starts in its fourth epoch and no two voter sets share a key.
     pub async fn start_with_key_rotation(rotates_keys: bool) -> Arc<Self> {
+        Self::start_with(rotates_keys, BLOCK_INTERVAL_MS).await
+    }
+
+    pub async fn start_with(rotates_keys: bool, time_unit_ms: u64) -> Arc<Self> {
         let mut listeners = Vec::new();
         for _ in 0..OPERATOR_COUNT {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
-        let genesis = make_genesis(&listeners);
+        let genesis = make_genesis(&listeners, time_unit_ms);
         let network = Arc::new(Self {
             chain: Mutex::new(Chain::new(genesis.build_trusted_voters(), rotates_keys)),
             genesis,
             query_count: AtomicUsize::new(0),
+            finality_request_count: AtomicUsize::new(0),
             behaviors: Mutex::new([Behavior::Honest; OPERATOR_COUNT]),
             block_signal: tokio::sync::Notify::new(),
         });
@@ -59,9 +67,8 @@ impl MockNetwork {
     }
 
     async fn produce_blocks(self: Arc<Self>) {
-        let time_unit = Network::from(&self.genesis).time_unit();
         loop {
-            tokio::time::sleep(time_unit).await;
+            tokio::time::sleep(std::time::Duration::from_millis(BLOCK_INTERVAL_MS)).await;
             self.chain.lock().add_block();
             self.block_signal.notify_waiters();
         }
@@ -90,7 +97,7 @@ impl MockNetwork {
     }
 }
 
-fn make_genesis(listeners: &[TcpListener]) -> Genesis {
+fn make_genesis(listeners: &[TcpListener], time_unit_ms: u64) -> Genesis {
     let make_founder = |(index, listener): (usize, &TcpListener)| {
         let (keyring, address) = (make_keyring(0, index), listener.local_addr().unwrap());
         let profile = OperatorProfile {
@@ -104,7 +111,7 @@ fn make_genesis(listeners: &[TcpListener]) -> Genesis {
     Genesis {
         version: zinvault_ledger::version::PROTOCOL_VERSION,
         timestamp_ms: 0,
-        parameters: Parameters { max_file_bytes: 8 << 20, ..Parameters::dev().scale_durations(50) },
+        parameters: Parameters { max_file_bytes: 8 << 20, ..Parameters::dev().scale_durations(time_unit_ms) },
         founding_file: FoundingFile::new("mock network"),
         treasury: Treasury { keys: vec![make_keyring(0, 0).public_key()], threshold: 1 },
         founders: listeners.iter().enumerate().map(make_founder).collect(),

@@ -40,6 +40,8 @@ pub enum Behavior {
     WrongChainProofs,
     /// Reports a tip far above the real one.
     WrongTip,
+    /// Reports a final height that is this far above the real one.
+    WrongFinalHeight(u64),
     /// Sends headers of a protocol version that the client lacks.
     NewerVersion,
     /// Reports that the chain has halted.
@@ -145,7 +147,8 @@ async fn get_tip(operator: Operator, request: TipRequest) -> Result<TipResponse,
     if operator.get_behavior() == Behavior::WrongTip {
         tip.height = u64::MAX;
     }
-    Ok(TipResponse { is_synced: true, tip, finalized_height: chain.get_finalized_height() })
+    let excess = if let Behavior::WrongFinalHeight(excess) = operator.get_behavior() { excess } else { 0 };
+    Ok(TipResponse { is_synced: true, tip, finalized_height: chain.get_finalized_height().saturating_add(excess) })
 }
 
 async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<BlockEvents>, WireError> {
@@ -155,6 +158,7 @@ async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<Bl
 }
 
 async fn get_finality(operator: Operator, request: FinalityRequest) -> Result<FinalityProof, WireError> {
+    operator.network.finality_request_count.fetch_add(1, Ordering::Relaxed);
     let mut proof = operator.network.chain.lock().prove_finality(request.set_id);
     proof.header.protocol_version += u8::from(operator.get_behavior() == Behavior::NewerVersion);
     Ok(proof)
