@@ -171,7 +171,6 @@ impl Holder {
         }
         if let Some(changed_ids) = self.take_changed_volumes() {
             self.attester.handle_tip(&self.context, &changed_ids);
-            self.seal_batcher.handle_tip(&self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
             self.inventory.handle_tip(&self.context, &changed_ids);
             self.standby_checks.handle_tip(&self.context, &changed_ids);
@@ -180,7 +179,7 @@ impl Holder {
         let Self { context, outbox, .. } = self;
         self.sealing.take_new_records().into_iter().for_each(|record| self.seal_batcher.push_record(context, record));
         self.attester.advance(context, outbox, &mut self.seal_batcher);
-        self.seal_batcher.advance(context, &self.attester);
+        self.seal_batcher.advance(context, &self.sealing);
         self.shard_signer.advance(context, outbox);
         self.standby_checks.advance(context);
         // It first drops the answers that no longer apply, so that they are built again.

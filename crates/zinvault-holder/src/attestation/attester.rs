@@ -11,7 +11,6 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::records::{BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, Volume};
-use zinvault_seal::Hash;
 
 use super::SealBatcher;
 use super::samples::{MAX_ATTESTATION_POSITIONS, sample_new_chunks, sample_older_chunks};
@@ -34,9 +33,9 @@ enum CheckStatus {
         start_ms: u64,
     },
     Running,
-    /// `submission` has the challenge under which the attestation was sent, and the time to send it again.
+    /// The attestation is sent, or sent again, at `send_ms` unless the ledger has it.
     Passed {
-        submission: Option<(Hash, u64)>,
+        send_ms: u64,
     },
 }
 
@@ -66,7 +65,7 @@ impl Candidate {
                 positions.drain(1..MAX_ATTESTATION_POSITIONS);
                 CheckStatus::Waiting { start_ms: 0 }
             }
-            _ => CheckStatus::Passed { submission: None },
+            _ => CheckStatus::Passed { send_ms: 0 },
         };
     }
 }
@@ -97,12 +96,6 @@ fn needs_attestation(volume: &Volume, replica: &Replica, version: &ReplicaVersio
 impl Attester {
     pub fn new(secret_seed: [u8; 32]) -> Self {
         Self { rng: ChaCha20Rng::from_seed(hash_value("attester-seed", &secret_seed).0), candidates: BTreeMap::new() }
-    }
-
-    /// Returns whether a version of the replica with at least `chunk_count` chunks has passed its check.
-    pub fn has_checked(&self, key: ReplicaKey, chunk_count: u64) -> bool {
-        let mut candidates = self.candidates.get(&key).into_iter().flatten();
-        candidates.any(|candidate| candidate.has_passed() && candidate.version.sealed_chunk_count >= chunk_count)
     }
 
     pub fn handle_announcement(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
@@ -172,17 +165,13 @@ impl Attester {
                     CheckStatus::Waiting { start_ms } if context.is_due(start_ms) => {
                         start_check(&mut self.rng, context, volume, replica, candidate);
                     }
-                    CheckStatus::Passed { submission } if submission.is_none_or(|it| is_lost(context, it)) => {
+                    CheckStatus::Passed { send_ms } if context.is_due(send_ms) => {
                         let version_id = version.compute_id(&replica.operator_id);
                         if !volume.find_replica(&own_id).is_some_and(|own| own.has_attested(&version_id)) {
-                            batcher.push_attestation(
-                                context,
-                                Attestation { volume_id: volume.id, version_id },
-                                &version,
-                            );
+                            batcher.push_attestation(context, Attestation { volume_id: volume.id, version_id });
                         }
-                        let submission = (state.latest_challenge(), context.schedule_after(context.time_unit_ms() / 2));
-                        candidate.status = CheckStatus::Passed { submission: Some(submission) };
+                        let send_ms = context.schedule_after(context.time_unit_ms() / 2);
+                        candidate.status = CheckStatus::Passed { send_ms };
                     }
                     _ => {}
                 }
@@ -190,11 +179,6 @@ impl Attester {
             !candidates.is_empty()
         });
     }
-}
-
-/// Returns whether the batch of an attestation can no longer apply, or is overdue.
-fn is_lost(context: &mut Context, (challenge, repeat_ms): (Hash, u64)) -> bool {
-    context.is_due(repeat_ms) || context.tip().find_challenge_height(&challenge).is_none()
 }
 
 /// Draws the samples of the candidate at `index`, after the longest shorter version that has been checked.

@@ -1,114 +1,87 @@
-//! Joins an operator's seal records and attestations for the uploads of one block into one batch.
+//! Decides when an operator's seal records and attestations leave, in about one batch a block.
 //!
-//! Every node receives and verifies every batch. A receipt needs both kinds of record, so waiting for the later one
-//! delays nothing.
+//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload waits for no
+//! check. Attestations and standbys' records only have to be final when those blocks have passed. They join the next
+//! such batch, or else leave at a bounded rate.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::attestation::Attestation;
-use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS};
-use zinvault_ledger::chunk_proof::ReplicaVersion;
-use zinvault_ledger::ids::{Height, VolumeId};
-use zinvault_ledger::records::{SealBatch, SealRecord};
-use zinvault_ledger::volume::{Replica, Volume};
+use zinvault_ledger::batch::MAX_BATCH_RECORDS;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::records::SealRecord;
+use zinvault_ledger::volume::Volume;
 
-use super::Attester;
 use crate::Action;
 use crate::context::Context;
+use crate::sealing::{Sealing, get_sealing_window_ms, sign_seal_batch};
 
-/// A batch waits at most this fraction of the time unit, so one slow co-holder delays other volumes little.
-const MAX_WAIT_DIVISOR: u64 = 10;
+/// A batch without a holder's record of an upload follows the previous batch by at least this fraction of the time unit.
+const SPACING_DIVISOR: u64 = 10;
+/// A batch that is due waits at most this fraction of the sealing window for the uploads of other volumes.
+const GROUPING_DIVISOR: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct SealBatcher {
+    /// The last record of each volume.
     records: BTreeMap<VolumeId, SealRecord>,
     attestations: BTreeSet<Attestation>,
-    /// The lowest block whose uploads the batch completes. It waits for the other uploads of that block.
-    awaited_height: Option<Height>,
-    deadline_ms: Option<u64>,
-    /// The operator's volumes with unsaved deals, each with the length of its last record that was passed here.
-    sealed_counts: BTreeMap<VolumeId, u64>,
+    /// When the next batch is due. `None` while it would be empty.
+    due_ms: Option<u64>,
+    spacing_end_ms: u64,
+}
+
+/// Finds the volume if the operator is one of its holders and receipts wait for it.
+fn find_awaited_volume(context: &Context, volume_id: VolumeId) -> Option<&Volume> {
+    let volume = context.tip().get_volume(volume_id);
+    volume.filter(|volume| volume.has_waiting_receipts() && volume.holder_ids().contains(&context.operator_id))
 }
 
 impl SealBatcher {
-    pub fn handle_tip(&mut self, context: &Context, changed_ids: &BTreeSet<VolumeId>) {
-        for &volume_id in changed_ids {
-            let volume = context.tip().get_volume(volume_id);
-            if volume.is_some_and(|it| it.has_waiting_receipts() && it.holder_ids().contains(&context.operator_id)) {
-                self.sealed_counts.entry(volume_id).or_default();
-            } else {
-                self.sealed_counts.remove(&volume_id);
-            }
-        }
+    pub fn push_record(&mut self, context: &Context, record: SealRecord) {
+        let mut appends = find_awaited_volume(context, record.volume_id).into_iter().flat_map(|it| &it.appends);
+        let completes_upload = appends.any(|append| append.prefix.chunk_count == record.sealed_chunk_count);
+        self.records.insert(record.volume_id, record);
+        self.schedule_batch(context, if completes_upload { 0 } else { self.spacing_end_ms });
     }
 
-    /// Queues `record`, and asks the co-holders to check it if receipts wait for it.
-    pub fn push_record(&mut self, context: &mut Context, record: SealRecord) {
-        let (volume_id, version) = (record.volume_id, record.to_version());
-        if self.records.contains_key(&volume_id) {
-            self.submit_batches(context);
-        }
-        if let Some((sealed_count, volume)) =
-            self.sealed_counts.get_mut(&volume_id).zip(context.tip().get_volume(volume_id))
-        {
-            *sealed_count = record.sealed_chunk_count;
-            let own_id = context.operator_id;
-            for holder_id in volume.holder_ids().into_iter().filter(|holder_id| *holder_id != own_id) {
-                context.push_action(Action::AnnounceVersion { volume_id, holder_id, version });
-            }
-        }
-        self.records.insert(volume_id, record);
-        self.start_waiting(context, volume_id, &version);
-    }
-
-    pub fn push_attestation(&mut self, context: &Context, attestation: Attestation, version: &ReplicaVersion) {
+    pub fn push_attestation(&mut self, context: &Context, attestation: Attestation) {
         self.attestations.insert(attestation);
-        self.start_waiting(context, attestation.volume_id, version);
+        self.schedule_batch(context, self.spacing_end_ms);
     }
 
-    fn start_waiting(&mut self, context: &Context, volume_id: VolumeId, version: &ReplicaVersion) {
-        self.deadline_ms.get_or_insert(context.add_delay(context.time_unit_ms() / MAX_WAIT_DIVISOR));
-        let mut appends = context.tip().get_volume(volume_id).into_iter().flat_map(|volume| &volume.appends);
-        let completed = appends.find(|append| append.prefix.chunk_count == version.sealed_chunk_count);
-        self.awaited_height = completed.map(|append| append.height).into_iter().chain(self.awaited_height).min();
+    fn schedule_batch(&mut self, context: &Context, time_ms: u64) {
+        self.due_ms = Some(time_ms.max(context.now_ms).min(self.due_ms.unwrap_or(u64::MAX)));
     }
 
-    pub fn advance(&mut self, context: &mut Context, attester: &Attester) {
-        if self
-            .deadline_ms
-            .is_some_and(|deadline_ms| self.is_complete(context, attester) || context.is_due(deadline_ms))
-        {
+    pub fn advance(&mut self, context: &mut Context, sealing: &Sealing) {
+        let Some(due_ms) = self.due_ms else { return };
+        let expects_records = sealing.list_new_upload_volumes().any(|volume_id| !self.records.contains_key(&volume_id));
+        let grouping_ms = if expects_records { get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR } else { 0 };
+        if context.is_due(due_ms.saturating_add(grouping_ms)) {
+            self.announce_versions(context);
             self.submit_batches(context);
         }
     }
 
-    fn is_complete(&self, context: &Context, attester: &Attester) -> bool {
-        let is_volume_complete = |volume: &Volume, sealed_count: u64| {
-            let awaited = volume.appends.iter().rfind(|append| Some(append.height) == self.awaited_height);
-            let end_chunk = awaited.map_or(0, |append| append.prefix.chunk_count);
-            let is_covered = |holder: &Replica| match holder.operator_id {
-                _ if holder.attested_chunk_count() >= end_chunk => true,
-                own_id if own_id == context.operator_id => sealed_count >= end_chunk,
-                holder_id => attester.has_checked((volume.id, holder_id), end_chunk),
-            };
-            volume.holders().iter().all(is_covered)
-        };
-        (self.sealed_counts.iter())
-            .all(|(id, count)| context.tip().get_volume(*id).is_none_or(|volume| is_volume_complete(volume, *count)))
+    /// Asks the co-holders to check the records for which receipts wait.
+    fn announce_versions(&self, context: &mut Context) {
+        for (&volume_id, record) in &self.records {
+            for holder_id in find_awaited_volume(context, volume_id).map(Volume::holder_ids).into_iter().flatten() {
+                if holder_id != context.operator_id {
+                    context.push_action(Action::AnnounceVersion { volume_id, holder_id, version: record.to_version() });
+                }
+            }
+        }
     }
 
     fn submit_batches(&mut self, context: &mut Context) {
-        (self.awaited_height, self.deadline_ms) = (None, None);
+        (self.due_ms, self.spacing_end_ms) = (None, context.add_delay(context.time_unit_ms() / SPACING_DIVISOR));
         while !(self.records.is_empty() && self.attestations.is_empty()) {
             let records = std::iter::from_fn(|| self.records.pop_first()).map(|(_, record)| record);
-            let body = SealBatch {
-                operator_id: context.operator_id,
-                challenge: context.tip().latest_challenge(),
-                records: records.take(MAX_BATCH_RECORDS).collect(),
-                attestations: std::iter::from_fn(|| self.attestations.pop_first()).take(MAX_BATCH_RECORDS).collect(),
-            };
-            context
-                .push_action(Action::SubmitBatch(context.signer.trust_batch(Batch::Seals(context.sign_record(body)))));
+            let attestations = std::iter::from_fn(|| self.attestations.pop_first()).take(MAX_BATCH_RECORDS);
+            let batch = sign_seal_batch(context, records.take(MAX_BATCH_RECORDS).collect(), attestations.collect());
+            context.push_action(Action::SubmitBatch(batch));
         }
     }
 }

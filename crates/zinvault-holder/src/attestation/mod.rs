@@ -1,7 +1,7 @@
 //! Checks the new versions of co-holders' replicas, and sends the attestations with the operator's own seal records.
 //!
-//! This is the critical path of a receipt. A holder announces a root to its co-holders as soon as it is durable, they
-//! check it at once, and each of the three then gossips one batch. See `journal/attestations.md`.
+//! A holder gossips its record and announces the root to its co-holders as soon as it is durable. Their checks and
+//! attestations run while the record's block is being confirmed. See `journal/attestations.md`.
 
 mod attester;
 mod batcher;

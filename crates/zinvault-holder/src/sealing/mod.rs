@@ -23,6 +23,7 @@ pub use self::plan::{
 };
 pub use self::rate::RateEstimator;
 use self::records::SealRecords;
+pub(crate) use self::records::sign_seal_batch;
 pub use self::records::{SealedVersion, TicketOffer, UploadTicket};
 use self::refresh::Refresh;
 use self::scheduler::Scheduler;
@@ -61,6 +62,11 @@ impl Sealing {
     /// Returns the records that wait for a batch.
     pub fn take_new_records(&mut self) -> Vec<SealRecord> {
         std::mem::take(&mut self.records.unbatched_records)
+    }
+
+    /// Lists the volumes whose upload task started in this round and is still running.
+    pub fn list_new_upload_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.scheduler.list_new_upload_volumes()
     }
 
     pub fn handle_version(&mut self, version: SealedVersion) {

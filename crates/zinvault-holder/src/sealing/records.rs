@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
 use zinvault_consensus::LocalTicket;
+use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::deal::VolumePrefix;
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::{SealBatch, SealRecord};
 use zinvault_seal::Hash;
 
@@ -70,6 +71,32 @@ impl TicketOffer {
     }
 }
 
+/// Returns whether a record for the volume may name the challenge of the last final block, which no reorg removes.
+///
+/// The ledger refuses a record that is older than the assignment of its copy, or than the loss of it.
+fn accepts_final_challenge(view: &ChainView, operator_id: &OperatorId, volume_id: VolumeId) -> bool {
+    let Some(volume) = view.tip.state.get_volume(volume_id) else { return true };
+    let min_height = match volume.find_replica(operator_id) {
+        Some(replica) if replica.version.sealed_chunk_count == 0 => replica.assigned_height.max(replica.seal_height),
+        Some(replica) => replica.assigned_height,
+        None => volume.find_standby(operator_id).map_or(0, |standby| standby.assigned_height),
+    };
+    view.tip.state.find_challenge_height(&view.finalized.state.latest_challenge()) >= Some(min_height)
+}
+
+/// Signs a batch that stays valid across reorgs, unless one of `records` needs the tip's challenge.
+pub(crate) fn sign_seal_batch(
+    context: &Context,
+    records: Vec<SealRecord>,
+    attestations: Vec<Attestation>,
+) -> VerifiedBatch {
+    let Context { view, operator_id, .. } = context;
+    let is_final = records.iter().all(|record| accepts_final_challenge(view, operator_id, record.volume_id));
+    let challenge = if is_final { &view.finalized } else { &view.tip }.state.latest_challenge();
+    let body = SealBatch { operator_id: *operator_id, challenge, records, attestations };
+    context.signer.trust_batch(Batch::Seals(context.sign_record(body)))
+}
+
 #[derive(Default)]
 pub(super) struct SealRecords {
     /// The records of this round.
@@ -97,11 +124,13 @@ impl SealRecords {
         self.partial_record_ms = context.add_delay((window_ms / 6).saturating_mul(5).saturating_sub(tip_age_ms));
         self.records.clear();
         (self.best_leaf, self.search_ms) = (None, Some(0));
-        // A reorg may have removed a batch from the pool.
         let previous_tip = previous_view.tip.block;
         let is_extension =
             context.view.find_recent_block(previous_tip.height).is_some_and(|block| block.hash == previous_tip.hash);
-        self.submitted_records.retain(|_, (_, resubmit_ms)| is_extension && context.now_ms < *resubmit_ms);
+        self.submitted_records.retain(|&volume_id, (_, resubmit_ms)| {
+            let is_valid = is_extension || accepts_final_challenge(previous_view, &context.operator_id, volume_id);
+            is_valid && context.now_ms < *resubmit_ms
+        });
     }
 
     pub fn handle_new_version(&mut self) {
@@ -126,7 +155,7 @@ impl SealRecords {
             return;
         }
         let max_end_ms = context.add_delay(get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR);
-        let is_grouping = context.tip().protocol_version() == 1 && scheduler.is_sealing_new_uploads();
+        let is_grouping = context.tip().protocol_version() == 1 && scheduler.list_new_upload_volumes().next().is_some();
         if !is_grouping || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
             self.grouping_end_ms = None;
             self.submit_records(context, new_records);
@@ -141,7 +170,9 @@ impl SealRecords {
         let is_standby = volume.find_replica(&context.operator_id).is_none();
         let is_upload = is_standby
             || context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
-        let completes_upload = is_upload && *chunk_count == volume.prefix.chunk_count;
+        let completes_upload = is_upload
+            && (*chunk_count == volume.prefix.chunk_count
+                || volume.appends.iter().any(|it| it.prefix.chunk_count == *chunk_count));
         if self
             .records
             .get(&volume.id)
@@ -153,7 +184,7 @@ impl SealRecords {
         let has_ticket = version.ticket.is_some_and(|ticket| ticket.challenge == context.view.challenge);
         let due_ms = match self.submitted_records.get(&volume.id) {
             Some((submitted, resubmit_ms)) if is_same(submitted) && !has_ticket => *resubmit_ms,
-            _ if *chunk_count >= volume.prefix.chunk_count => 0,
+            _ if completes_upload || *chunk_count >= volume.prefix.chunk_count => 0,
             _ if *chunk_count >= volume.saved_prefix.chunk_count => self.partial_record_ms,
             _ => self.partial_record_ms.max(self.repair_progress_ms),
         };
@@ -188,9 +219,7 @@ impl SealRecords {
         if !is_version1 && winner.is_none() {
             return;
         }
-        let (challenge, records) = (view.tip.state.latest_challenge(), self.records.values().copied().collect());
-        let body = SealBatch { operator_id: context.operator_id, challenge, records, attestations: Vec::new() };
-        let seal_batch = context.signer.trust_batch(Batch::Seals(context.sign_record(body)));
+        let seal_batch = sign_seal_batch(context, self.records.values().copied().collect(), Vec::new());
         if is_version1 {
             context.push_action(Action::SubmitBatch(seal_batch.clone()));
         }

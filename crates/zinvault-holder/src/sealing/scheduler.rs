@@ -46,9 +46,9 @@ impl Scheduler {
         self.running_tasks.contains_key(&volume_id)
     }
 
-    /// Returns whether an upload task that started in this round is still running.
-    pub fn is_sealing_new_uploads(&self) -> bool {
-        self.running_tasks.values().any(|running| running.is_of_current_round && running.task.kind == TaskKind::Upload)
+    pub fn list_new_upload_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        let is_new_upload = |it: &&RunningTask| it.is_of_current_round && it.task.kind == TaskKind::Upload;
+        self.running_tasks.values().filter(is_new_upload).map(|running| running.task.volume_id)
     }
 
     /// Lists the running repairs, without background copies and lookups of finished versions.

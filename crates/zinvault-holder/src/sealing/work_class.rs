@@ -11,7 +11,7 @@ use crate::admission::get_bulk_threshold;
 pub enum WorkClass {
     /// Uploads whose seal records are due in the next block.
     Upload,
-    /// Uploads with a bulk file, and the missed windows of a refresh.
+    /// Uploads with a bulk file, parity, background copies, and the missed windows of a refresh.
     Bulk,
     Repair,
 }
@@ -26,6 +26,7 @@ impl WorkClass {
     /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
     pub fn select(parameters: &Parameters, kind: TaskKind, needs_peers: bool, max_file_bytes: u64) -> Self {
         match (needs_peers && kind != TaskKind::Standby, max_file_bytes > get_bulk_threshold(parameters)) {
+            _ if kind.is_background() => Self::Bulk,
             (true, _) => Self::Repair,
             (false, true) => Self::Bulk,
             (false, false) => Self::Upload,
@@ -34,8 +35,8 @@ impl WorkClass {
 }
 
 /// Returns the time between the commits of a long task. Every block can record the recent progress of an upload.
-pub fn get_commit_interval_ms(state: &State, class: WorkClass) -> u64 {
+pub fn get_commit_interval_ms(state: &State, kind: TaskKind) -> u64 {
     let parameters = state.parameters();
-    let period_ms = if class == WorkClass::Repair { parameters.time_unit_ms() } else { get_sealing_window_ms(state) };
+    let period_ms = if kind.is_repair() { parameters.time_unit_ms() } else { get_sealing_window_ms(state) };
     period_ms.div_ceil(2)
 }

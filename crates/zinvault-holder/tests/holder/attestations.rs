@@ -9,6 +9,7 @@ use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::test_utils::derive_account_id;
 use zinvault_seal::SealedChunk;
 
 use crate::support::{TestHolder, ViewedChain};
@@ -27,7 +28,11 @@ struct Triple {
 
 impl Triple {
     fn start() -> Self {
-        let mut viewed = ViewedChain::start(Parameters { time_unit_ms: 10_000, ..Parameters::dev() }, 7);
+        Self::start_with_time_unit(10_000)
+    }
+
+    fn start_with_time_unit(time_unit_ms: u64) -> Self {
+        let mut viewed = ViewedChain::start(Parameters { time_unit_ms, ..Parameters::dev() }, 7);
         let volume_id = viewed.chain.find_writable_volume().unwrap();
         let holder_ids = viewed.chain.state.get_volume(volume_id).unwrap().holder_ids();
         viewed.chain.non_sealer_ids.extend(holder_ids);
@@ -95,16 +100,22 @@ impl Triple {
         self.viewed.record_upload(size);
         let mut batch_counts = Vec::new();
         while self.viewed.chain.state.get_volume(self.volume_id).is_some_and(|volume| volume.has_waiting_receipts()) {
-            let mut batches = self.run_holders();
-            batch_counts.push(batches.len());
-            let chain = &self.viewed.chain;
-            for operator in chain.state.list_operators() {
-                let records = chain.build_standby_records(&operator.id);
-                batches.extend((!records.is_empty()).then(|| chain.sign_seals(operator.id, records)));
-            }
-            self.viewed.produce_block(batches);
+            batch_counts.push(self.run_block(Vec::new()));
         }
         batch_counts
+    }
+
+    /// Produces a block with `batches` and those of the holders and standbys. Returns the number of the holders' ones.
+    fn run_block(&mut self, mut batches: Vec<VerifiedBatch>) -> usize {
+        let holder_batches = self.run_holders();
+        batches.extend(holder_batches.iter().cloned());
+        let chain = &self.viewed.chain;
+        for operator in chain.state.list_operators() {
+            let records = chain.build_standby_records(&operator.id);
+            batches.extend((!records.is_empty()).then(|| chain.sign_seals(operator.id, records)));
+        }
+        self.viewed.produce_block(batches);
+        holder_batches.len()
     }
 
     fn count_saved_deals(&self) -> u32 {
@@ -113,9 +124,27 @@ impl Triple {
 }
 
 #[test]
-fn an_upload_is_saved_in_the_next_block_by_one_batch_of_each_holder() {
+fn steady_uploads_are_recorded_in_the_next_block_by_one_batch_of_each_holder() {
+    // No block takes a tenth of this time unit, after which attestations would leave alone.
+    let mut triple = Triple::start_with_time_unit(16_000);
+    triple.viewed.record_upload(1 << 10);
+    for index in 1..8 {
+        let upload = triple.viewed.chain.build_upload(derive_account_id(0), triple.volume_id, &[index; 1_000]);
+        assert_eq!(triple.run_block(vec![upload]), 3);
+        let volume = triple.viewed.chain.state.get_volume(triple.volume_id).unwrap();
+        assert!(volume.holders().iter().all(|holder| holder.version.sealed_chunk_count == u64::from(index)));
+        // Each batch has the attestations of the previous block's records.
+        assert_eq!(triple.count_saved_deals(), u32::from(index) - 1);
+    }
+}
+
+#[test]
+fn lone_upload_takes_one_batch_of_each_holder_for_its_record_and_one_for_its_attestations() {
     let mut triple = Triple::start();
-    assert_eq!([triple.upload_file(200 << 10), triple.upload_file(3 << 10)], [[3], [3]]);
+    for size in [200 << 10, 3 << 10] {
+        let batch_counts = triple.upload_file(size);
+        assert_eq!((batch_counts[0], batch_counts.iter().sum()), (3, 6));
+    }
     assert_eq!(triple.count_saved_deals(), 2);
     assert_eq!(Vec::from_iter(triple.checks.iter().map(|check| check.positions.len())), [65, 65, 3, 3]);
 }

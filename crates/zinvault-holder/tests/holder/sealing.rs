@@ -76,13 +76,39 @@ fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most_in_version_
 #[test]
 fn an_unrecorded_record_is_repeated_after_half_a_time_unit_and_not_at_every_block() {
     let ([_, mut viewed], mut holder, tasks) = start_two_uploads(build_parameters());
-    holder.give_events(tasks.iter().flat_map(finish_task));
-    // No co-holder announces a version, so the batch waits for its timeout.
-    assert_eq!(count_records(&holder.advance_time(1_000)), [2]);
+    assert_eq!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))), [2]);
     viewed.produce_block(Vec::new());
     let tasks = list_tasks(&holder.give_view(viewed.build_view()));
     assert!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))).is_empty());
     assert_eq!(count_records(&holder.advance_time(5_000)), [2]);
+}
+
+#[test]
+fn records_wait_for_other_volumes_for_half_of_the_window_at_most() {
+    let (_, mut holder, tasks) = start_two_uploads(build_parameters());
+    assert!(count_records(&holder.give_events(finish_task(&tasks[0]))).is_empty());
+    assert_eq!(count_records(&holder.give_events(finish_task(&tasks[1]))), [2]);
+
+    let ([_, viewed], mut holder, tasks) = start_two_uploads(build_parameters());
+    holder.give_events(finish_task(&tasks[0]));
+    assert_eq!(count_records(&holder.advance_time(get_sealing_window_ms(&viewed.chain.state) / 2)), [1]);
+}
+
+#[test]
+fn a_reorg_above_the_deals_needs_no_new_record() {
+    let ([_, mut viewed], mut holder, tasks) = start_two_uploads(build_parameters());
+    let mut fork = viewed.clone();
+    (0..2).for_each(|_| viewed.produce_block(Vec::new()));
+    holder.give_view(viewed.build_view());
+    let finish_tasks = |holder: &mut TestHolder| list_batches(&holder.give_events(tasks.iter().flat_map(finish_task)));
+    let batches = [finish_tasks(&mut holder), finish_tasks(&mut holder)].concat();
+    assert_eq!(batches.len(), 1);
+
+    fork.run_block(Vec::new());
+    (0..2).for_each(|_| fork.produce_block(Vec::new()));
+    assert_eq!(fork.chain.state.find_challenge_height(&viewed.chain.state.latest_challenge()), None);
+    assert!(list_batches(&holder.give_view(fork.build_view())).is_empty() && finish_tasks(&mut holder).is_empty());
+    assert_eq!(fork.chain.state.check_batch(&batches[0]), Ok(()));
 }
 
 #[test]

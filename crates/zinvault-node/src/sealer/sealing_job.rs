@@ -70,7 +70,7 @@ impl SealingJob {
         let needs_peers = segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers));
         let max_file_bytes = segments.iter().map(|segment| segment.entry.size).max().unwrap_or(0);
         let class = WorkClass::select(self.view.tip.state.parameters(), self.task.kind, needs_peers, max_file_bytes);
-        let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, class));
+        let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, self.task.kind));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();
         self.write_units(base, &segments, commit_interval, self.seal_units(&source, &segments, class).boxed()).await?;
@@ -101,7 +101,10 @@ impl SealingJob {
         plan: &'a Arc<[PlannedSegment]>,
         class: WorkClass,
     ) -> impl Stream<Item = anyhow::Result<SealedUnit>> + Send + 'a {
-        let fetched_segments = source.fetch_segments(list_peer_ranges(plan));
+        let mut fetched_segments = source.fetch_segments(list_peer_ranges(plan));
+        if self.task.kind == TaskKind::Standby && !self.is_retry {
+            fetched_segments.skip_slow_start();
+        }
         let start_unit = move |(mut units, mut fetched_segments): (std::vec::IntoIter<Range<usize>>, _)| async move {
             let segment_indices = units.next()?;
             let sealing = match receive_buffers(&plan[segment_indices.clone()], &mut fetched_segments).await {

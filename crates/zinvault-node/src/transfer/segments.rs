@@ -96,6 +96,11 @@ impl VolumeSource {
 }
 
 impl SegmentStream {
+    /// Starts with the window of a fast link, so that the uploads of a few blocks take one round trip.
+    pub fn skip_slow_start(&mut self) {
+        self.fill_window(FAST_LINK_WINDOW);
+    }
+
     /// Returns the next segment, or `None` after the last one. Drop the stream after an error or a cancellation.
     pub async fn next_segment(&mut self) -> Result<Option<FetchedSegment>, TransferError> {
         if self.ready.as_slice().is_empty()

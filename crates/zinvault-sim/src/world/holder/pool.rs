@@ -16,6 +16,7 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 struct Job {
     template: VersionTemplate,
+    kind: TaskKind,
     class: WorkClass,
     /// The peers that may have the files. Empty if they are staged.
     sources: Vec<NodeIndex>,
@@ -61,6 +62,7 @@ impl World {
             self.now_ms() + standby_delay_ms.unwrap_or(2 * FETCH_ROUND_TRIPS * link_delay_ms.unwrap_or(0));
         let job = Job {
             template,
+            kind,
             class,
             sources,
             first_chunk,
@@ -68,7 +70,7 @@ impl World {
             sealed_bytes: first_chunk * CHUNK_BYTES,
             rate_start_ms,
             bytes_per_ms: 0,
-            commit_ms: rate_start_ms + get_commit_interval_ms(&self.final_state, class),
+            commit_ms: rate_start_ms + get_commit_interval_ms(&self.final_state, kind),
             result: None,
         };
         self.step_pool(index, |jobs| jobs.push(job));
@@ -140,7 +142,7 @@ impl World {
             return rate.unwrap_or(0);
         };
         let served_fetches = &mut self.nodes[source].served_fetches;
-        served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.class));
+        served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.kind));
         UPLINK_BYTES_PER_MS / served_fetches.len() as u64
     }
 
@@ -149,7 +151,7 @@ impl World {
         if job.result.is_none() && self.now_ms() < job.commit_ms {
             return;
         }
-        job.commit_ms = self.now_ms() + get_commit_interval_ms(&self.final_state, job.class);
+        job.commit_ms = self.now_ms() + get_commit_interval_ms(&self.final_state, job.kind);
         let chunk_count = job.sealed_bytes / CHUNK_BYTES;
         let previous_count = std::mem::replace(&mut job.committed_chunk_count, chunk_count);
         if chunk_count > previous_count || chunk_count == job.template.target.chunk_count {
