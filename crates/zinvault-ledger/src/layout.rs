@@ -125,6 +125,7 @@ define_layouts! {
             deposit_count, transfers, supply, producer_pool, lost_operator_ids
         }
         lacks {
+            volume_queue: Default::default(),
         }
     }
 

@@ -38,6 +38,7 @@ pub mod storage_estimate;
 #[cfg(feature = "test-utils")]
 pub mod test_utils;
 pub mod transition;
+pub mod upload_order;
 pub mod version;
 pub mod version1;
 pub mod version2;

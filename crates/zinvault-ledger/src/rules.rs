@@ -22,6 +22,14 @@ macro_rules! define_rules {
 
 define_rules! {
     // Uploads
+    /// Whether few volumes are open, in the order of [`crate::upload_order`]. Otherwise every operator has several.
+    pub has_upload_order: bool = false => true;
+    /// The most ticks after its closing for which a volume takes files other than bulk files.
+    pub(crate) closing_grace_ticks: u64 = u64::MAX => 6;
+    /// The bytes by which a volume may already exceed `volume_bytes` when it takes a small file.
+    pub(crate) max_excess_bytes: u64 = u64::MAX => 128 << 20;
+    /// The holders that must report a third one for giving no acknowledgements before their volume closes.
+    pub(crate) silence_report_count: usize = 2 => 1;
 
     // Catalogs
 

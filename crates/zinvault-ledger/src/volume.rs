@@ -8,7 +8,7 @@ use zinvault_seal::merkle::Accumulator;
 
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::BatchError;
-use crate::ids::{AccountId, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
+use crate::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::parameters::Parameters;
 use crate::parity::VolumeParity;
 pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
@@ -18,6 +18,8 @@ use crate::state::State;
 
 /// A file above this size starts a new [`Append`], so that the files before it do not wait for its sealing.
 const LARGE_FILE_BYTES: u64 = 4 << 20;
+/// A large file may follow this many times its own size beyond `volume_bytes`, because sending it again costs more.
+const EXCESS_SIZE_FACTOR: u64 = 8;
 const MAX_FORMER_HOLDERS: usize = 3 * REPLICA_COUNT;
 
 /// Consecutive deals of one block that are not saved yet. They are saved or released together.
@@ -216,13 +218,24 @@ impl Volume {
 
     /// Returns whether a block at `tick` may append a file of `size` bytes, given holders in good standing.
     ///
-    /// A closed volume takes uploads that were under way, for one deal lifetime and up to twice its deal limit.
+    /// A closed volume takes the uploads that were under way, for a limited time and up to a limited excess.
     pub fn can_append(&self, size: u64, tick: Tick, parameters: &Parameters) -> bool {
+        let (rules, lifetime) = (parameters.rules(), parameters.compute_deal_lifetime(size));
+        let grace_ticks =
+            if parameters.is_bulk_file(size) { lifetime } else { lifetime.min(rules.closing_grace_ticks) };
+        let excess_bytes = (self.prefix.chunk_count * CHUNK_BYTES).saturating_sub(parameters.volume_bytes);
         !self.is_truncated
             && !self.is_founding()
             && !self.is_shard()
             && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
-            && self.closed_tick.is_none_or(|closed| tick <= closed + parameters.compute_deal_lifetime(size))
+            && excess_bytes < rules.max_excess_bytes.max(size.saturating_mul(EXCESS_SIZE_FACTOR))
+            && self.closed_tick.is_none_or(|closed_tick| tick <= closed_tick + grace_ticks)
+    }
+
+    /// Returns whether the volume has reached its limit on bytes or on deals.
+    pub(crate) fn is_full(&self, parameters: &Parameters) -> bool {
+        self.prefix.chunk_count * CHUNK_BYTES >= parameters.volume_bytes
+            || u64::from(self.prefix.deal_count) >= parameters.volume_deal_limit
     }
 
     /// Returns the copies of the three holders, suspended ones included.

@@ -76,6 +76,7 @@ pub(crate) struct Globals {
     /// The last block that must be buried before the chain can be idle.
     pub(crate) last_work_height: Height,
     pub(crate) volume_count: u32,
+    pub(crate) volume_queue: crate::upload_order::VolumeQueue,
     pub(crate) forming_groups: Arc<crate::parity::FormingGroups>,
     pub(crate) registration_count: u32,
     pub(crate) obligation_count: u64,

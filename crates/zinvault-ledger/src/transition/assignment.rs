@@ -7,6 +7,7 @@ use crate::outcome::Outcome;
 use crate::parameters::{Parameters, multiply_divide};
 use crate::random::RandomStream;
 use crate::state::compute_queue_distance;
+use crate::upload_order::MAX_OPEN_VOLUMES;
 use crate::volume::Volume;
 
 /// The band has at least this many operators, if that many are eligible.
@@ -83,10 +84,14 @@ impl Transition<'_> {
             self.advance_group_formation(&mut candidates);
         }
 
+        self.prune_volume_queue();
         while let Some(holder_ids) = self.choose_holders(&candidates) {
             let volume_id = self.state.next_volume_id();
             self.state.globals.volume_count += 1;
             self.state.put_volume(Volume::new(volume_id, holder_ids, self.height(), self.now_ms()));
+            if self.state.rules().has_upload_order {
+                self.state.globals.volume_queue.push_volume(volume_id);
+            }
             self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
             holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
         }
@@ -129,6 +134,9 @@ impl Transition<'_> {
 
     /// Draws the holders of a new volume, unless enough volumes are open or too few operators can take one.
     fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
+        if self.state.globals.volume_queue.volumes.len() >= MAX_OPEN_VOLUMES {
+            return None;
+        }
         let Parameters { volume_bytes, max_open_volumes, .. } = *self.parameters;
         let catch_up_volumes = self.parameters.catch_up_volumes();
         // A quarter of the slots stays free, or the holders of a closing volume would be drawn together again.

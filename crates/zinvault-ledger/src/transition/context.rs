@@ -113,6 +113,7 @@ impl<'a> Transition<'a> {
         activation: Option<&Activation>,
         batches: &[VerifiedBatch],
     ) -> (Header, AppliedBlock) {
+        self.update_volume_queue();
         let short_volume_ids = self.reconcile_volumes();
         self.assign_copies(short_volume_ids);
         self.advance_operators();

@@ -34,6 +34,7 @@ mod stalls;
 mod standby_assignment;
 mod standbys;
 mod transfers;
+mod volume_queue;
 
 use zinvault_seal::merkle;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Transition;
-use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, VolumeId};
+use crate::ids::{REPLICA_COUNT, VolumeId};
 use crate::operator::Membership;
 use crate::outcome::{AppendedDeals, Outcome};
 use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
@@ -114,8 +114,8 @@ impl Transition<'_> {
             holder.status != ReplicaStatus::Active || self.get_operator(&holder.operator_id).is_disk_full
         };
         volume.is_truncated
-            || volume.prefix.chunk_count * CHUNK_BYTES >= parameters.volume_bytes
-            || u64::from(volume.prefix.deal_count) >= parameters.volume_deal_limit
+            || volume.is_full(parameters)
+            || parameters.rules().has_upload_order && !self.state.globals.volume_queue.has_volume(volume.id)
             || self.now_ms() >= volume.opened_ms + parameters.volume_age_ms
             || volume.holders().iter().any(is_unwritable)
             || self.lacks_standby_for_uploads(volume)

@@ -44,7 +44,7 @@ impl Transition<'_> {
         self.charge_for_lost_volume(volume, &blamed_ids);
     }
 
-    /// Closes the volume once both other holders have reported that `holder_id` acknowledges no uploads.
+    /// Closes the volume once `silence_report_count` other holders have reported that `holder_id` acknowledges no uploads.
     pub(crate) fn apply_silence_report(
         &mut self,
         reporter_id: OperatorId,
@@ -57,12 +57,12 @@ impl Transition<'_> {
         }
         let is_new = !volume.silence_reports.contains(&(reporter_id, holder_id));
         ensure!(is_new && volume.is_open() && reporter_id != holder_id, BatchError::Stale);
-        match volume.silence_reports.iter().find(|(_, reported_id)| *reported_id == holder_id) {
-            Some(&(first_reporter_id, _)) => {
-                self.charge_for_lost_volume(&volume, &[reporter_id, holder_id, first_reporter_id, holder_id]);
-                self.close_volume(&mut volume);
-            }
-            None => volume.silence_reports.push((reporter_id, holder_id)),
+        volume.silence_reports.push((reporter_id, holder_id));
+        let reports = volume.silence_reports.iter().filter(|(_, reported_id)| *reported_id == holder_id);
+        if reports.clone().count() >= self.state.rules().silence_report_count {
+            let blamed_ids = Vec::from_iter(reports.flat_map(|&(reporter_id, _)| [reporter_id, holder_id]));
+            self.charge_for_lost_volume(&volume, &blamed_ids);
+            self.close_volume(&mut volume);
         }
         self.store_volume(volume);
         Ok(())

@@ -21,6 +21,7 @@ impl State {
         state.globals.protocol_version = 3;
         state.globals.parameters = Arc::new(Parameters { is_version2: false, ..self.parameters().clone() });
         state.rebuild_derived_data();
+        state.start_volume_queue();
         state
     }
 }

@@ -21,3 +21,4 @@ mod standbys;
 mod storage_estimate;
 mod support;
 mod transfers;
+mod upload_order;

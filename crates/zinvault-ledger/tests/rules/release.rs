@@ -122,8 +122,8 @@ fn jump_in_time_releases_nothing() {
 }
 
 #[test]
-fn two_holders_close_a_volume_whose_third_is_silent() {
-    let mut chain = start_chain();
+fn in_version_2_two_holders_close_a_volume_whose_third_is_silent() {
+    let mut chain = start_chain_with(build_parameters().to_version2(), 7);
     let (volume_id, [silent_id, first_id, second_id]) = save_upload(&mut chain, 100);
     let mut report = |reporter_id, holder_id| {
         chain.run_block(vec![

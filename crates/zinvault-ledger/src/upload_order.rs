@@ -1,0 +1,178 @@
+//! The public order in which open volumes take uploads. See `docs/uploads.md`.
+//!
+//! Every node receives every batch, and each volume with new deals causes about six batches in a block. Uploads
+//! therefore go to the first few volumes of a queue, and to as many more as the recent load needs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
+use crate::parameters::Parameters;
+use crate::state::State;
+use crate::volume::Volume;
+
+/// The most open volumes, of both classes together.
+pub const MAX_OPEN_VOLUMES: usize = 40;
+/// The least number of active volumes of a class, so that no holder gets all uploads.
+pub const MIN_ACTIVE_VOLUMES: usize = 4;
+/// The mean load of an active volume, in bytes a second, above which a further volume becomes active.
+pub const TARGET_VOLUME_RATE: u64 = 8 << 20;
+/// The load, in bytes, that stands for a deal's padding, signature checks and bookkeeping.
+pub const DEAL_OVERHEAD_BYTES: u64 = 4 << 10;
+/// One in this many open volumes takes bulk files.
+const BULK_VOLUME_DIVISOR: usize = 5;
+
+/// A wait that ends when both its blocks and its percentage of the time unit have passed.
+struct Timeout {
+    block_count: u64,
+    unit_percent: u64,
+}
+
+/// From a deal to each holder's seal record, and from a request for a heartbeat to its answer.
+const RESPONSE_TIMEOUT: Timeout = Timeout { block_count: 6, unit_percent: 30 };
+/// From a deal to its `Saved` outcome.
+const SAVE_TIMEOUT: Timeout = Timeout { block_count: 12, unit_percent: 60 };
+
+/// One open volume's position in the queue.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct QueuedVolume {
+    pub(crate) volume_id: VolumeId,
+    pub(crate) is_bulk: bool,
+    /// The index of the entry holder among the volume's holders.
+    pub(crate) entry_holder_index: u8,
+    /// Rises with each block whose deals went to a later volume instead, and falls with the volume's own deals.
+    pub(crate) bypass_count: u8,
+    /// The number of volumes that have filled since this one was opened.
+    pub(crate) filled_count: u8,
+}
+
+/// The open volumes in their order. Empty before version 3.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VolumeQueue {
+    pub(crate) volumes: Vec<QueuedVolume>,
+    /// The smoothed load of the ordinary and of the bulk volumes, in bytes a second.
+    pub(crate) rates: [u64; 2],
+}
+
+impl VolumeQueue {
+    /// Appends a volume to the class that is short of its share.
+    pub(crate) fn push_volume(&mut self, volume_id: VolumeId) {
+        let bulk_count = self.volumes.iter().filter(|queued| queued.is_bulk).count();
+        let is_bulk = bulk_count < self.volumes.len().div_ceil(BULK_VOLUME_DIVISOR);
+        self.volumes.push(QueuedVolume { volume_id, is_bulk, entry_holder_index: 0, bypass_count: 0, filled_count: 0 });
+    }
+
+    pub(crate) fn has_volume(&self, volume_id: VolumeId) -> bool {
+        self.volumes.iter().any(|queued| queued.volume_id == volume_id)
+    }
+}
+
+/// What the ledger shows of a volume's ability to save new deals soon, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum VolumeHealth {
+    Healthy,
+    /// It has saved nothing yet, and its worst holder has this many recent stalls.
+    Suspect(u64),
+    /// A seal record or a `Saved` outcome is overdue.
+    Lagging,
+    /// A holder's heartbeat is overdue.
+    Silent,
+}
+
+/// How senders use an open volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VolumeRole {
+    Active,
+    /// It takes what the active volumes refuse or leave unanswered.
+    Spare,
+    /// It is lagging or silent, and is tried last.
+    Skipped,
+}
+
+/// An open volume as senders see it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct UploadVolume {
+    pub volume_id: VolumeId,
+    /// The holder that receives the volume's uploads and builds its deal batches.
+    pub entry_holder_id: OperatorId,
+    /// See [`Parameters::is_bulk_file`].
+    pub is_bulk: bool,
+    pub role: VolumeRole,
+}
+
+impl Parameters {
+    /// Returns the size above which a file is a bulk file.
+    pub fn get_bulk_threshold(&self) -> u64 {
+        self.deal_lifetime_bytes_per_unit.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
+    }
+
+    /// Returns whether a file of `size` bytes belongs in a bulk volume, where no small file waits for its sealing.
+    pub fn is_bulk_file(&self, size: u64) -> bool {
+        size > self.get_bulk_threshold()
+    }
+}
+
+impl State {
+    /// Lists the open volumes in the order in which senders use them. Without `has_upload_order` the list is empty.
+    pub fn list_upload_volumes(&self) -> Vec<UploadVolume> {
+        let queue = &self.globals.volume_queue;
+        let mut volumes = Vec::from_iter(queue.volumes.iter().filter_map(|queued| {
+            let volume = self.get_volume(queued.volume_id).filter(|volume| volume.is_open())?;
+            let entry_holder_id = volume.holder_ids()[usize::from(queued.entry_holder_index) % REPLICA_COUNT];
+            Some((self.assess_volume(volume), queued, entry_holder_id))
+        }));
+        volumes.sort_by_key(|(health, ..)| *health);
+        let mut missing_counts = [false, true].map(|is_bulk| self.count_required_volumes(is_bulk));
+        Vec::from_iter(volumes.into_iter().map(
+            |(health, &QueuedVolume { volume_id, is_bulk, .. }, entry_holder_id)| {
+                let missing_count = &mut missing_counts[usize::from(is_bulk)];
+                let role = match (health, *missing_count) {
+                    (VolumeHealth::Lagging | VolumeHealth::Silent, _) => VolumeRole::Skipped,
+                    (_, 0) => VolumeRole::Spare,
+                    _ => VolumeRole::Active,
+                };
+                *missing_count = missing_count.saturating_sub(1);
+                UploadVolume { volume_id, entry_holder_id, is_bulk, role }
+            },
+        ))
+    }
+
+    /// Counts the active volumes of one class that the recent load requires.
+    pub fn count_required_volumes(&self, is_bulk: bool) -> usize {
+        let rate = self.globals.volume_queue.rates[usize::from(is_bulk)];
+        rate.div_ceil(TARGET_VOLUME_RATE).clamp(MIN_ACTIVE_VOLUMES as u64, MAX_OPEN_VOLUMES as u64) as usize
+    }
+
+    /// Judges `volume` by its unsaved deals and by its holders' records.
+    pub fn assess_volume(&self, volume: &Volume) -> VolumeHealth {
+        let has_expired = |timeout: Timeout, start_height, start_ms| {
+            let duration_ms = self.parameters().time_unit_ms * timeout.unit_percent / 100;
+            self.height() >= start_height + timeout.block_count && self.ledger_time_ms() >= start_ms + duration_ms
+        };
+        let holders = volume.holders().iter().filter_map(|holder| self.get_operator(&holder.operator_id));
+        let mut heartbeat_requests = holders.filter_map(|holder| holder.find_open_heartbeat_request());
+        if heartbeat_requests.any(|request| has_expired(RESPONSE_TIMEOUT, request.height, request.time_ms)) {
+            return VolumeHealth::Silent;
+        }
+        let sealed_count = volume.holders().iter().map(|holder| holder.version.sealed_chunk_count).min();
+        if volume.appends.iter().any(|append| {
+            let timeout = if sealed_count < Some(append.prefix.chunk_count) { RESPONSE_TIMEOUT } else { SAVE_TIMEOUT };
+            has_expired(timeout, append.height, append.ledger_time_ms)
+        }) {
+            return VolumeHealth::Lagging;
+        }
+        let untried_holders = volume.holders().iter().filter(|_| volume.saved_prefix.deal_count == 0);
+        match untried_holders.map(|holder| self.count_recent_stalls(&holder.operator_id)).max() {
+            None | Some(0) => VolumeHealth::Healthy,
+            Some(stall_count) => VolumeHealth::Suspect(stall_count),
+        }
+    }
+
+    /// Queues the oldest open volumes of a migrated state. The next blocks close the others.
+    pub(crate) fn start_volume_queue(&mut self) {
+        for volume_id in Vec::from_iter(self.list_open_volumes().take(MAX_OPEN_VOLUMES).map(|volume| volume.id)) {
+            self.globals.volume_queue.push_volume(volume_id);
+        }
+    }
+}
