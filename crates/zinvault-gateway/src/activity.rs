@@ -47,7 +47,7 @@ impl ActivityLog {
         loop {
             let position = client.get_chain_position();
             let next_height = self.blocks.lock().last_key_value().map_or(1, |(height, _)| height + 1);
-            let heights = next_height..=position.finalized_height;
+            let heights = next_height..=position.tip_height;
             if !heights.is_empty()
                 && let Ok(new_blocks) = client.fetch_block_activity(next_height).await
             {
@@ -58,6 +58,8 @@ impl ActivityLog {
                     blocks.pop_first();
                 }
             }
+            // Nodes keep 2k final blocks, which take longer than this.
+            tokio::time::sleep(client.network().time_unit() / 5).await;
             tokio::select! {
                 () = client.wait_for_chain_change(position) => *self.pause_reason.lock() = None,
                 () = self.survey_operators(client) => {}
