@@ -87,7 +87,8 @@ impl Node {
         });
         restored_chain.start(context)?;
         let router = services::start_services(context)?;
-        context.spawn_service("http", serve_http(listener, router, network_id));
+        let client_delay_ms = context.config.devnet.as_ref().and_then(|faults| faults.client_delay_ms);
+        context.spawn_service("http", serve_http(listener, router, network_id, client_delay_ms));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
         Ok(node)

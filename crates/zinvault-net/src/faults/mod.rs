@@ -32,6 +32,9 @@ pub struct FaultConfig {
     pub seed: u64,
     pub min_link_delay_ms: u64,
     pub max_link_delay_ms: u64,
+    /// The one-way delay between this node and its HTTP clients.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_delay_ms: Option<u64>,
     /// A [`Partition`] in JSON, to be replaced atomically. A missing file cuts nothing.
     pub partition_file: PathBuf,
 }

@@ -35,6 +35,7 @@ struct BlockDocument<'a> {
     /// The node has only the header, so `ticket` is null and `records` is empty.
     pruned: bool,
     ticket: Option<TicketDocument>,
+    batch_count: usize,
     records: Vec<RecordDocument<'a>>,
 }
 
@@ -119,6 +120,7 @@ fn describe_block<'a>(
     let file_id = ticket.proof.deal.entry.file_id;
     BlockDocument {
         ticket: Some(TicketDocument { kind: ticket.kind, file_id, volume_id: ticket.volume_id }),
+        batch_count: block.batch_hashes.len(),
         records: list_deals(appended)
             .chain(batches.filter_map(describe_account_record))
             .chain(outcome_records)

@@ -4,14 +4,17 @@ mod blocks;
 mod status;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Uri};
-use axum::middleware::{map_request, map_response};
+use axum::middleware::{Next, from_fn, map_request, map_response};
 use axum::response::Response;
 use axum::routing::get;
+use futures::FutureExt;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
 use zinvault_wire::server::{HttpServer, RouterExt, check_body_fields};
@@ -23,11 +26,28 @@ use crate::{NodeContext, run_blocking};
 const MAX_CONNECTION_COUNT: usize = 16_384;
 
 /// Serves `router` with at most a quarter of the process's file descriptors.
-pub(crate) async fn serve_http(listener: TcpListener, router: Router, network_id: NetworkId) -> anyhow::Result<()> {
+///
+/// A local network's `client_delay_ms` delays each request and each response, and a new connection twice.
+pub(crate) async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    network_id: NetworkId,
+    client_delay_ms: Option<u64>,
+) -> anyhow::Result<()> {
     let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));
     let headers = [(NETWORK_HEADER, HeaderValue::try_from(network_id.to_string())?)];
     let add_headers = move |response: Response| std::future::ready((headers.clone(), response));
-    match server.serve(&listener, router.layer(map_request(check_body_fields)).layer(map_response(add_headers))).await {}
+    let router = router.layer(map_request(check_body_fields)).layer(map_response(add_headers));
+    let Some(delay) = client_delay_ms.map(Duration::from_millis) else {
+        match server.serve(&listener, router).await {}
+    };
+    let router = router.layer(from_fn(move |request: Request, next: Next| async move {
+        sleep(delay).await;
+        let response = next.run(request).await;
+        sleep(delay).await;
+        response
+    }));
+    match server.serve_with_handshake(&listener, router, |socket| sleep(2 * delay).map(|()| Ok(socket))).await {}
 }
 
 /// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.

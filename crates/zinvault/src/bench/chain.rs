@@ -14,12 +14,13 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::ids::Height;
 
 use super::Run;
+use super::node_report::round_figure;
 use crate::devnet::cluster::NodeInfo;
 use crate::devnet::probe::{get_json, get_node_status};
 
 /// The nodes that are compared at every height. For the others, the hash of one block covers its ancestors.
 const SAMPLED_NODE_COUNT: usize = 20;
-const MAX_CONCURRENT_BLOCK_REQUESTS: usize = 64;
+const MAX_CONCURRENT_BLOCK_REQUESTS: usize = 256;
 
 #[derive(Deserialize)]
 struct BlockSummary {
@@ -27,6 +28,23 @@ struct BlockSummary {
     hash: Hash,
     timestamp_ms: u64,
     depth: u64,
+    /// `None` for a pruned block.
+    ticket: Option<TicketSummary>,
+    #[serde(default)]
+    batch_count: u64,
+}
+
+#[derive(Deserialize)]
+struct TicketSummary {
+    kind: String,
+}
+
+/// What the final blocks of one period contain.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct BlockContents {
+    batches_per_second: f64,
+    /// The share of the blocks that an upload ticket won. Refresh tickets won the others.
+    upload_ticket_share: f64,
 }
 
 /// The extent of the comparison. A disagreement is a violation.
@@ -44,6 +62,23 @@ pub struct ChainSummary {
     pub agreement: Agreement,
     /// The times between consecutive blocks while a recorded upload waited for its receipt, from the start of the run.
     pub busy_intervals: Vec<Range<Duration>>,
+    /// The final blocks that are not pruned, in order, with their times from the start of the run.
+    final_blocks: Vec<(Duration, BlockSummary)>,
+    /// The time of the last pruned block.
+    pruned_offset: Duration,
+}
+
+impl ChainSummary {
+    pub fn summarize_contents(&self, period: &Range<Duration>) -> BlockContents {
+        let blocks = || self.final_blocks.iter().filter(|(offset, _)| period.contains(offset)).map(|(_, block)| block);
+        let duration = period.end.saturating_sub(period.start.max(self.pruned_offset));
+        let batch_count: u64 = blocks().map(|block| block.batch_count).sum();
+        let upload_count = blocks().flat_map(|block| &block.ticket).filter(|ticket| ticket.kind == "upload").count();
+        BlockContents {
+            batches_per_second: round_figure(batch_count as f64 / duration.as_secs_f64().max(1.0)),
+            upload_ticket_share: round_figure(upload_count as f64 / blocks().count().max(1) as f64),
+        }
+    }
 }
 
 /// Lists the nodes that answer with their tip heights, the highest first and otherwise in random order.
@@ -70,13 +105,16 @@ pub async fn check_chain(run: &Run, first_height: Height) -> Result<ChainSummary
     let receipt_blocks = run.statistics.lock().receipt_blocks.clone();
     let mut expected_hashes: BTreeMap<_, _> =
         receipt_blocks.iter().map(|(&height, block)| (height, block.hash)).collect();
-    let mut timestamps_ms = BTreeMap::new();
-    for height in first_height.min(max_height.saturating_sub(depth))..=max_height {
-        for block in get_blocks(run, tips.iter().take(SAMPLED_NODE_COUNT).map(|&(node, _)| (node, height))).await {
-            timestamps_ms.insert(height, block.timestamp_ms);
-            if block.depth >= depth {
-                compare_block(run, &block, *expected_hashes.entry(height).or_insert(block.hash));
-            }
+    let heights = first_height.min(max_height.saturating_sub(depth))..=max_height;
+    let requests =
+        heights.flat_map(|height| tips.iter().take(SAMPLED_NODE_COUNT).map(move |&(node, _)| (node, height)));
+    let mut blocks = BTreeMap::new();
+    for block in get_blocks(run, requests).await {
+        if block.depth >= depth {
+            compare_block(run, &block, *expected_hashes.entry(block.height).or_insert(block.hash));
+            blocks.insert(block.height, block);
+        } else {
+            blocks.entry(block.height).or_insert(block);
         }
     }
     let mut nodes_agreeing = 0;
@@ -87,13 +125,19 @@ pub async fn check_chain(run: &Run, first_height: Height) -> Result<ChainSummary
     }
 
     let to_offset = |timestamp_ms: u64| Duration::from_millis(timestamp_ms.saturating_sub(run.start_timestamp_ms));
-    let busy_intervals = timestamps_ms.iter().filter_map(|(&height, &start_ms)| {
+    let busy_intervals = blocks.iter().filter_map(|(&height, &BlockSummary { timestamp_ms: start_ms, .. })| {
         let mut unburied_blocks = receipt_blocks.range((height + 1).saturating_sub(depth)..);
         let is_busy = unburied_blocks.any(|(_, block)| block.first_deal_ms <= start_ms);
-        is_busy.then_some(to_offset(start_ms)..to_offset(*timestamps_ms.get(&(height + 1))?))
+        is_busy.then_some(to_offset(start_ms)..to_offset(blocks.get(&(height + 1))?.timestamp_ms))
     });
     let agreement = Agreement { nodes_reachable: tips.len(), nodes_agreeing, max_lag_blocks: max_height - min_height };
-    Ok(ChainSummary { agreement, busy_intervals: busy_intervals.collect() })
+    let busy_intervals = busy_intervals.collect();
+    let (final_blocks, pruned_blocks): (Vec<_>, Vec<_>) = (blocks.into_values())
+        .filter(|block| block.depth >= depth && block.timestamp_ms >= run.start_timestamp_ms)
+        .map(|block| (to_offset(block.timestamp_ms), block))
+        .partition(|(_, block)| block.ticket.is_some());
+    let pruned_offset = pruned_blocks.last().map_or(Duration::ZERO, |(offset, _)| *offset);
+    Ok(ChainSummary { agreement, busy_intervals, final_blocks, pruned_offset })
 }
 
 /// Returns whether the buried `block` has the `expected` hash, and records a violation if not.

@@ -101,7 +101,7 @@ impl Summary {
     }
 }
 
-fn round_figure(value: f64) -> f64 {
+pub fn round_figure(value: f64) -> f64 {
     (value * 1e4).round() / 1e4
 }
 

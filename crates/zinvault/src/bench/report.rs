@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::Run;
-use super::chain::{Agreement, ChainSummary};
+use super::chain::{Agreement, BlockContents, ChainSummary};
 use super::failure::RepairReport;
 use super::node_report::{NodeUsage, Reorgs};
 use super::resources::LocalUsage;
@@ -73,6 +73,8 @@ struct PeriodReport {
     block_interval_mean_s: f64,
     block_interval_p99_s: Option<f64>,
     #[serde(flatten)]
+    block_contents: BlockContents,
+    #[serde(flatten)]
     reorgs: Reorgs,
     #[serde(flatten)]
     node_usage: NodeUsage,
@@ -88,6 +90,7 @@ impl PeriodReport {
         let intersect_period = |other: Range<Duration>| other.start.max(period.start)..other.end.min(period.end);
         let load_periods: Vec<_> = run.schedule.list_load_periods().into_iter().map(intersect_period).collect();
         let nodes = run.node_histories.lock();
+        let sending_period = intersect_period(Duration::ZERO..run.schedule.get_duration());
         Self {
             saved_per_minute: compute_saved_per_minute(files, &load_periods),
             receipt_p50_s: latencies.get_quantile_s(0.5),
@@ -96,8 +99,9 @@ impl PeriodReport {
             block_interval_count: intervals.get_count(),
             block_interval_mean_s: intervals.get_mean_s(),
             block_interval_p99_s: intervals.get_quantile_s(0.99),
+            block_contents: chain.summarize_contents(&sending_period),
             reorgs: Reorgs::new(&nodes, period),
-            node_usage: NodeUsage::new(&nodes, &intersect_period(Duration::ZERO..run.schedule.get_duration())),
+            node_usage: NodeUsage::new(&nodes, &sending_period),
             stages: StageReport::new(files.iter().filter(|file| period.contains(&file.send_offset))),
         }
     }

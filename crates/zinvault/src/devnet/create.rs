@@ -128,6 +128,9 @@ fn create_node(
             seed: delay_seed,
             min_link_delay_ms: settings.link_delay_ms.min_ms.into(),
             max_link_delay_ms: settings.link_delay_ms.max_ms.into(),
+            client_delay_ms: settings
+                .client_delay_ms
+                .map(|range| rand::random_range(range.min_ms..=range.max_ms).into()),
             partition_file: layout.to_config_path(settings, layout.partition_file()),
         }),
     };

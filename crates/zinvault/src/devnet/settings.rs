@@ -30,7 +30,7 @@ pub struct Settings {
     /// Gateways, each with every account's token.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_GATEWAY_COUNT)))]
     pub gateways: u16,
-    /// `production` has 10 s blocks; `dev` divides every protocol time by ten.
+    /// `dev` divides every deadline of `production` by ten, and has small volumes and one sealing round.
     #[arg(long, default_value = "dev", value_parser = ["dev", "production"])]
     pub profile: String,
     /// The lowest port. All lie below this + 200 + 4 x nodes.
@@ -39,6 +39,10 @@ pub struct Settings {
     /// Each link between nodes gets a fixed one-way delay, drawn from 0 to N or from MIN to MAX.
     #[arg(long, default_value = "0", value_name = "N|MIN-MAX")]
     pub link_delay_ms: DelayRange,
+    /// Each node gets a fixed one-way delay to all clients and gateways, drawn in the same way.
+    #[arg(long, value_name = "N|MIN-MAX")]
+    #[serde(default)]
+    pub client_delay_ms: Option<DelayRange>,
     /// Overrides a parameter of the profile. `--help` lists them.
     #[arg(long, value_name = "PARAMETER=VALUE")]
     pub set: Vec<String>,

@@ -11,13 +11,15 @@ fn run_load(devnet_options: &str, rate: u64, duration_s: u64) {
     println!("{report}");
     assert!(report["uploads"].as_u64().unwrap() > rate * duration_s / 120);
     assert_eq!(report["receipts"], report["uploads"]);
+    assert!((1.0..150.0).contains(&report["batches_per_second"].as_f64().unwrap()));
+    assert!(report["upload_ticket_share"].as_f64().unwrap() > 0.0);
     assert!(report["reads"].as_u64().unwrap() > 0);
     assert_eq!((&report["violations"], &report["read_errors"]), (&0.into(), &0.into()));
 }
 
 #[test]
 fn load_over_delayed_links_has_no_violation() {
-    run_load("--operators 7 --observers 1 --gateways 2 --link-delay-ms 100", 600, 15);
+    run_load("--operators 7 --observers 1 --gateways 2 --link-delay-ms 100 --client-delay-ms 100", 600, 15);
 }
 
 #[test]
