@@ -70,11 +70,29 @@ impl Batch {
 
     /// Checks limits and all signatures. The result is the same on every node and every fork.
     pub fn verify(self, network_id: &NetworkId) -> Result<VerifiedBatch, FormatError> {
-        self.validate_format()?;
-        let verified = VerifiedBatch::assume_verified(self);
-        check_length("batch", verified.encoded_length(), 0, MAX_BATCH_LENGTH)?;
+        let verified = Arc::new(self).check_limits()?;
         ensure!(verify_signatures(&verified.batch().list_signature_checks(network_id)), FormatError::BadSignature);
         Ok(verified)
+    }
+
+    /// Does [`Batch::verify`] for each of `batches`. Unless one is forged, their signatures share one verification.
+    pub fn verify_all(batches: &[Arc<Self>], network_id: &NetworkId) -> Vec<Result<VerifiedBatch, FormatError>> {
+        let list_checks =
+            |batch: &Arc<Self>| Ok((batch.clone().check_limits()?, batch.list_signature_checks(network_id)));
+        let unverified: Vec<Result<_, FormatError>> = batches.iter().map(list_checks).collect();
+        let all_checks: Vec<_> = unverified.iter().flatten().flat_map(|(_, checks)| checks).copied().collect();
+        let are_all_valid = verify_signatures(&all_checks);
+        let finish = |(batch, checks): (VerifiedBatch, Vec<_>)| {
+            (are_all_valid || verify_signatures(&checks)).then_some(batch).ok_or(FormatError::BadSignature)
+        };
+        unverified.into_iter().map(|result| result.and_then(finish)).collect()
+    }
+
+    /// Checks everything but the signatures.
+    fn check_limits(self: Arc<Self>) -> Result<VerifiedBatch, FormatError> {
+        self.validate_format()?;
+        let unverified = VerifiedBatch::assume_verified(self);
+        check_length("batch", unverified.encoded_length(), 0, MAX_BATCH_LENGTH).map(|()| unverified)
     }
 
     fn list_signature_checks(&self, network_id: &NetworkId) -> Vec<SignatureCheck> {

@@ -36,6 +36,8 @@ define_rules! {
     // Repair, standbys and parity
 
     // Blocks and votes
+    /// The voters of each row of the vote grid that relay votes at a time, or `None` if all do.
+    pub vote_aggregator_count: Option<usize> = None => Some(3);
 
     // History and withholding
 }

@@ -8,6 +8,7 @@ use zinvault_seal::Hash;
 
 use crate::crypto::{PublicKey, VrfPublicKey};
 use crate::ids::OperatorId;
+use crate::rules::Rules;
 use crate::signers::SignerSet;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
 
@@ -107,6 +108,11 @@ impl VoterSet {
     /// Returns whether the voters sign lock votes, which nodes of version 1 cannot decode.
     pub fn has_lock_votes(&self) -> bool {
         self.protocol_version > 1
+    }
+
+    /// Returns the rules of the version that fixed the set.
+    pub fn rules(&self) -> &'static Rules {
+        Rules::for_version(self.protocol_version)
     }
 
     /// Finds the index and entry of `operator_id`.
