@@ -31,7 +31,7 @@ impl<B: Backend> Engine<B> {
             wake_ms: &mut self.wake_ms,
         };
         let result = call(&mut self.sync, &mut context);
-        self.chain.is_synced = self.sync.is_synced();
+        self.chain.is_synced = self.sync.can_vote();
         self.chain.is_online = self.sync.is_online();
         self.chain.settled_height = self.sync.settling.settled_height;
         result

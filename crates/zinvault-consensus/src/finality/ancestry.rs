@@ -92,6 +92,19 @@ impl Ancestry {
         std::iter::successors(self.get_header(&block), get_parent).take_while(move |header| header.height > base_height)
     }
 
+    /// Collects the kept headers from each of `targets` down to the height of the certified block, on any fork.
+    pub fn collect_uncertified_headers(&self, targets: impl Iterator<Item = BlockRef>) -> Vec<Arc<Header>> {
+        let mut headers = BTreeMap::new();
+        for mut block in targets {
+            while let Some(header) = self.headers.get(&block)
+                && headers.insert(block, header.clone()).is_none()
+            {
+                block = BlockRef { height: block.height - 1, hash: header.parent_hash };
+            }
+        }
+        headers.into_values().collect()
+    }
+
     pub fn compare_block(&mut self, host: &dyn FinalityHost, block: BlockRef) -> Comparison {
         if block.height <= self.certified.height {
             return match self.get_certified_block(block.height) {

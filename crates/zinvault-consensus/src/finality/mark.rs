@@ -1,12 +1,16 @@
 //! The signing high-water mark, which keeps a restarted voter from contradicting itself.
 
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::certificate::{BlockRef, Certificate, LOCK_ROUND, VoteKind};
+use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
-use super::ancestry::Comparison;
+use super::ancestry::{Ancestry, Comparison};
 
 /// The marked lock of a set in which the node may have signed locks that it has forgotten.
 const UNKNOWN_LOCK: BlockRef = BlockRef { height: Height::MAX, hash: Hash::ZERO };
@@ -23,15 +27,37 @@ pub(super) struct MarkedVote {
 }
 
 /// What a voter has signed most recently. It is created with the keys (as the default value) and stored beside them.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct VoteMark {
-    /// No new vote is signed in an earlier round.
+    /// `votes` has all votes from this round on. No new vote is signed in an earlier round.
     lowest_open_round: RoundId,
     /// The votes of the last two rounds in which the node voted, and its last locks of two consecutive sets, so that it
     /// can repeat them after losing its disk.
     votes: Vec<MarkedVote>,
     /// The node may have signed votes that this mark does not cover.
     is_incomplete: bool,
+    /// The headers from the targets of `votes` down to the certified block. Nobody can count a vote without them, and
+    /// the lost disk may have had the only copy.
+    headers: Vec<Arc<Header>>,
+}
+
+/// The bits of the byte that follows `VoteMark::votes`. Earlier releases set only the first.
+const INCOMPLETE_FLAG: u8 = 1;
+const HEADERS_FLAG: u8 = 2;
+
+impl BorshSerialize for VoteMark {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = HEADERS_FLAG | if self.is_incomplete { INCOMPLETE_FLAG } else { 0 };
+        (self.lowest_open_round, &self.votes, flags, &self.headers).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for VoteMark {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (lowest_open_round, votes, flags): (_, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        let headers = if flags & HEADERS_FLAG != 0 { Vec::deserialize_reader(reader)? } else { Vec::new() };
+        Ok(Self { lowest_open_round, votes, is_incomplete: flags & INCOMPLETE_FLAG != 0, headers })
+    }
 }
 
 /// Decides whether a new vote may be signed.
@@ -57,9 +83,16 @@ impl SigningGuard {
     }
 
     /// Returns the mark, which the caller must store.
-    pub fn export_mark(&mut self) -> VoteMark {
+    pub fn export_mark(&mut self, ancestry: &Ancestry) -> VoteMark {
         self.has_unsaved_change = false;
+        self.mark.headers = ancestry.collect_uncertified_headers(self.list_votes().map(|vote| vote.target));
         self.mark.clone()
+    }
+
+    /// Adds the headers of the marked votes to `ancestry`.
+    pub fn restore_headers(&self, ancestry: &mut Ancestry) {
+        let headers = self.mark.headers.iter().map(|header| ((&**header).into(), header)).collect();
+        self.list_votes().for_each(|vote| ancestry.import_path(&headers, vote.target));
     }
 
     /// Lists the votes that the node repeats.
@@ -117,13 +150,17 @@ impl SigningGuard {
     }
 
     /// Records a vote in an open step, or a lock that [`Self::can_lock`] allows.
+    ///
+    /// The previous round with a vote stays open. This node may have left it on votes that no other running node has
+    /// seen, and after the loss of its disk that round completes only with its own vote.
     pub fn record_vote(&mut self, vote: MarkedVote) {
-        let (votes, previous_round) = (&mut self.mark.votes, self.mark.lowest_open_round);
+        let votes = &mut self.mark.votes;
+        let last_round = votes.iter().filter(|it| it.kind != VoteKind::Lock).map(|it| it.round_id).max();
         if vote.kind == VoteKind::Lock {
             votes.retain(|earlier| earlier.kind != VoteKind::Lock || earlier.round_id.0 + 1 == vote.round_id.0);
-        } else if vote.round_id > previous_round {
-            votes.retain(|earlier| earlier.kind == VoteKind::Lock || earlier.round_id == previous_round);
-            self.mark.lowest_open_round = vote.round_id;
+        } else if let Some(last_round) = last_round.filter(|&last_round| vote.round_id > last_round) {
+            votes.retain(|earlier| earlier.kind == VoteKind::Lock || earlier.round_id == last_round);
+            self.mark.lowest_open_round = self.mark.lowest_open_round.max(last_round);
         }
         votes.push(vote);
         self.has_unsaved_change = true;

@@ -15,6 +15,8 @@ use super::vote_log::RoundLog;
 
 /// Votes are accepted up to this many rounds ahead of a round that is known to exist.
 const MAX_ROUNDS_AHEAD: u64 = 2;
+/// A stalled voter asks at most this many signers for the headers of their votes.
+const MAX_ASKED_SIGNER_COUNT: usize = 4;
 
 /// The verified votes of one voter set, by round.
 #[derive(Debug)]
@@ -97,13 +99,19 @@ impl Rounds {
             };
             snapshot.votes.extend(log.list_votes().filter(is_needed).cloned());
         }
-        let mut blocks = BTreeSet::new();
         for batch in &snapshot.votes {
-            if let Relation::Descendant(path) = ancestry.relate(host, batch.target) {
-                blocks.extend(path);
-            }
+            // This copies the host's headers into `ancestry`.
+            ancestry.relate(host, batch.target);
         }
-        snapshot.headers.extend(blocks.iter().filter_map(|block| ancestry.get_header(block)).cloned());
+        snapshot.headers.extend(ancestry.collect_uncertified_headers(snapshot.votes.iter().map(|batch| batch.target)));
+    }
+
+    /// Lists one signer of each vote of the current round that cannot be counted because a header is missing.
+    pub fn list_uncounted_signers(&self, host: &dyn FinalityHost, ancestry: &mut Ancestry) -> Vec<u16> {
+        let votes = self.logs.get(&self.current_round).into_iter().flat_map(RoundLog::list_votes);
+        let uncounted = votes.filter(|batch| ancestry.relate(host, batch.target) == Relation::Unknown);
+        let indices: BTreeSet<u16> = uncounted.filter_map(|batch| Some(batch.signatures.last()?.0)).collect();
+        indices.into_iter().take(MAX_ASKED_SIGNER_COUNT).collect()
     }
 
     /// Returns whether over a third of the weight, and thus an honest voter, has voted for the block `hash` itself.

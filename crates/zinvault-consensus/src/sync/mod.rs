@@ -41,6 +41,8 @@ pub(crate) enum Downloaded<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct Synchronizer {
     is_synced: bool,
+    /// The node has all that a quorum reports as final, and lacks only blocks that its signing mark requires.
+    is_level_with_quorum: bool,
     pub settling: Settling,
     pub tip_survey: TipSurvey,
     /// The highest block that a verified certificate or the configured checkpoint shows to be final.
@@ -69,8 +71,10 @@ impl Synchronizer {
         Self { proven: checkpoint, ..Self::default() }
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.is_synced
+    /// Returns whether the node may vote. A block that was final only on its lost disk needs its votes to become final
+    /// again, so it does not wait for that block.
+    pub fn can_vote(&self) -> bool {
+        self.is_synced || self.is_level_with_quorum
     }
 
     /// Returns whether the node is synced or has the status of a connected peer.
@@ -151,7 +155,7 @@ impl Synchronizer {
         self.advance_download(context);
         if !self.is_synced && self.poll_caught_up(context) {
             tracing::info!(finalized_height = context.finalized_height(), "the node is synced");
-            self.is_synced = true;
+            (self.is_synced, self.is_level_with_quorum) = (true, false);
             self.sampled_voters.clear();
             context.wake_now();
         }
@@ -170,11 +174,13 @@ impl Synchronizer {
             // The host may not have known the voters' addresses at the start.
             self.connect_sampled_voters(context);
         }
-        if context.finalized_height() < self.proven_height().max(context.marked_height) {
-            return false;
-        }
         // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
         let is_peer_ahead = claimed_height.is_some_and(|height| height > context.finalized_height() + 1);
+        let has_proven_blocks = context.finalized_height() >= self.proven_height();
+        self.is_level_with_quorum = has_proven_blocks && !is_peer_ahead && context.peers.has_heard_quorum();
+        if !has_proven_blocks || context.finalized_height() < context.marked_height {
+            return false;
+        }
         if !is_peer_ahead && (context.peers.has_heard_quorum() || self.has_heard_sampled_voters(context)) {
             return true;
         }

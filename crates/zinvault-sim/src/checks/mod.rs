@@ -7,7 +7,9 @@ mod recovery;
 mod signing;
 mod usage;
 
-pub use self::recovery::{REPAIR_DEADLINE_MS, check_exits, check_recovery, count_live_copies, find_pending_uploads};
+pub use self::recovery::{
+    REPAIR_DEADLINE_MS, check_exits, check_minimal_quorum, check_recovery, count_live_copies, find_pending_uploads,
+};
 pub use self::usage::UsageSample;
 use crate::simulation::Simulation;
 

@@ -1,7 +1,10 @@
 //! Checks that a network returns to full health after its faults have ended.
 
+use rand::Rng;
+use rand::seq::SliceRandom;
 use zinvault_ledger::ids::{Height, REPLICA_COUNT};
 use zinvault_ledger::volume::Volume;
+use zinvault_ledger::voters::sum_weights;
 
 use crate::report::{Property, to_seconds};
 use crate::simulation::Simulation;
@@ -60,6 +63,59 @@ pub fn check_recovery(simulation: &mut Simulation) {
         world.report_violation(property, description);
     }
     world.metrics.extra_figures.insert("recovery_s", to_seconds(world.now_ms() - start_ms));
+}
+
+/// Isolates a voter for a while, stops as many others as the quorum can spare, and restarts that voter without its chain
+/// store. The chain must then advance, which takes that voter's votes.
+pub fn check_minimal_quorum(simulation: &mut Simulation) {
+    let world = &mut simulation.world;
+    let mut indices = Vec::from_iter(0..world.config.operator_count);
+    indices.shuffle(&mut world.random);
+    let (wiped_index, mut stopped_indices) = (indices[0], Vec::new());
+    for &index in &indices[1..] {
+        stopped_indices.push(index);
+        if !has_quorum_without(world, &stopped_indices) {
+            stopped_indices.pop();
+        }
+    }
+    if !has_quorum_without(world, &[wiped_index]) {
+        return;
+    }
+    // What the isolated voter shares only with nodes that stop is lost as well.
+    let is_isolated = |index| index == wiped_index || (stopped_indices.contains(&index) && world.random.random());
+    let sides = (0..world.nodes.len()).map(is_isolated).map(Into::into).collect();
+    let (is_one_way, isolation_ms) = (world.random.random_bool(0.2), world.random.random_range(0..120_000));
+    if world.random.random() {
+        stopped_indices.iter().for_each(|&index| world.stop_node(index));
+    }
+    world.partition_network(sides, is_one_way);
+    simulation.run_for(isolation_ms);
+
+    let world = &mut simulation.world;
+    stopped_indices.iter().chain([&wiped_index]).for_each(|&index| world.stop_node(index));
+    let disk = &mut world.nodes[wiped_index].disk;
+    disk.files = std::mem::take(disk).files;
+    world.heal_network();
+    world.start_node(wiped_index);
+    let target_height = world.final_state.height() + world.config.parameters.confirmation_depth + 1;
+    // Weight may move to the stopped voters.
+    let is_done =
+        |world: &World| world.final_state.height() >= target_height || !has_quorum_without(world, &stopped_indices);
+    simulation.run_until(REPAIR_DEADLINE_MS, is_done);
+    let world = &mut simulation.world;
+    if !is_done(world) {
+        let lag = find_lagging_node(world, target_height).unwrap_or_default();
+        let description = format!("a quorum stalls after node {wiped_index} has lost its chain store: {lag}");
+        world.report_violation(Property::Progress, description);
+    }
+    stopped_indices.iter().for_each(|&index| world.start_node(index));
+}
+
+fn has_quorum_without(world: &World, indices: &[NodeIndex]) -> bool {
+    world.final_state.next_voters().into_iter().chain([world.final_state.voters()]).all(|set| {
+        let others = set.voters.iter().filter(|voter| !indices.contains(&world.get_operator_index(&voter.operator_id)));
+        sum_weights(others) >= set.compute_quorum_weight()
+    })
 }
 
 /// Runs until the operators on `leavers` have handed over all their copies, which is due within the repair deadline.

@@ -8,7 +8,7 @@ use super::{ScenarioOptions, start_under_load};
 use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, RollingUpgrade, has_spare_weight};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
-use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_recovery};
+use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_minimal_quorum, check_recovery};
 use crate::config::WorldConfig;
 use crate::report::{Metrics, Property};
 use crate::simulation::Simulation;
@@ -82,7 +82,7 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
     simulation.run_for(duration_ms);
     check_recovery(&mut simulation);
 
-    // One run in four goes on to lose an operator for good.
+    // One run in four goes on to lose an operator permanently, and the others run on a minimal quorum.
     let world = &mut simulation.world;
     let index = world.random.random_range(0..world.config.operator_count);
     if world.metrics.violation_counts.is_empty()
@@ -91,6 +91,8 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
     {
         world.stop_node(index);
         check_recovery(&mut simulation);
+    } else if world.metrics.violation_counts.is_empty() {
+        check_minimal_quorum(&mut simulation);
     }
     simulation.into_metrics()
 }

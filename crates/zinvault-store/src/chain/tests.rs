@@ -162,3 +162,13 @@ fn torn_write_leaves_the_previous_value() {
     std::fs::File::options().write(true).open(&path).unwrap().set_len(4096 + 20).unwrap();
     assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(3));
 }
+
+#[test]
+fn value_file_returns_the_last_value_while_its_length_grows_and_shrinks() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("value");
+    for length in [10, 3_000, 10, 20_000, 20_001, 3_000, 2_020, 0] {
+        ValueFile::open(&path).unwrap().0.write_value(&vec![7u8; length]).unwrap();
+        assert_eq!(ValueFile::open(&path).unwrap().1, Some(vec![7u8; length]));
+    }
+}

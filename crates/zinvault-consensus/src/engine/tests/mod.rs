@@ -6,6 +6,7 @@ mod decoding;
 mod faults;
 mod fork_choice;
 mod limits;
+mod lost_disk;
 mod lost_quorum;
 mod network;
 mod pool;

@@ -98,6 +98,7 @@ impl Protocol {
 
     fn start_session(&mut self, context: &mut Context) {
         let voters = self.certificates.voters.clone();
+        self.guard.restore_headers(&mut self.ancestry);
         self.memberships.retain(|&set_id, _| set_id + 1 >= voters.set_id);
         self.join_set(context, voters.set_id);
         let known_rounds = self.session.take().map(|session| session.rounds).into_iter().chain(self.next_rounds.take());
@@ -130,8 +131,10 @@ impl Protocol {
         }
         // One write covers all votes of this call, and precedes every message that contains one.
         if self.guard.has_unsaved_change() {
-            let action =
-                FinalityAction::Persist { snapshot: self.build_own_snapshot(context), mark: self.guard.export_mark() };
+            let action = FinalityAction::Persist {
+                snapshot: self.build_own_snapshot(context),
+                mark: self.guard.export_mark(&self.ancestry),
+            };
             context.actions.insert(first_action_index, action);
         }
         if self.certificates.conflict.is_some() {
@@ -244,6 +247,16 @@ impl Protocol {
         let retry = self.timers.take_due_retry(context, has_pending_work);
         if starts_gossip || retry == Some(Retry::RepeatVotesAndRequestRound) {
             self.repeat_votes(context);
+        }
+        // A voter that has lost its disk can send the headers of its votes, but not the blocks.
+        if let Some(Session { rounds, .. }) = &self.session
+            && retry == Some(Retry::RepeatVotesAndRequestRound)
+        {
+            let indices = rounds.list_uncounted_signers(context.host, &mut self.ancestry);
+            let (voters, message) = (rounds.voters.clone(), self.build_round_request());
+            if !indices.is_empty() {
+                context.actions.push_back(FinalityAction::SendToVoters { voters, indices, message });
+            }
         }
         if retry.is_some() {
             context.actions.push_back(FinalityAction::SendToAnyPeer(self.build_round_request()));

@@ -1,0 +1,63 @@
+//! A voter that the quorum needs loses its disk in the middle of a round.
+
+use zinvault_ledger::certificate::VoteKind;
+
+use super::network::{ALL_NODES, Network};
+use crate::finality::FinalityMessage;
+use crate::{MemoryStore, Message};
+
+/// Five of the seven operators.
+const QUORUM_SIZE: usize = 5;
+
+/// Stops all nodes outside the quorum, restarts node 0 on an empty disk, and waits for new final blocks.
+fn assert_progress_after_disk_loss(mut network: Network) {
+    let tip_height = network.get_view(1).tip.block.height;
+    network.stop_nodes((QUORUM_SIZE..ALL_NODES.end).chain([0]));
+    network.run_for(1_000);
+    network.nodes[0].store = MemoryStore::default();
+    network.partition_at(0);
+    network.start_nodes([0]);
+    network.wait_until_final(0..QUORUM_SIZE, tip_height + 2);
+    assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn vote_for_a_block_that_only_the_lost_disk_had_still_counts() {
+    let mut network = Network::start();
+    network.wait_for_views(0..QUORUM_SIZE, |view| {
+        view.tip.state.is_idle() && view.finalized.block.height > 2 && view.tip.block == view.finalized.block
+    });
+    network.stop_nodes(QUORUM_SIZE..ALL_NODES.end);
+    network.partition_at(1);
+    network.run_for(30_000);
+    let get_voted_hash = |index| {
+        let view = network.get_view(index);
+        view.find_recent_block(view.finalized.block.height + 1).unwrap().hash
+    };
+    assert_ne!(get_voted_hash(0), get_voted_hash(1));
+    assert_progress_after_disk_loss(network);
+}
+
+/// Node 5 completes a round with a precommit that nobody receives, and only node 0 gets its certificate.
+#[test]
+fn voter_completes_a_round_that_it_skipped_on_a_certificate_that_is_lost() {
+    let mut network = Network::start();
+    network.stop_nodes(QUORUM_SIZE + 1..ALL_NODES.end);
+    network.wait_until_final(0..QUORUM_SIZE, 2);
+    network.filter = Box::new(|from, to, message| {
+        let is_delivered = match &message {
+            Message::Finality(FinalityMessage::Certificate(_)) if to == 0 => true,
+            Message::Finality(_) if to == 0 => false,
+            Message::Finality(FinalityMessage::Votes(batch)) if batch.kind == VoteKind::Prevote => from != 0,
+            Message::Finality(_) | Message::Response { .. } => from != 0 && from != QUORUM_SIZE,
+            _ => true,
+        };
+        is_delivered.then_some(message)
+    });
+    network.run_for(30_000);
+    let finalized_height = network.get_view(0).finalized.block.height;
+    assert!(finalized_height > network.get_view(1).finalized.block.height);
+    // Any further signature, such as a witness proof, has this effect.
+    network.nodes[0].mark.as_mut().unwrap().finalized_height = finalized_height;
+    assert_progress_after_disk_loss(network);
+}
