@@ -9,8 +9,7 @@ archive is immutable, costs money for each file and answers after a receipt.
 
 A named `POST` keeps its name in the spool. For S3 that would let a request that timed out replace a later write. So the
 handler writes the name after the receipt, and only if its client still waits. The upload goes on without it, and a retry
-joins it. `s3s` can keep `CompleteMultipartUpload` alive with white space, but only after sending the status 200, so that
-is not used. Parts stay until the name is durable, and a repeated completion is recognized by the object's ETag.
+joins it.
 
 Waiting for the catalog's commit as well would make other gateways consistent at once, but nearly triples the latency
 and lets every write compete for one pointer. Instead, two cases needed care:
@@ -33,10 +32,31 @@ Found by reading its source. The gateway handles each.
 | A version 2 signature in a header never expires | Refused. Presigned URLs of version 2 stay, since they are boto3's default. |
 | Headers for encryption, locks and ACLs are only passed on | A public file that its owner believes encrypted. The gateway has a list of known headers. |
 
+## Carry out a request, or refuse it
+
+One list of known headers for all operations was not enough. `s3s` routes by the query keys that it knows, so boto3's
+`put_object_annotation` replaced the object, and `x-amz-if-match-size` was "known" on a PUT that ignored it. Now a table gives
+each operation its query keys and headers, and is checked after `s3s` has selected the operation. A list for each HTTP
+method would still have let `PUT ?partNumber=1` without `uploadId` replace the object. Reading the XML parser showed that it
+skips CDATA, so `<Key>a<![CDATA[b]]></Key>` deleted `a`; that is refused too.
+
+A request does not say whether `deeds.gateway.example` is the gateway or a bucket on it. Refusing every unconfigured host
+name would be exact, but stops each gateway that follows the earlier manual. So `s3_domains` decides, and without it only
+a host that starts with an existing bucket is refused.
+
+## Long completions
+
+A completion first ran inside its request, without white space, so that a 200 always meant a receipt. Each retry then hashed
+and copied all parts again, and an abort could succeed while the completion went on. Interim 1xx responses would keep
+both properties, but hyper's server cannot send them. Now a completion is a task that retries join and that excludes an
+abort. White space starts after 20 s, twice the usual time to a receipt, and only once the parts are verified and the file id
+is known. The object keeps its upload id: the ETag alone made the completion of an aborted upload look like a retry.
+
 ## Wrong guesses
 
 - The server's metered body does not report its end in advance, so every `GET` first failed for lack of `Content-Length`.
 - botocore misread the response after a refused `Expect: 100-continue`, until the gateway closed that connection.
+  The cause is any final status without `100 Continue`, so it also happened after an empty PUT.
 - The list of known headers first lacked the one with which Ceph's tests empty their buckets, and nearly all failed in setup.
 
 ## Ceph's s3-tests

@@ -53,6 +53,9 @@ pub struct GatewayConfig {
     pub listen: SocketAddr,
     /// The address of the S3 API, which is off without one.
     pub s3_listen: Option<SocketAddr>,
+    /// The host names of the S3 API. A request to `BUCKET.NAME` addresses that bucket.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub s3_domains: Vec<String>,
     /// Makes both APIs speak HTTPS only.
     pub tls: Option<TlsConfig>,
     /// The network's genesis file.
@@ -62,6 +65,9 @@ pub struct GatewayConfig {
     /// See [`ClientConfig::nodes`].
     #[serde(default)]
     pub nodes: Vec<String>,
+    /// Makes the gateway pay for a new term for its accounts' files shortly before they expire.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub auto_renew: bool,
     #[serde(default)]
     pub limits: GatewayLimits,
     /// The paying accounts. A gateway without any serves reads only.
@@ -149,6 +155,8 @@ mod tests {
         let config = GatewayConfig {
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
+            s3_domains: Vec::new(),
+            auto_renew: false,
             tls: None,
             genesis: "/etc/zinvault/genesis.json".into(),
             data_dir: "data".into(),

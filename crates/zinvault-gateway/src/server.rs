@@ -32,6 +32,8 @@ pub enum GatewayError {
     InvalidToken { index: usize },
     #[error("accounts[{index}].s3_access_key_id must be unique, and consist of ASCII letters, digits and `-_.`")]
     InvalidAccessKeyId { index: usize },
+    #[error("s3_domains has {0:?}, expected a host name such as \"s3.office.example\"")]
+    InvalidDomain(String),
     #[error("cannot use TLS file {path}: {cause}")]
     Tls { path: PathBuf, cause: String },
     #[error("cannot use data directory {path}: {cause}")]
@@ -43,7 +45,7 @@ pub enum GatewayError {
 /// A gateway that is listening and has resumed its pending uploads.
 pub struct Gateway {
     listener: TcpListener,
-    s3_api: Option<(TcpListener, Router)>,
+    s3_api: Option<(TcpListener, s3::Backend)>,
     tls_acceptor: Option<TlsAcceptor>,
     services: Arc<Services>,
     _directory_lock: File,
@@ -54,6 +56,7 @@ impl Gateway {
     pub async fn start(config: &GatewayConfig) -> Result<Self, GatewayError> {
         let network = Network::read_genesis_file(&config.genesis)?;
         let accounts = Accounts::read_keys(&config.accounts)?;
+        let s3_domains = s3::Domains::new(&config.s3_domains).map_err(GatewayError::InvalidDomain)?;
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::create_leaf_directory(&config.data_dir).map_err(to_directory_error)?;
         let directory_lock = lock_directory(&config.data_dir).map_err(to_directory_error)?;
@@ -64,8 +67,8 @@ impl Gateway {
         let uploads =
             Uploads::resume(client.clone(), &accounts, &config.data_dir, config.limits).map_err(to_directory_error)?;
         let services = Services::new(client, accounts, uploads);
-        let s3_router = config.s3_listen.map(|_| s3::build_router(services.clone(), &config.data_dir));
-        let s3_api = s3_listener.zip(s3_router.transpose().map_err(to_directory_error)?);
+        let s3_backend = config.s3_listen.map(|_| s3::Backend::open(services.clone(), s3_domains, &config.data_dir));
+        let s3_api = s3_listener.zip(s3_backend.transpose().map_err(to_directory_error)?);
         Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
     }
 
@@ -90,7 +93,12 @@ impl Gateway {
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 2));
         let http_api = self.serve_api(&server, &self.listener, build_router(self.services.clone()));
-        let s3_api = self.s3_api.as_ref().map(|(listener, router)| self.serve_api(&server, listener, router.clone()));
+        let s3_api = self.s3_api.as_ref().map(|(listener, backend)| {
+            futures::future::join(
+                self.serve_api(&server, listener, backend.build_router()),
+                backend.run_upload_cleanup(),
+            )
+        });
         tokio::select! {
             _ = futures::future::join(http_api, OptionFuture::from(s3_api)) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}

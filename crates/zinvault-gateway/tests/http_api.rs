@@ -38,6 +38,8 @@ impl Fixture {
         let config = GatewayConfig {
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
+            s3_domains: Vec::new(),
+            auto_renew: false,
             tls: None,
             genesis: directory.path().join("genesis.json"),
             data_dir: directory.path().join("data"),

@@ -2,6 +2,7 @@
 //!
 //! The ledger holds one pointer for each account, which names the catalog's head. `docs/catalog.md` has the design.
 
+mod condition;
 mod manifest;
 #[doc(hidden)]
 pub mod memory_store;
@@ -25,6 +26,7 @@ use tempfile::TempDir;
 use tokio::time::Instant;
 use zinvault_ledger::ids::{AccountId, Credits, FileId};
 
+pub use condition::{Condition, EtagSet};
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
 use outbox::Outbox;
 pub use publish::Draft;

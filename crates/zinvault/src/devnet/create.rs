@@ -186,6 +186,8 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
     let config = GatewayConfig {
         listen: endpoint.listen,
         s3_listen: s3_endpoint.as_ref().map(|endpoint| endpoint.listen),
+        s3_domains: Vec::new(),
+        auto_renew: false,
         tls: None,
         genesis: layout.to_config_path(settings, layout.genesis_file()),
         data_dir: layout.to_config_path(settings, directory.join("data")),

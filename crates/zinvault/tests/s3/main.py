@@ -5,21 +5,31 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import object_checks
+import outage_checks
+import request_checks
 import tool_checks
 from fixture import Fixture
 
 
-def run_checks(cluster_path, name_part=""):
-    members = {**vars(object_checks), **vars(tool_checks)}
+def run_checks(fixture, modules, name_part):
+    """Returns whether each check passed."""
+    members = {name: member for module in modules for name, member in vars(module).items()}
     checks = {name: check for name, check in members.items() if name.startswith("check_") and name_part in name}
-    assert checks
-    with Fixture(cluster_path) as fixture, ThreadPoolExecutor(len(checks)) as pool:
+    with ThreadPoolExecutor(len(members)) as pool:
         futures = {name: pool.submit(check, fixture) for name, check in checks.items()}
         for name, future in futures.items():
             print(name, "FAILED" if future.exception() else "ok", flush=True)
             if future.exception():
                 traceback.print_exception(future.exception())
-    return any(future.exception() for future in futures.values())
+    return [not future.exception() for future in futures.values()]
 
 
-sys.exit(run_checks(*sys.argv[1:]))
+def main(cluster_path, name_part=""):
+    with Fixture(cluster_path) as fixture:
+        results = run_checks(fixture, [object_checks, request_checks, tool_checks], name_part)
+        results += run_checks(fixture, [outage_checks], name_part)
+    assert results
+    return not all(results)
+
+
+sys.exit(main(*sys.argv[1:]))

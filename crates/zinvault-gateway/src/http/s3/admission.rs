@@ -1,12 +1,11 @@
-//! Checks of a request before `s3s` sees it: headers that the gateway would otherwise ignore, and the bodies that
-//! `s3s` would buffer without a limit.
+//! Checks of a request before `s3s` sees it: unsigned headers, and the bodies that it would buffer without a limit.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{Query, Request};
+use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, header};
 use bytes::Bytes;
@@ -16,42 +15,9 @@ use s3s::{HttpRequest, S3Result, s3_error};
 use zinvault_client::wire::WireError;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
 
-use super::checksums::BodyCheck;
 use super::object::get_header;
+use super::parameters::parse_query;
 use crate::admission::Reservation;
-
-/// The `x-amz-` headers that the gateway honours, or that ask nothing of it. A final `-` matches any rest.
-const KNOWN_HEADERS: [&str; 19] = [
-    "api-version",
-    "bypass-governance-retention",
-    "checksum-",
-    "content-sha256",
-    "copy-source",
-    "copy-source-if-",
-    "copy-source-range",
-    "date",
-    "decoded-content-length",
-    "if-match-last-modified-time",
-    "if-match-size",
-    "meta-",
-    "metadata-directive",
-    "mp-object-size",
-    "sdk-checksum-algorithm",
-    "tagging-directive",
-    "te",
-    "trailer",
-    "user-agent",
-];
-/// The `x-amz-` headers that are accepted with these values only. rclone sends the ACL `private` by default.
-const KNOWN_VALUES: [(&str, &str); 5] = [
-    ("acl", "private"),
-    ("acl", "bucket-owner-full-control"),
-    ("bucket-object-lock-enabled", "false"),
-    ("storage-class", "STANDARD"),
-    ("tagging", ""),
-];
-/// The standard headers that describe or check a body, and that S3 does not define.
-const UNSUPPORTED_HEADERS: [&str; 4] = ["content-digest", "content-range", "digest", "repr-digest"];
 
 /// What a request's handler shares with its undecoded body.
 #[derive(Default)]
@@ -61,8 +27,8 @@ pub(super) struct BodyState {
     pub buffer_reservation: Option<Reservation>,
     /// Why the body ended early. `s3s` does not pass that on.
     pub error: Option<WireError>,
-    /// Set for `DeleteObjects`, whose handler does not see the bytes.
-    pub check: Option<BodyCheck>,
+    /// Set for `DeleteObjects`, whose handler does not see the bytes. `s3s` limits their number.
+    pub xml_body: Option<Vec<u8>>,
 }
 
 pub(super) type SharedBodyState = Arc<Mutex<BodyState>>;
@@ -87,7 +53,7 @@ impl Stream for UndecodedBody {
         let state = &mut *self.state.lock();
         let result = result.map_err(convert_body_error).and_then(|bytes| {
             state.buffered_length += bytes.len() as u64;
-            state.check.iter_mut().for_each(|check| check.update(&bytes));
+            state.xml_body.iter_mut().for_each(|xml_body| xml_body.extend_from_slice(&bytes));
             state.buffer_reservation.iter_mut().try_for_each(|it| it.try_grow_to(state.buffered_length)).map(|()| bytes)
         });
         Poll::Ready(Some(result.inspect_err(|error| state.error = Some(error.clone()))))
@@ -113,17 +79,16 @@ pub(super) fn admit_request(request: Request) -> S3Result<HttpRequest> {
         s3s::Body::http_body_unsync(Body::from_stream(UndecodedBody { chunks, headers, state: state.clone() }))
     };
     check_request_form(&parts)?;
-    check_headers(&parts)?;
+    check_signed_headers(&parts)?;
     if parts.method == Method::POST && find_parameter(&parts, "delete").is_some() {
-        state.lock().check = Some(BodyCheck::new(&parts.headers)?);
+        state.lock().xml_body = Some(Vec::new());
     }
     parts.extensions.insert(state);
     Ok(HttpRequest::from_parts(parts, body))
 }
 
 fn find_parameter(parts: &Parts, name: &str) -> Option<String> {
-    let parameters = Query::<Vec<(String, String)>>::try_from_uri(&parts.uri).ok()?;
-    parameters.0.into_iter().find_map(|(key, value)| (key == name).then_some(value))
+    parse_query(&parts.uri).into_iter().find_map(|(key, value)| (key == name).then_some(value))
 }
 
 fn check_request_form(Parts { method, headers, .. }: &Parts) -> S3Result {
@@ -147,19 +112,12 @@ fn check_request_form(Parts { method, headers, .. }: &Parts) -> S3Result {
     Ok(())
 }
 
-fn check_headers(parts: &Parts) -> S3Result {
+fn check_signed_headers(parts: &Parts) -> S3Result {
     let get_header_list =
         || get_header(&parts.headers, "authorization")?.split_once("SignedHeaders=")?.1.split(',').next();
     let signed_names = find_parameter(parts, "X-Amz-SignedHeaders").or_else(|| get_header_list().map(str::to_owned));
-    for (name, value) in &parts.headers {
-        let is_known = |suffix: &str| {
-            KNOWN_HEADERS.iter().any(|known| suffix == *known || (known.ends_with('-') && suffix.starts_with(known)))
-                || KNOWN_VALUES.iter().any(|(known, known_value)| suffix == *known && value == known_value)
-        };
+    for name in parts.headers.keys() {
         let suffix = name.as_str().strip_prefix("x-amz-");
-        if UNSUPPORTED_HEADERS.contains(&name.as_str()) || !suffix.is_none_or(is_known) {
-            return Err(s3_error!(NotImplemented, "the header {name} asks for a feature that is not implemented"));
-        }
         // Otherwise a presigned PUT could be turned into a copy of any key.
         let is_unsigned = signed_names.as_ref().is_some_and(|names| !names.split(';').any(|signed| name == signed));
         if is_unsigned && suffix.is_some_and(|suffix| !["content-sha256", "user-agent"].contains(&suffix)) {

@@ -15,6 +15,7 @@ use super::object::get_header;
 use crate::admission::Reservation;
 
 pub(super) const CHECKSUM_PREFIX: &str = "x-amz-checksum-";
+pub(super) const CHECKSUM_TYPE_HEADER: &str = "x-amz-checksum-type";
 
 /// [`Checksum`] as a trait object.
 trait DynamicChecksum: Send + Sync {

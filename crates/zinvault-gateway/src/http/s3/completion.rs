@@ -1,28 +1,68 @@
 //! `CompleteMultipartUpload`: the parts become one file with one deal and one receipt.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::HeaderMap;
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
-use futures::{StreamExt, TryStreamExt};
+use futures::FutureExt;
 use s3s::crypto::{Checksum, Md5};
 use s3s::dto::{ChecksumType, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
-use s3s::{S3Request, S3Response, S3Result, s3_error};
-use tokio_util::io::ReaderStream;
-use zinvault_client::catalog::Entry;
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::sync::SetOnce;
+use zinvault_client::catalog::{Condition, Entry};
+use zinvault_ledger::ids::FileId;
 
-use super::checksums::{CHECKSUM_PREFIX, Hasher, compare_digest, find_algorithm};
-use super::object::{ETAG_HEADER, build_file_id_header, get_etag, get_header};
-use super::part_store::{StoredPart, UploadDescription};
+use super::assembly::assemble_parts;
+use super::checksums::CHECKSUM_PREFIX;
+use super::conditions::parse_condition;
+use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_id_header, get_etag};
+use super::part_store::{OpenUpload, UploadState};
+use super::response::{DeferredBody, is_xml_text, serialize_element};
 use super::session::{Session, build_path};
-use super::to_s3_error;
-use crate::http::body::receive_upload;
-use crate::uploads::to_disk_error;
 
-const CHECKSUM_TYPE_HEADER: &str = "x-amz-checksum-type";
-const READ_LENGTH: usize = 256 << 10;
+/// Above the usual time to a receipt, and below the SDKs' read timeouts.
+const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(20);
+
+/// A running completion. It outlives its request, so that a retry joins it instead of starting over.
+pub(super) struct Completion {
+    input: CompleteMultipartUploadInput,
+    condition: Condition,
+    /// Set once the parts are verified and joined.
+    file_id: SetOnce<FileId>,
+    result: SetOnce<S3Result<Entry>>,
+}
+
+impl Completion {
+    async fn wait_for_response(&self) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
+        self.result.wait().await.as_ref().map(|entry| build_response(&self.input, entry)).map_err(clone_error)
+    }
+
+    /// Returns a response whose body has the result, as S3 does, if the completion takes long.
+    async fn wait_for_keep_alive(self: Arc<Self>) -> S3Response<CompleteMultipartUploadOutput> {
+        tokio::time::sleep(KEEP_ALIVE_DELAY).await;
+        let mut response =
+            S3Response::with_headers(Default::default(), build_file_id_header(*self.file_id.wait().await));
+        let element = async move {
+            match self.wait_for_response().await {
+                Ok(response) => serialize_element(&response.output),
+                Err(error) => serialize_element(&error),
+            }
+        };
+        response.extensions.insert(DeferredBody(element.boxed().shared()));
+        response
+    }
+}
+
+fn clone_error(error: &S3Error) -> S3Error {
+    let mut copy = S3Error::new(error.code().clone());
+    error.message().into_iter().for_each(|message| copy.set_message(message.to_owned()));
+    error.status_code().into_iter().for_each(|status| copy.set_status_code(status));
+    copy
+}
+
+fn get_stated_parts(input: &CompleteMultipartUploadInput) -> &[CompletedPart] {
+    input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default()
+}
 
 /// Computes S3's ETag of a multipart object from those of its parts.
 fn compute_etag(parts: &[CompletedPart]) -> Option<String> {
@@ -30,76 +70,13 @@ fn compute_etag(parts: &[CompletedPart]) -> Option<String> {
     Some(format!("{}-{}", hex::encode(Md5::checksum(&digests?.concat())), parts.len()))
 }
 
-fn list_stated_checksums(part: &CompletedPart) -> impl Iterator<Item = (&'static str, &String)> {
-    let checksums = [
-        ("crc32", &part.checksum_crc32),
-        ("crc32c", &part.checksum_crc32c),
-        ("crc64nvme", &part.checksum_crc64nvme),
-        ("sha1", &part.checksum_sha1),
-        ("sha256", &part.checksum_sha256),
-    ];
-    checksums.into_iter().filter_map(|(algorithm, text)| Some((algorithm, text.as_ref()?)))
-}
-
-/// Checks the file of `part` against its MD5 and the checksums in `stated`, and passes it to `hasher`. Blocks the thread.
-fn verify_part(stated: &CompletedPart, part: &StoredPart, hasher: Option<&mut Hasher>) -> S3Result {
-    let to_error = |error| to_s3_error(to_disk_error(error));
-    let mut stated_hashers =
-        list_stated_checksums(stated).map(|(it, _)| Hasher::new(it)).collect::<S3Result<Vec<_>>>()?;
-    let (mut md5, mut hashers) = (Md5::new(), Vec::from_iter(stated_hashers.iter_mut().chain(hasher)));
-    let mut reader = BufReader::with_capacity(READ_LENGTH, File::open(&part.path).map_err(to_error)?);
-    while let bytes @ [_, ..] = reader.fill_buf().map_err(to_error)? {
-        md5.update(bytes);
-        hashers.iter_mut().for_each(|hasher| hasher.update(bytes));
-        let length = bytes.len();
-        reader.consume(length);
-    }
-    let found_texts = stated_hashers.into_iter().map(|hasher| BASE64.encode(hasher.finalize()));
-    if hex::encode(md5.finalize()) != part.md5
-        || !found_texts.eq(list_stated_checksums(stated).map(|(_, it)| it.clone()))
-    {
-        let number = stated.part_number.unwrap_or_default();
-        return Err(s3_error!(InvalidPart, "part {number} does not match its ETag or checksum; send it again"));
-    }
-    Ok(())
-}
-
-/// Verifies all parts and the checksum in `headers`, and returns the object's checksum headers. Blocks the thread.
-fn verify_parts(
-    description: &UploadDescription,
-    parts: &[(CompletedPart, StoredPart)],
-    headers: &HeaderMap,
-) -> S3Result<Vec<(String, String)>> {
-    let Some(algorithm) = find_algorithm(headers)?.or(description.checksum_algorithm.clone()) else {
-        return parts.iter().try_for_each(|(stated, part)| verify_part(stated, part, None)).map(|()| Vec::new());
-    };
-    let (mut hasher, is_composite) = (Hasher::new(&algorithm)?, description.is_checksum_composite);
-    for (stated, part) in parts {
-        if is_composite {
-            let mut part_hasher = Hasher::new(&algorithm)?;
-            verify_part(stated, part, Some(&mut part_hasher))?;
-            hasher.update(&part_hasher.finalize());
-        } else {
-            verify_part(stated, part, Some(&mut hasher))?;
-        }
-    }
-    let (name, digest) = (hasher.get_header_name(), hasher.finalize());
-    let (checksum_type, suffix) = match is_composite {
-        true => (ChecksumType::COMPOSITE, format!("-{}", parts.len())),
-        false => (ChecksumType::FULL_OBJECT, String::new()),
-    };
-    if let Some(stated_text) = get_header(headers, &name) {
-        compare_digest(&name, &digest, stated_text.strip_suffix(&suffix).unwrap_or(stated_text))?;
-    }
-    Ok(vec![(name, BASE64.encode(digest) + &suffix), (CHECKSUM_TYPE_HEADER.into(), checksum_type.into())])
-}
-
-fn build_response(bucket: String, key: String, entry: &Entry) -> S3Response<CompleteMultipartUploadOutput> {
+fn build_response(input: &CompleteMultipartUploadInput, entry: &Entry) -> S3Response<CompleteMultipartUploadOutput> {
+    let (bucket, key) = (input.bucket.clone(), input.key.clone());
     let get_checksum = |suffix: &str| entry.attributes.headers.get(&format!("{CHECKSUM_PREFIX}{suffix}")).cloned();
     let output = CompleteMultipartUploadOutput {
         location: Some(format!("/{bucket}/{}", urlencoding::encode(&key))),
         bucket: Some(bucket),
-        key: Some(key),
+        key: is_xml_text(&key).then_some(key),
         e_tag: Some(get_etag(entry)),
         checksum_crc32: get_checksum("crc32"),
         checksum_crc32c: get_checksum("crc32c"),
@@ -109,7 +86,7 @@ fn build_response(bucket: String, key: String, entry: &Entry) -> S3Response<Comp
         checksum_type: get_checksum("type").map(ChecksumType::from),
         ..Default::default()
     };
-    S3Response::with_headers(output, build_file_id_header(entry))
+    S3Response::with_headers(output, build_file_id_header(entry.digest.file_id))
 }
 
 impl Session<'_> {
@@ -118,53 +95,73 @@ impl Session<'_> {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
-        let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, mpu_object_size, .. } =
-            request.input;
-        let (stated_parts, path) =
-            (multipart_upload.and_then(|it| it.parts).unwrap_or_default(), build_path(&bucket, &key));
-        let etag = compute_etag(&stated_parts).unwrap_or_default();
-        let upload = match self.get_upload(&bucket, &key, &upload_id) {
+        let S3Request { input, headers, .. } = request;
+        let upload = match self.get_upload(&input.bucket, &input.key, &input.upload_id) {
             Ok(upload) => upload,
-            // An earlier attempt may have succeeded after its client left.
+            // An earlier attempt may have succeeded after its client left, and after this session was opened.
             Err(error) => {
-                let entry = self.find_object(&path).await?.filter(|entry| get_etag(entry).value() == etag);
-                return entry.map(|entry| build_response(bucket, key, &entry)).ok_or(error);
+                let session = self.backend.open_account(self.account).await;
+                let entry = session.find_object(&build_path(&input.bucket, &input.key)).await?.filter(|entry| {
+                    entry.attributes.headers.get(UPLOAD_ID_ATTRIBUTE) == Some(&input.upload_id)
+                        && Some(entry.get_etag()) == compute_etag(get_stated_parts(&input))
+                });
+                return entry.map(|entry| build_response(&input, &entry)).ok_or(error);
             }
         };
-        if stated_parts.is_empty() {
-            return Err(s3_error!(MalformedXML, "the request lists no parts"));
-        } else if !stated_parts.is_sorted_by(|left, right| left.part_number < right.part_number) {
-            return Err(s3_error!(InvalidPartOrder));
+        let completion = self.start_or_join_completion(upload, input, headers)?;
+        tokio::select! {
+            biased;
+            result = completion.wait_for_response() => result,
+            response = completion.clone().wait_for_keep_alive() => Ok(response),
         }
-        let mut stored_parts = upload.read_parts().await;
-        let match_part = |stated: CompletedPart| {
-            let (number, md5) =
-                (stated.part_number.unwrap_or_default(), stated.e_tag.as_ref().map(|etag| etag.value()));
-            let part = stored_parts.remove(&number).filter(|part| Some(&*part.md5) == md5);
-            Ok((stated, part.ok_or_else(|| s3_error!(InvalidPart, "there is no part {number} with the stated ETag"))?))
-        };
-        let parts = stated_parts.into_iter().map(match_part).collect::<S3Result<Vec<_>>>()?;
-        let size: u64 = parts.iter().map(|(_, part)| part.size).sum();
-        if mpu_object_size.is_some_and(|stated_size| stated_size != size as i64) {
-            return Err(s3_error!(InvalidRequest, "x-amz-mp-object-size differs from the parts' {size} bytes"));
-        }
-        let write = self.begin_write(path, &request.headers).await?;
+    }
 
-        let (upload_id, mut attributes) = (upload.id, upload.description.attributes.clone());
-        let part_paths: Vec<_> = parts.iter().map(|(_, part)| part.path.clone()).collect();
-        let checksums =
-            zinvault_client::run_blocking(move || verify_parts(&upload.description, &parts, &request.headers));
-        attributes.headers.extend(checksums.await?.into_iter().chain([(ETAG_HEADER.into(), etag)]));
-        let files = futures::stream::iter(part_paths).then(tokio::fs::File::open);
-        let mut chunks = files
-            .map_ok(|file| ReaderStream::with_capacity(file, READ_LENGTH))
-            .try_flatten()
-            .map_err(to_disk_error)
-            .fuse()
-            .boxed();
-        let received = receive_upload(&self.backend.services, self.account_id(), &mut chunks, Some(size)).await;
-        let entry = self.save_object(write, received.map_err(to_s3_error)?, attributes).await?;
-        self.backend.parts.remove_upload(&upload_id).await;
-        Ok(build_response(bucket, key, &entry))
+    fn start_or_join_completion(
+        &self,
+        upload: Arc<OpenUpload>,
+        input: CompleteMultipartUploadInput,
+        headers: HeaderMap,
+    ) -> S3Result<Arc<Completion>> {
+        let (condition, mut state) = (parse_condition(&headers, "")?, upload.state.lock());
+        match &*state {
+            UploadState::AcceptingParts => {}
+            UploadState::Completing(it) if it.input == input && it.condition == condition => return Ok(it.clone()),
+            UploadState::Completing(_) => {
+                return Err(s3_error!(OperationAborted, "the upload is being completed with other parameters"));
+            }
+            UploadState::Aborted => return Err(s3_error!(NoSuchUpload)),
+        }
+        let completion = Arc::new(Completion { input, condition, file_id: SetOnce::new(), result: SetOnce::new() });
+        *state = UploadState::Completing(completion.clone());
+        drop(state);
+        let (backend, account, task_completion) = (self.backend.clone(), self.account.clone(), completion.clone());
+        tokio::spawn(async move {
+            let result = backend.open_account(&account).await.run_completion(&upload, &task_completion, headers).await;
+            if result.is_err() {
+                *upload.state.lock() = UploadState::AcceptingParts;
+            } else if let Err(error) = backend.parts.remove_upload(upload).await {
+                tracing::warn!(%error, "cannot delete a completed multipart upload");
+            }
+            let _ = task_completion.result.set(result);
+        });
+        Ok(completion)
+    }
+
+    async fn run_completion(
+        &self,
+        upload: &Arc<OpenUpload>,
+        completion: &Completion,
+        headers: HeaderMap,
+    ) -> S3Result<Entry> {
+        let (input, mut attributes) = (&completion.input, upload.description.attributes.clone());
+        let write = self.begin_detached_write(build_path(&input.bucket, &input.key), &headers).await?;
+        let parts = get_stated_parts(input);
+        let (received, checksums) =
+            assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers).await?;
+        let _ = completion.file_id.set(received.digest.file_id);
+        attributes.headers.extend(checksums);
+        attributes.headers.insert(ETAG_HEADER.into(), compute_etag(parts).unwrap_or_default());
+        attributes.headers.insert(UPLOAD_ID_ATTRIBUTE.into(), input.upload_id.clone());
+        self.save_object(write, received, attributes).await
     }
 }

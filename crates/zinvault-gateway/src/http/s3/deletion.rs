@@ -4,61 +4,81 @@ use axum::http::HeaderMap;
 use futures::future::join_all;
 use s3s::dto::*;
 use s3s::{S3Request, S3Result, s3_error};
-use zinvault_client::catalog::{Change, Entry};
+use zinvault_client::catalog::{Change, Condition, EtagSet};
 
 use super::admission::SharedBodyState;
+use super::checksums::BodyCheck;
+use super::conditions::{parse_condition, parse_date};
 use super::listing::MAX_PAGE_LENGTH;
-use super::object::{get_etag, to_timestamp};
 use super::session::{Session, build_path, check_version_id, is_live};
 use super::to_s3_error;
 
-/// Evaluates the conditions of a deletion, or returns `None` if it has none.
-fn evaluate_conditions(object: &ObjectIdentifier, entry: Option<&Entry>) -> Option<bool> {
-    let ObjectIdentifier { e_tag, size, last_modified_time, .. } = object;
-    let is_match = |entry: &Entry| {
-        e_tag.as_ref().is_none_or(|etag| etag.value() == "*" || etag.strong_cmp(&get_etag(entry)))
-            && size.is_none_or(|size| size == entry.digest.size as i64)
-            && last_modified_time.as_ref().is_none_or(|time| *time == to_timestamp(entry.modified_at_ms))
+/// Converts the conditions on one object of `DeleteObjects`.
+fn build_condition(ObjectIdentifier { e_tag, size, last_modified_time, .. }: &ObjectIdentifier) -> Condition {
+    let to_etag_set = |etag: &ETag| match etag {
+        ETag::Strong(value) if value == "*" => EtagSet::Any,
+        ETag::Strong(value) => EtagSet::Listed(vec![value.clone()]),
+        ETag::Weak(_) => EtagSet::Listed(Vec::new()),
     };
-    (e_tag.is_some() || size.is_some() || last_modified_time.is_some()).then(|| entry.is_none_or(is_match))
+    let to_seconds = |time: &Timestamp| {
+        let mut text = Vec::new();
+        time.format(TimestampFormat::HttpDate, &mut text).ok()?;
+        parse_date(str::from_utf8(&text).ok()?)
+    };
+    // A negative size or time matches no object.
+    Condition {
+        if_match: e_tag.as_ref().map(to_etag_set),
+        size: size.map(|size| size.try_into().unwrap_or(u64::MAX)),
+        modified_at_s: last_modified_time.as_ref().map(|time| to_seconds(time).unwrap_or(u64::MAX)),
+        ..Condition::default()
+    }
+}
+
+fn check_xml_body<T>(request: &S3Request<T>) -> S3Result {
+    const CDATA_START: &[u8] = b"<![CDATA[";
+    let body = request.extensions.get::<SharedBodyState>().and_then(|state| state.lock().xml_body.take());
+    let (body, mut check) = (body.unwrap_or_default(), BodyCheck::new(&request.headers)?);
+    check.update(&body);
+    check.verify_digests(&HeaderMap::new())?;
+    // `s3s` skips such a section, so the rest of a key would name another object.
+    if body.windows(CDATA_START.len()).any(|window| window == CDATA_START) {
+        return Err(s3_error!(NotImplemented, "CDATA sections are not implemented; use character references"));
+    }
+    Ok(())
 }
 
 impl Session<'_> {
     /// Records the deletion of an unknown key too, since another gateway may not have published that key yet.
-    async fn delete_key(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result {
-        check_version_id(object.version_id.as_deref())?;
-        if !s3s::path::check_key(&object.key) {
+    async fn delete_key(&self, bucket: &str, key: &str, version_id: Option<&str>, condition: Condition) -> S3Result {
+        check_version_id(version_id)?;
+        if !s3s::path::check_key(key) {
             return Err(s3_error!(KeyTooLongError));
         }
-        let (path, mut change) = (build_path(bucket, &object.key), Change::default());
+        let (path, mut change) = (build_path(bucket, key), Change::default());
         let _guard = self.backend.path_locks.lock_path(&path).await;
         let view = self.lister.catalog.get_local_view();
         let (entry, time_ms) = view.find_entry_to_replace(&path).await;
-        match evaluate_conditions(object, entry.filter(is_live).as_ref()) {
-            Some(false) => return Err(s3_error!(PreconditionFailed)),
-            Some(true) => view.check_complete().map_err(to_s3_error)?,
-            None => {}
+        if !condition.is_empty() {
+            view.check_complete().map_err(to_s3_error)?;
+            match entry.filter(is_live) {
+                None => return Ok(()),
+                Some(entry) if !condition.is_met_by(Some(&entry)) => return Err(s3_error!(PreconditionFailed)),
+                Some(_) => {}
+            }
         }
         change.remove_entry(&path, time_ms);
         self.apply_change(change).await
     }
 
-    pub async fn delete_object(&self, input: DeleteObjectInput) -> S3Result {
+    pub async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> S3Result {
+        let (condition, input) = (parse_condition(&request.headers, "")?, request.input);
         // A bucket that only `put` has filled must outlast its last object.
         self.create_bucket(&input.bucket).await?;
-        let object = ObjectIdentifier {
-            key: input.key,
-            version_id: input.version_id,
-            e_tag: input.if_match.and_then(ETagCondition::into_etag),
-            size: input.if_match_size,
-            last_modified_time: input.if_match_last_modified_time,
-        };
-        self.delete_key(&input.bucket, &object).await
+        self.delete_key(&input.bucket, &input.key, input.version_id.as_deref(), condition).await
     }
 
     pub async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> S3Result<DeleteObjectsOutput> {
-        let check = request.extensions.get::<SharedBodyState>().and_then(|state| state.lock().check.take());
-        check.map(|check| check.verify_digests(&HeaderMap::new())).transpose()?;
+        check_xml_body(&request)?;
         let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = request.input;
         if objects.len() > MAX_PAGE_LENGTH as usize {
             return Err(s3_error!(
@@ -68,7 +88,10 @@ impl Session<'_> {
             ));
         }
         self.create_bucket(&bucket).await?;
-        let results = join_all(objects.iter().map(|object| self.delete_key(&bucket, object))).await;
+        let results = join_all(
+            objects.iter().map(|it| self.delete_key(&bucket, &it.key, it.version_id.as_deref(), build_condition(it))),
+        )
+        .await;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (ObjectIdentifier { key, version_id, .. }, result) in objects.into_iter().zip(results) {
             match result {

@@ -6,6 +6,7 @@ use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 
 use super::object::{get_etag, to_timestamp};
+use super::response::is_xml_text;
 use super::session::{Session, build_path, is_live};
 
 pub(super) const MAX_PAGE_LENGTH: i32 = 1000;
@@ -16,12 +17,12 @@ pub(super) fn resolve_page_length(requested_length: Option<i32>) -> S3Result<usi
     length.try_into().map_err(|_| s3_error!(InvalidArgument, "the page length {length} is negative"))
 }
 
-struct Query {
-    bucket: String,
-    prefix: String,
-    delimiter: Option<String>,
-    max_keys: usize,
-    encoding_type: Option<EncodingType>,
+pub(super) struct Query {
+    pub bucket: String,
+    pub prefix: String,
+    pub delimiter: Option<String>,
+    pub max_keys: usize,
+    pub encoding_type: Option<EncodingType>,
 }
 
 #[derive(Default)]
@@ -33,7 +34,7 @@ struct Page {
 }
 
 impl Query {
-    fn new(
+    pub fn new(
         bucket: String,
         prefix: Option<String>,
         delimiter: Option<String>,
@@ -47,14 +48,14 @@ impl Query {
         Ok(Self { bucket, prefix: prefix.unwrap_or_default(), delimiter, max_keys, encoding_type })
     }
 
-    fn encode_text(&self, text: &str) -> String {
+    pub fn encode_text(&self, text: &str) -> String {
         match self.encoding_type {
             Some(_) => text.split('/').map(urlencoding::encode).collect::<Vec<_>>().join("/"),
             None => text.to_owned(),
         }
     }
 
-    fn encode_optional_text(&self, text: &Option<String>) -> Option<String> {
+    pub fn encode_optional_text(&self, text: &Option<String>) -> Option<String> {
         text.as_ref().map(|text| self.encode_text(text))
     }
 
@@ -118,7 +119,7 @@ impl Session<'_> {
             common_prefixes: Some(page.prefixes),
             max_keys: Some(query.max_keys as i32),
             // The AWS SDKs do not decode this field in this version of the operation.
-            prefix: Some(query.prefix),
+            prefix: Some(if is_xml_text(&query.prefix) { query.prefix } else { query.encode_text(&query.prefix) }),
             name: Some(query.bucket),
             encoding_type: query.encoding_type,
             request_charged: None,

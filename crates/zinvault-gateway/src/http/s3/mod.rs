@@ -1,16 +1,21 @@
 //! The S3 API. An object is the path `BUCKET/KEY` in its account's catalog.
 
+mod addressing;
 mod admission;
+mod assembly;
 mod buckets;
 mod checksums;
 mod completion;
+mod conditions;
 mod deletion;
 mod listing;
 mod multipart;
 mod object;
 mod operations;
+mod parameters;
 mod part_store;
 mod read;
+mod response;
 mod session;
 mod write;
 
@@ -19,7 +24,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -28,40 +33,53 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode};
 use zinvault_client::wire::{ErrorCode, WireError};
 
+pub(crate) use self::addressing::Domains;
 use self::part_store::PartStore;
 use self::session::PathLocks;
 use super::Services;
 
 /// What all S3 requests share.
-struct Backend {
+#[derive(Clone)]
+pub(crate) struct Backend {
     services: Arc<Services>,
-    parts: PartStore,
-    path_locks: PathLocks,
+    domains: Domains,
+    parts: Arc<PartStore>,
+    path_locks: Arc<PathLocks>,
 }
 
-/// Builds the router of the S3 API, and resumes the multipart uploads under `data_directory`.
-pub(crate) fn build_router(services: Arc<Services>, data_directory: &Path) -> io::Result<Router> {
-    let mut authentication = SimpleAuth::new();
-    for (access_key_id, token) in services.accounts.list_s3_credentials() {
-        authentication.register(access_key_id.to_owned(), token.into());
+impl Backend {
+    /// Resumes the multipart uploads under `data_directory`.
+    pub fn open(services: Arc<Services>, domains: Domains, data_directory: &Path) -> io::Result<Self> {
+        let parts = PartStore::open(data_directory.join("multipart"), &services.uploads)?.into();
+        Ok(Self { services, domains, parts, path_locks: Arc::default() })
     }
-    let parts = PartStore::open(data_directory.join("multipart"), &services.uploads)?;
-    let mut builder = S3ServiceBuilder::new(Backend { services, parts, path_locks: PathLocks::default() });
-    builder.set_auth(authentication);
-    let service = builder.build();
-    Ok(Router::new().fallback(move |request| handle_request(service, request)))
+
+    /// Builds the router of the S3 API.
+    pub fn build_router(&self) -> Router {
+        let mut authentication = SimpleAuth::new();
+        for (access_key_id, token) in self.services.accounts.list_s3_credentials() {
+            authentication.register(access_key_id.to_owned(), token.into());
+        }
+        let mut builder = S3ServiceBuilder::new(self.clone());
+        builder.set_auth(authentication);
+        builder.set_access(parameters::ParameterCheck);
+        builder.set_host(self.domains.clone());
+        let service = builder.build();
+        Router::new().fallback(move |request| handle_request(service, request))
+    }
 }
 
 async fn handle_request(service: S3Service, request: Request) -> Response {
     let has_expectation = request.headers().contains_key(header::EXPECT);
+    let is_body_empty = request.body().size_hint().exact() == Some(0);
     let response = match admission::admit_request(request) {
         Ok(request) => service.call(request).await.ok(),
         Err(error) => error.to_http_response().ok(),
     };
-    let response = response.map(|response| response.map(Body::new));
-    let mut response = response.unwrap_or_else(|| StatusCode::INTERNAL_SERVER_ERROR.into_response());
-    // botocore misreads the next response on a connection that refused a body before it was sent.
-    if has_expectation && !response.status().is_success() {
+    let mut response =
+        response.map_or_else(|| StatusCode::INTERNAL_SERVER_ERROR.into_response(), response::convert_response);
+    // botocore misreads the next response on a connection that sent a final status without `100 Continue`.
+    if has_expectation && (is_body_empty || !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     // A browser must not run a stored page that a presigned URL names.

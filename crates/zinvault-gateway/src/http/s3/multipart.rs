@@ -1,7 +1,8 @@
-//! Starting, filling and listing multipart uploads.
+//! Starting, filling, listing and expiring multipart uploads.
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
@@ -9,16 +10,19 @@ use tempfile::NamedTempFile;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::WireError;
 
-use super::checksums::{CheckedBody, Digests, Hasher};
-use super::listing::resolve_page_length;
-use super::object::{build_headers, parse_attributes, to_timestamp};
+use super::checksums::{CHECKSUM_TYPE_HEADER, CheckedBody, Digests, Hasher};
+use super::listing::{Query, resolve_page_length};
+use super::object::{build_headers, get_header, parse_attributes, to_timestamp};
 use super::part_store::{OpenUpload, UploadDescription};
+use super::response::is_xml_text;
 use super::session::Session;
-use super::to_s3_error;
+use super::{Backend, to_s3_error};
 use crate::http::body::{BUFFER_LENGTH, read_part};
 use crate::uploads::run_blocking;
 
 const MAX_PART_NUMBER: i32 = 10_000;
+const MAX_UPLOAD_AGE_MS: u64 = 7 * 24 * 3600 * 1000;
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 async fn receive_part(upload: Arc<OpenUpload>, body: &mut CheckedBody) -> Result<NamedTempFile, WireError> {
     let mut file = run_blocking(move || upload.create_part_file()).await?;
@@ -29,6 +33,30 @@ async fn receive_part(upload: Arc<OpenUpload>, body: &mut CheckedBody) -> Result
             return Ok(file);
         }
         file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await?;
+    }
+}
+
+impl Backend {
+    /// Aborts the uploads that are too old, and those whose bucket another gateway has deleted. Never returns.
+    pub async fn run_upload_cleanup(&self) {
+        loop {
+            for upload in self.parts.list_uploads(|_| true) {
+                if self.is_abandoned(&upload.description).await
+                    && let Err(error) = self.parts.abort_upload(upload).await
+                {
+                    tracing::debug!(%error, "cannot abort an abandoned multipart upload yet");
+                }
+            }
+            tokio::time::sleep(CLEANUP_INTERVAL).await;
+        }
+    }
+
+    async fn is_abandoned(&self, upload: &UploadDescription) -> bool {
+        if get_current_time_ms().saturating_sub(upload.started_at_ms) > MAX_UPLOAD_AGE_MS {
+            return true;
+        }
+        let Some(account) = self.services.accounts.find_by_id(&upload.account_id) else { return false };
+        matches!(self.open_account(account).await.has_bucket(&upload.bucket).await, Ok(false))
     }
 }
 
@@ -44,10 +72,15 @@ impl Session<'_> {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<CreateMultipartUploadOutput> {
-        let CreateMultipartUploadInput { bucket, key, checksum_algorithm, checksum_type, .. } = request.input;
+        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
+        let get_text = |name| get_header(&request.headers, name).map(str::to_owned);
+        let checksum_algorithm = get_text("x-amz-checksum-algorithm").map(ChecksumAlgorithm::from);
+        let checksum_type = get_text(CHECKSUM_TYPE_HEADER).map(ChecksumType::from);
         let hasher = checksum_algorithm.as_ref().map(|algorithm| Hasher::new(algorithm.as_str())).transpose()?;
-        let is_checksum_composite = match &checksum_type {
-            Some(checksum_type) => checksum_type.as_str() == ChecksumType::COMPOSITE,
+        let is_checksum_composite = match checksum_type.as_ref().map(ChecksumType::as_str) {
+            Some(ChecksumType::COMPOSITE) => true,
+            Some(ChecksumType::FULL_OBJECT) => false,
+            Some(other) => return Err(s3_error!(InvalidArgument, "unknown {CHECKSUM_TYPE_HEADER} {other:?}")),
             None => hasher.as_ref().is_some_and(|hasher| hasher.algorithm != "crc64nvme"),
         };
         let description = UploadDescription {
@@ -60,7 +93,7 @@ impl Session<'_> {
             started_at_ms: get_current_time_ms(),
         };
         let upload_id = self.backend.parts.create_upload(description, &self.backend.services.uploads).await?;
-        let (bucket, key, upload_id) = (Some(bucket), Some(key), Some(upload_id.to_string()));
+        let (bucket, key, upload_id) = (Some(bucket), is_xml_text(&key).then_some(key), Some(upload_id.to_string()));
         Ok(CreateMultipartUploadOutput {
             bucket,
             key,
@@ -145,13 +178,14 @@ impl Session<'_> {
     }
 
     pub fn list_uploads(&self, input: ListMultipartUploadsInput) -> S3Result<ListMultipartUploadsOutput> {
-        let ListMultipartUploadsInput { bucket, prefix, key_marker, upload_id_marker, .. } = input;
-        if input.delimiter.is_some_and(|delimiter| !delimiter.is_empty()) {
+        let ListMultipartUploadsInput { key_marker, upload_id_marker, .. } = input;
+        let query = Query::new(input.bucket, input.prefix, input.delimiter, input.max_uploads, input.encoding_type)?;
+        if query.delimiter.is_some() {
             return Err(s3_error!(NotImplemented, "delimiter is not implemented for multipart uploads"));
         }
         let open_uploads = self.backend.parts.list_uploads(|upload| {
-            (upload.account_id, &upload.bucket) == (self.account_id(), &bucket)
-                && upload.key.starts_with(prefix.as_deref().unwrap_or_default())
+            (upload.account_id, &upload.bucket) == (self.account_id(), &query.bucket)
+                && upload.key.starts_with(&query.prefix)
         });
         let describe_upload = |upload: Arc<OpenUpload>| MultipartUpload {
             key: Some(upload.description.key.clone()),
@@ -166,18 +200,19 @@ impl Session<'_> {
         };
         let mut uploads: Vec<_> = open_uploads.into_iter().map(describe_upload).filter(is_after_marker).collect();
         uploads.sort_by(|left, right| (&left.key, &left.upload_id).cmp(&(&right.key, &right.upload_id)));
-        let page_length = resolve_page_length(input.max_uploads)?;
-        let is_truncated = uploads.len() > page_length;
-        uploads.truncate(page_length);
+        let is_truncated = uploads.len() > query.max_keys;
+        uploads.truncate(query.max_keys);
+        uploads.iter_mut().for_each(|upload| upload.key = query.encode_optional_text(&upload.key));
         Ok(ListMultipartUploadsOutput {
             next_key_marker: uploads.last().and_then(|upload| upload.key.clone()),
             next_upload_id_marker: uploads.last().and_then(|upload| upload.upload_id.clone()),
             uploads: Some(uploads),
             is_truncated: Some(is_truncated),
-            max_uploads: Some(page_length as i32),
-            bucket: Some(bucket),
-            prefix,
-            key_marker,
+            max_uploads: Some(query.max_keys as i32),
+            prefix: Some(query.encode_text(&query.prefix)),
+            key_marker: query.encode_optional_text(&key_marker),
+            bucket: Some(query.bucket),
+            encoding_type: query.encoding_type,
             upload_id_marker,
             ..Default::default()
         })

@@ -1,4 +1,4 @@
-//! The implemented operations. `s3s` answers every other one with `NotImplemented`.
+//! The implemented operations. Each has a row in [`super::parameters`].
 
 use async_trait::async_trait;
 use s3s::dto::*;
@@ -88,7 +88,7 @@ impl S3 for Backend {
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
         let session = self.open_bucket(&request, &request.input.bucket).await?;
-        session.delete_object(request.input).await.map(build_empty_response)
+        session.delete_object(request).await.map(build_empty_response)
     }
 
     async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
@@ -126,8 +126,7 @@ impl S3 for Backend {
     ) -> Reply<AbortMultipartUploadOutput> {
         let session = self.open_session(&request).await?;
         let upload = session.get_upload(&request.input.bucket, &request.input.key, &request.input.upload_id)?;
-        self.parts.remove_upload(&upload.id).await;
-        Ok(build_empty_response(()))
+        self.parts.abort_upload(upload).await.map(build_empty_response)
     }
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {

@@ -13,19 +13,17 @@ use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tempfile::NamedTempFile;
 use zinvault_client::catalog::Attributes;
-use zinvault_client::time::get_current_time_ms;
 use zinvault_fs::append_log::{LogWriter, scan_log};
 use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, list_own_files};
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::{Hash, codec};
 
+use super::completion::Completion;
 use super::to_s3_error;
 use crate::admission::Reservation;
 use crate::uploads::{Uploads, run_blocking};
 
 const UPLOAD_SUFFIX: &str = ".upload";
-/// An older upload is aborted when the next one starts.
-const MAX_UPLOAD_AGE_MS: u64 = 7 * 24 * 3600 * 1000;
 
 /// What `CreateMultipartUpload` stated.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,11 +49,19 @@ pub(super) struct StoredPart {
     _spool_bytes: Arc<Reservation>,
 }
 
+/// Makes aborting and completing an upload exclude each other.
+pub(super) enum UploadState {
+    AcceptingParts,
+    Completing(Arc<Completion>),
+    Aborted,
+}
+
 pub(super) struct OpenUpload {
     pub id: Hash,
     pub description: UploadDescription,
-    /// `None` once the upload has been removed. Held while its files change.
-    parts: Mutex<Option<BTreeMap<i32, StoredPart>>>,
+    pub state: Mutex<UploadState>,
+    /// Held while the upload's files change.
+    parts: Mutex<BTreeMap<i32, StoredPart>>,
     path: PathBuf,
     _pending_slot: Reservation,
 }
@@ -67,9 +73,14 @@ fn remove_file(path: &Path) {
 }
 
 impl OpenUpload {
+    fn new(id: Hash, description: UploadDescription, path: PathBuf, pending_slot: Reservation) -> Arc<Self> {
+        let state = Mutex::new(UploadState::AcceptingParts);
+        Arc::new(Self { id, description, state, parts: Mutex::default(), path, _pending_slot: pending_slot })
+    }
+
     pub async fn read_parts(self: &Arc<Self>) -> BTreeMap<i32, StoredPart> {
         let upload = self.clone();
-        zinvault_client::run_blocking(move || upload.parts.lock().clone().unwrap_or_default()).await
+        zinvault_client::run_blocking(move || upload.parts.lock().clone()).await
     }
 
     /// Blocks the thread.
@@ -77,7 +88,7 @@ impl OpenUpload {
         create_temporary_file(&self.path, DEFAULT_MODE)
     }
 
-    /// Makes `file` the part with `number`. Returns `false` if the upload has been removed. Blocks the thread.
+    /// Makes `file` the part with `number`. Returns `false` if the upload accepts no parts. Blocks the thread.
     pub fn commit_part(
         &self,
         file: NamedTempFile,
@@ -86,7 +97,10 @@ impl OpenUpload {
         spool_bytes: Reservation,
     ) -> io::Result<bool> {
         file.as_file().sync_all()?;
-        let Some(parts) = &mut *self.parts.lock() else { return Ok(false) };
+        let parts = &mut *self.parts.lock();
+        if !matches!(*self.state.lock(), UploadState::AcceptingParts) {
+            return Ok(false);
+        }
         let (path, size) = (self.path.with_extension(format!("{number}.{md5}")), file.as_file().metadata()?.len());
         commit_file(file, &path)?;
         insert_part(
@@ -97,9 +111,15 @@ impl OpenUpload {
         Ok(true)
     }
 
-    fn remove_files(&self) {
-        remove_file(&self.path);
-        self.parts.lock().take().iter().flat_map(BTreeMap::values).for_each(|part| remove_file(&part.path));
+    /// Returns once no restart can resume the upload. A start deletes the parts that are left.
+    fn remove_files(&self) -> io::Result<()> {
+        let mut parts = self.parts.lock();
+        if self.path.try_exists()? {
+            std::fs::remove_file(&self.path)?;
+        }
+        zinvault_fs::sync_directory(zinvault_fs::get_parent_directory(&self.path))?;
+        std::mem::take(&mut *parts).values().for_each(|part| remove_file(&part.path));
+        Ok(())
     }
 }
 
@@ -132,9 +152,8 @@ impl PartStore {
             let Some(record) = scan.records.first() else { continue };
             let description: UploadDescription =
                 codec::decode(&record.payload, usize::MAX).map_err(io::Error::other)?;
-            let _pending_slot = pipeline.pending_quota.force_reserve(description.account_id, 1);
-            let parts = Mutex::new(Some(BTreeMap::new()));
-            uploads.insert(id, Arc::new(OpenUpload { id, description, parts, path, _pending_slot }));
+            let pending_slot = pipeline.pending_quota.force_reserve(description.account_id, 1);
+            uploads.insert(id, OpenUpload::new(id, description, path, pending_slot));
         }
         let mut part_files = list_own_files(&directory, parse_part_name)?;
         // A crash can leave a replaced part beside its successor.
@@ -147,25 +166,21 @@ impl PartStore {
             let metadata = path.metadata()?;
             let _spool_bytes = pipeline.spool_quota.force_reserve(upload.description.account_id, metadata.len()).into();
             let part = StoredPart { path, md5, size: metadata.len(), stored_at: metadata.modified()?, _spool_bytes };
-            insert_part(upload.parts.lock().get_or_insert_default(), number, part);
+            insert_part(&mut upload.parts.lock(), number, part);
         }
         Ok(Self { directory, uploads: uploads.into() })
     }
 
     /// Returns the id of the new upload once it is durable.
     pub async fn create_upload(&self, description: UploadDescription, pipeline: &Uploads) -> S3Result<Hash> {
-        let min_start_ms = get_current_time_ms().saturating_sub(MAX_UPLOAD_AGE_MS);
-        for upload in self.list_uploads(|description| description.started_at_ms < min_start_ms) {
-            self.remove_upload(&upload.id).await;
-        }
-        let _pending_slot = pipeline.pending_quota.try_reserve(description.account_id, 1).map_err(to_s3_error)?;
+        let pending_slot = pipeline.pending_quota.try_reserve(description.account_id, 1).map_err(to_s3_error)?;
         // Ids are in the order of their starts, as S3 lists them.
         let mut id = Hash(rand::random());
         id.0[..8].copy_from_slice(&description.started_at_ms.to_be_bytes());
         let (path, payload) = (self.directory.join(format!("{id}{UPLOAD_SUFFIX}")), codec::encode(&description));
         let write_file = move || LogWriter::replace_log(&path, [payload.into()]).map(|_| path);
-        let (path, parts) = (run_blocking(write_file).await.map_err(to_s3_error)?, Mutex::new(Some(BTreeMap::new())));
-        self.uploads.lock().insert(id, Arc::new(OpenUpload { id, description, parts, path, _pending_slot }));
+        let path = run_blocking(write_file).await.map_err(to_s3_error)?;
+        self.uploads.lock().insert(id, OpenUpload::new(id, description, path, pending_slot));
         Ok(id)
     }
 
@@ -180,8 +195,19 @@ impl PartStore {
         self.uploads.lock().values().filter(|upload| is_selected(&upload.description)).cloned().collect()
     }
 
-    pub async fn remove_upload(&self, id: &Hash) {
-        let upload = self.uploads.lock().remove(id);
-        zinvault_client::run_blocking(move || upload.iter().for_each(|upload| upload.remove_files())).await;
+    /// After `Ok`, the upload never becomes an object. Fails while it is being completed.
+    pub async fn abort_upload(&self, upload: Arc<OpenUpload>) -> S3Result {
+        match &mut *upload.state.lock() {
+            UploadState::Completing(_) => {
+                return Err(s3_error!(OperationAborted, "the multipart upload {} is being completed", upload.id));
+            }
+            state => *state = UploadState::Aborted,
+        }
+        self.remove_upload(upload).await
+    }
+
+    pub async fn remove_upload(&self, upload: Arc<OpenUpload>) -> S3Result {
+        self.uploads.lock().remove(&upload.id);
+        run_blocking(move || upload.remove_files()).await.map_err(to_s3_error)
     }
 }

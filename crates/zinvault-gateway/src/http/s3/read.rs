@@ -8,7 +8,9 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use zinvault_client::catalog::Entry;
 
 use super::checksums::CHECKSUM_PREFIX;
-use super::object::{Conditions, ETAG_HEADER, build_file_id_header, build_headers, get_etag, get_header};
+use super::conditions::evaluate_read_conditions;
+use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_id_header, build_headers, get_etag, get_header};
+use super::parameters::parse_query;
 use super::session::Session;
 use super::to_s3_error;
 use crate::http::read::open_body;
@@ -20,25 +22,13 @@ struct Selection {
     headers: HeaderMap,
 }
 
-fn select_content<T>(
-    request: &S3Request<T>,
-    entry: &Entry,
-    range: Option<s3s::dto::Range>,
-    part_number: Option<i32>,
-) -> S3Result<Selection> {
-    if part_number.is_some() {
-        return Err(s3_error!(NotImplemented, "partNumber is not implemented for reads; use Range"));
-    }
+fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::dto::Range>) -> S3Result<Selection> {
     let modified_at = std::time::UNIX_EPOCH + std::time::Duration::from_millis(entry.modified_at_ms);
     let validators = [
         (ETAG_HEADER, format!("\"{}\"", get_etag(entry).value())),
         ("last-modified", httpdate::fmt_http_date(modified_at)),
     ];
-    let conditions = Conditions::parse_headers(&request.headers, "");
-    if !conditions.is_expected_version(entry) {
-        return Err(s3_error!(PreconditionFailed));
-    }
-    if conditions.is_known_version(entry) {
+    if !evaluate_read_conditions(&request.headers, "", entry)? {
         let mut error = s3_error!(NotModified);
         error.set_headers(build_headers(validators));
         return Err(error);
@@ -50,7 +40,7 @@ fn select_content<T>(
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");
-    let stored_headers = entry.attributes.headers.iter();
+    let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| *name != UPLOAD_ID_ATTRIBUTE);
     let mut headers =
         build_headers(stored_headers.filter(|(name, _)| has_checksum || !name.starts_with(CHECKSUM_PREFIX)));
     let content_range = part.as_ref().map(|part| format!("bytes {}-{}/{size}", part.start, part.end.saturating_sub(1)));
@@ -62,7 +52,10 @@ fn select_content<T>(
     ];
     let content_range = content_range.map(|value| ("content-range", value));
     headers.extend(build_headers(validators.into_iter().chain(content_headers).chain(content_range)));
-    headers.extend(build_file_id_header(entry));
+    headers.extend(build_file_id_header(entry.digest.file_id));
+    let query = parse_query(&request.uri);
+    headers
+        .extend(build_headers(query.iter().filter_map(|(key, value)| Some((key.strip_prefix("response-")?, value)))));
     Ok(Selection { status, range, headers })
 }
 
@@ -76,20 +69,8 @@ impl Session<'_> {
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
-        let Selection { range, mut headers, .. } = select_content(&request, &entry, input.range, input.part_number)?;
-        // `s3s` adds the headers that the query overrides, and derives the status from `content_range`.
-        for (name, is_overridden) in [
-            ("cache-control", input.response_cache_control.is_some()),
-            ("content-disposition", input.response_content_disposition.is_some()),
-            ("content-encoding", input.response_content_encoding.is_some()),
-            ("content-language", input.response_content_language.is_some()),
-            ("content-type", input.response_content_type.is_some()),
-            ("expires", input.response_expires.is_some()),
-        ] {
-            if is_overridden {
-                headers.remove(name);
-            }
-        }
+        let Selection { range, headers, .. } = select_content(&request, &entry, input.range)?;
+        // `s3s` derives the status from `content_range`.
         let content_range = get_header(&headers, "content-range").map(str::to_owned);
         let body = Some(self.open_content(&entry, range).await?);
         Ok(S3Response::with_headers(GetObjectOutput { body, content_range, ..GetObjectOutput::default() }, headers))
@@ -98,7 +79,7 @@ impl Session<'_> {
     pub async fn head_object(&self, request: S3Request<HeadObjectInput>) -> S3Result<S3Response<HeadObjectOutput>> {
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
-        let Selection { status, headers, .. } = select_content(&request, &entry, input.range, input.part_number)?;
+        let Selection { status, headers, .. } = select_content(&request, &entry, input.range)?;
         Ok(S3Response { headers, ..S3Response::with_status(HeadObjectOutput::default(), status) })
     }
 }

@@ -11,6 +11,7 @@ use zinvault_client::catalog::{Change, Entry, View};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::ids::AccountId;
 
+use super::object::get_header;
 use super::{Backend, to_s3_error};
 use crate::accounts::Account;
 use crate::uploads::Lister;
@@ -74,7 +75,7 @@ impl PathLocks {
 
 pub(super) struct Session<'a> {
     pub backend: &'a Backend,
-    pub account: &'a Account,
+    pub account: &'a Arc<Account>,
     pub lister: &'a Arc<Lister>,
     /// The catalog at the start of the request.
     pub view: View,
@@ -84,9 +85,20 @@ impl Backend {
     pub(super) async fn open_session<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
         let access_key_id = request.credentials.as_ref().map(|credentials| &credentials.access_key);
         let account = access_key_id.and_then(|id| self.services.accounts.find_by_access_key(id));
-        let account = account.ok_or_else(|| s3_error!(AccessDenied))?;
+        let session = self.open_account(account.ok_or_else(|| s3_error!(AccessDenied))?).await;
+        let host = get_header(&request.headers, "host").unwrap_or_default();
+        for bucket in self.domains.list_possible_buckets(host) {
+            if session.has_bucket(&bucket).await? {
+                let advice = "add the gateway's host name to its s3_domains";
+                return Err(s3_error!(InvalidRequest, "the host {host} may address the bucket {bucket}; {advice}"));
+            }
+        }
+        Ok(session)
+    }
+
+    pub(super) async fn open_account<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
         let lister = self.services.uploads.get_lister(&account.key.id);
-        Ok(Session { backend: self, account, lister, view: lister.catalog.get_recent_view().await })
+        Session { backend: self, account, lister, view: lister.catalog.get_recent_view().await }
     }
 
     /// Like [`Backend::open_session`], and fails unless `bucket` exists.
@@ -121,12 +133,17 @@ impl Session<'_> {
     }
 
     /// A bucket exists if it was created, or if any interface has stored a path in it.
-    pub async fn check_bucket(&self, bucket: &str) -> S3Result {
+    pub async fn has_bucket(&self, bucket: &str) -> S3Result<bool> {
         let is_created = self.find_bucket_setting(bucket).await.is_some_and(|setting| setting.is_enabled);
         if is_created || self.has_objects(bucket).await {
-            return Ok(());
+            return Ok(true);
         }
-        self.check_view().and(Err(s3_error!(NoSuchBucket, "the account has no bucket {bucket}")))
+        self.check_view().map(|()| false)
+    }
+
+    pub async fn check_bucket(&self, bucket: &str) -> S3Result {
+        let exists = self.has_bucket(bucket).await?;
+        exists.then_some(()).ok_or_else(|| s3_error!(NoSuchBucket, "the account has no bucket {bucket}"))
     }
 
     pub async fn find_object(&self, path: &[u8]) -> S3Result<Option<Entry>> {

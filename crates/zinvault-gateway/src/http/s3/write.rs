@@ -3,13 +3,12 @@
 use axum::http::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_client::catalog::{Attributes, Change, Entry, Origin};
+use zinvault_client::catalog::{Attributes, Change, Condition, Entry, Origin};
 use zinvault_ledger::deal::DealEntry;
 
 use super::checksums::{CHECKSUM_PREFIX, CheckedBody};
-use super::object::{
-    Conditions, ETAG_HEADER, build_file_id_header, build_headers, get_etag, parse_attributes, to_timestamp,
-};
+use super::conditions::{check_condition, evaluate_read_conditions, parse_condition};
+use super::object::{ETAG_HEADER, build_file_id_header, build_headers, get_etag, parse_attributes, to_timestamp};
 use super::session::{PathClaim, Session, build_path, is_live};
 use super::to_s3_error;
 use crate::http::body::receive_upload;
@@ -18,19 +17,28 @@ use crate::uploads::{Listing, ReceivedUpload};
 /// A write whose conditions held when it started.
 pub(super) struct PendingWrite<'a> {
     path: Vec<u8>,
-    conditions: Conditions,
+    condition: Condition,
+    /// The time that orders the write, if that is not the time of its receipt.
+    time_ms: Option<u64>,
     _claim: Option<PathClaim<'a>>,
 }
 
 impl<'a> Session<'a> {
     /// Evaluates the conditions in `headers`, before anything is paid.
     pub async fn begin_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<PendingWrite<'a>> {
-        let (conditions, mut claim) = (Conditions::parse_headers(headers, ""), None);
-        if conditions.has_etag_condition() {
+        let (condition, mut claim) = (parse_condition(headers, "")?, None);
+        if !condition.is_empty() {
             claim = Some(self.backend.path_locks.claim_path(self.account_id(), &path)?);
-            conditions.check_entry(self.find_object(&path).await?.as_ref())?;
+            check_condition(&condition, self.find_object(&path).await?.as_ref())?;
         }
-        Ok(PendingWrite { path, conditions, _claim: claim })
+        Ok(PendingWrite { path, condition, time_ms: None, _claim: claim })
+    }
+
+    /// Begins a write that continues after its client has left, and so must not replace the client's later writes.
+    pub async fn begin_detached_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<PendingWrite<'a>> {
+        let (_, time_ms) = self.view.find_entry_to_replace(&path).await;
+        let write = self.begin_write(path, headers).await?;
+        Ok(PendingWrite { time_ms: write.condition.is_empty().then_some(time_ms), ..write })
     }
 
     pub fn open_request_body<T>(&self, request: &S3Request<T>, body: Option<StreamingBlob>) -> S3Result<CheckedBody> {
@@ -57,12 +65,13 @@ impl<'a> Session<'a> {
     async fn finish_write(&self, write: PendingWrite<'_>, content: Entry, deal: Option<DealEntry>) -> S3Result<Entry> {
         let _guard = self.backend.path_locks.lock_path(&write.path).await;
         let view = self.lister.catalog.get_local_view();
-        let (current_entry, modified_at_ms) = view.find_entry_to_replace(&write.path).await;
+        let (current_entry, next_time_ms) = view.find_entry_to_replace(&write.path).await;
+        let modified_at_ms = write.time_ms.unwrap_or(next_time_ms);
         let (current_entry, entry) =
             (current_entry.filter(is_live), Entry { path: write.path, modified_at_ms, ..content });
-        if write.conditions.has_etag_condition() {
+        if !write.condition.is_empty() {
             view.check_complete().map_err(to_s3_error)?;
-            write.conditions.check_entry(current_entry.as_ref())?;
+            check_condition(&write.condition, current_entry.as_ref())?;
         }
         if let Some(current_entry) = current_entry.filter(|it| Entry { modified_at_ms, ..it.clone() } == entry) {
             self.lister.watch_unchanged_entry(entry);
@@ -87,7 +96,7 @@ impl<'a> Session<'a> {
         attributes.headers.extend(digests.checksum.clone().into_iter().chain([(ETAG_HEADER.into(), digests.md5)]));
 
         let entry = self.save_object(write, received, attributes).await?;
-        let mut headers = build_file_id_header(&entry);
+        let mut headers = build_file_id_header(entry.digest.file_id);
         headers.extend(build_headers(digests.checksum));
         Ok(S3Response::with_headers(PutObjectOutput { e_tag: Some(get_etag(&entry)), ..Default::default() }, headers))
     }
@@ -98,7 +107,8 @@ impl<'a> Session<'a> {
             return Err(s3_error!(NotImplemented, "access points and outposts are not implemented"));
         };
         let entry = self.get_entry(bucket, key, version_id.as_deref()).await?;
-        Conditions::parse_headers(headers, "x-amz-copy-source-").check_entry(Some(&entry)).map(|()| entry)
+        let is_modified = evaluate_read_conditions(headers, "x-amz-copy-source-", &entry)?;
+        is_modified.then_some(entry).ok_or_else(|| s3_error!(PreconditionFailed))
     }
 
     /// Gives a saved file another name. It shares the source's deal and receipt.
@@ -133,7 +143,7 @@ impl<'a> Session<'a> {
         let copy_object_result = Some(CopyObjectResult { e_tag, last_modified, ..Default::default() });
         Ok(S3Response::with_headers(
             CopyObjectOutput { copy_object_result, ..Default::default() },
-            build_file_id_header(&entry),
+            build_file_id_header(entry.digest.file_id),
         ))
     }
 }
