@@ -149,17 +149,17 @@ impl ReservationTable {
     ) -> Result<DealId, AdmissionError> {
         let deal_id = deal.compute_id();
         let is_bulk = deal.size > capacity.bulk_threshold;
-        let cost_bytes = deal.size.saturating_add(FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
+        let cost_bytes = deal.body_length().saturating_add(FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
         let mut reservation =
             Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_tick: None };
         // The id does not cover the size, so only a deal of the same size is a retry.
-        if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.size != deal.size) {
+        if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.body_length() != deal.body_length()) {
             self.check_limits(&reservation, balance, capacity)?;
         }
         if let Some(existing) = self.remove_reservation(&deal_id) {
             let (transfer_count, acknowledged_tick) =
                 (existing.transfer_count.saturating_add(1), existing.acknowledged_tick);
-            let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.size);
+            let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.body_length());
             reservation = Reservation { transfer_count, acknowledged_tick, ..larger };
         }
         self.update_totals(&reservation, u64::wrapping_add);
@@ -256,7 +256,15 @@ mod tests {
 
     fn build_deal(account_index: u8, sequence: u32, size: u64) -> Deal {
         let account_id = AccountId([account_index; 32]);
-        Deal { account_id, file_id: Hash::ZERO, sha256: Hash::ZERO, size, sequence, expiry_tick: 100 }
+        Deal {
+            account_id,
+            file_id: Hash::ZERO,
+            sha256: Hash::ZERO,
+            size,
+            sequence,
+            expiry_tick: 100,
+            catalog_entry: None,
+        }
     }
 
     fn reserve_until_refused(table: &mut ReservationTable, account_index: u8, size: u64) -> usize {

@@ -3,12 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+use crate::catalog_log::CatalogLog;
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId};
 use crate::state::{State, TransferIndex};
 
 /// A client, or the owner of operators.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Account {
     pub key: PublicKey,
     pub balance: Credits,
@@ -24,6 +25,8 @@ pub struct Account {
     pub withdrawal_refill_ms: u64,
     /// The keys before `key`, newest first, so that no deposit mistakes one for the first key of a new account.
     pub former_keys: [Option<PublicKey>; 4],
+    #[serde(skip)]
+    pub catalog_log: CatalogLog,
 }
 
 impl Account {
@@ -38,6 +41,7 @@ impl Account {
             last_transfer_index: None,
             withdrawal_refill_ms: 0,
             former_keys: Default::default(),
+            catalog_log: CatalogLog::default(),
         }
     }
 

@@ -169,7 +169,10 @@ fn validate_demand(demand: &AuditDemand) -> Result<(), FormatError> {
 fn validate_account_action(action: &AccountAction) -> Result<(), FormatError> {
     match action {
         AccountAction::Withdraw { reference, .. } => check_length("reference", reference.len(), 0, MAX_TEXT_LENGTH),
-        AccountAction::RotateKey { new_key } => new_key.is_valid().then_some(()).ok_or(FormatError::InvalidKey),
+        AccountAction::RotateKey { new_key } | AccountAction::CommitCatalog { new_key: Some(new_key), .. } => {
+            new_key.is_valid().then_some(()).ok_or(FormatError::InvalidKey)
+        }
+        AccountAction::CommitCatalog { new_key: None, .. } => Ok(()),
         AccountAction::DemandAudit(demand) => validate_demand(demand),
         AccountAction::RegisterOperator { keys, profile } => keys.keys.validate().and(profile.validate_format()),
         AccountAction::UpdateOperator { profile, .. } => profile.validate_format(),

@@ -4,12 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use zinvault_seal::{Hash, merkle};
 
+use crate::catalog_log::{ATTACHED_ENTRY_SEQUENCE, AttachedEntry};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, Signature, SigningDigest};
 use crate::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId, Tick};
 
 /// An account's order to store one file for the network's retention term.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Deal {
     pub account_id: AccountId,
     pub file_id: FileId,
@@ -20,9 +21,62 @@ pub struct Deal {
     pub sequence: u32,
     /// The last tick at which a block may include the deal.
     pub expiry_tick: Tick,
+    /// It is recorded, saved and released with the file.
+    pub catalog_entry: Option<AttachedEntry>,
+}
+
+/// The fields of a [`Deal`] without its catalog entry, which are its encoding in versions 1 and 2.
+pub(crate) type DealFields = (AccountId, FileId, Hash, u64, u32, Tick);
+
+/// A size that no file has. It announces that the real size and the catalog entry follow the other fields.
+const EXTENDED_DEAL_SIZE: u64 = u64::MAX;
+
+impl BorshSerialize for Deal {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        if self.catalog_entry.is_none() && self.size != EXTENDED_DEAL_SIZE {
+            return BorshSerialize::serialize(&self.to_fields(), writer);
+        }
+        (Self { size: EXTENDED_DEAL_SIZE, ..*self }.to_fields(), self.size, self.catalog_entry).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Deal {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut deal = Self::from_fields(BorshDeserialize::deserialize_reader(reader)?, None);
+        if deal.size == EXTENDED_DEAL_SIZE {
+            (deal.size, deal.catalog_entry) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(deal)
+    }
 }
 
 impl Deal {
+    pub(crate) fn to_fields(self) -> DealFields {
+        (self.account_id, self.file_id, self.sha256, self.size, self.sequence, self.expiry_tick)
+    }
+
+    pub(crate) fn from_fields(fields: DealFields, catalog_entry: Option<AttachedEntry>) -> Self {
+        let (account_id, file_id, sha256, size, sequence, expiry_tick) = fields;
+        Self { account_id, file_id, sha256, size, sequence, expiry_tick, catalog_entry }
+    }
+
+    /// Returns the size of the attached catalog entry, or zero.
+    pub fn entry_size(&self) -> u64 {
+        self.catalog_entry.map_or(0, |entry| entry.size.into())
+    }
+
+    /// Returns the length of an upload's body: the catalog entry, followed by the file.
+    pub fn body_length(&self) -> u64 {
+        self.size.saturating_add(self.entry_size())
+    }
+
+    /// Describes the attached catalog entry as holders store it. It has no SHA-256.
+    pub fn to_entry_deal(self) -> Option<Self> {
+        let AttachedEntry { file_id, size } = self.catalog_entry?;
+        let (sha256, size, sequence) = (Hash::ZERO, size.into(), ATTACHED_ENTRY_SEQUENCE);
+        Some(Self { file_id, sha256, size, sequence, catalog_entry: None, ..self })
+    }
+
     /// Computes the id, which a retry under another `expiry_tick` keeps.
     pub fn compute_id(&self) -> DealId {
         DealId::new(&self.account_id, &self.file_id, self.sequence)
@@ -30,7 +84,10 @@ impl Deal {
 
     /// Computes what the account signs.
     pub fn compute_digest(&self, network_id: &NetworkId) -> SigningDigest {
-        SigningDigest::new("deal", network_id, self)
+        match self.catalog_entry {
+            None => SigningDigest::new("deal", network_id, &self.to_fields()),
+            Some(entry) => SigningDigest::new("named-deal", network_id, &(self.to_fields(), entry)),
+        }
     }
 
     /// Signs the deal with the account's current key.
@@ -71,6 +128,16 @@ impl DealEntry {
     /// Computes the id of the deal.
     pub fn compute_deal_id(&self) -> DealId {
         DealId::new(&self.account_id, &self.file_id, self.sequence)
+    }
+
+    /// Returns whether the content is a catalog entry and not a file.
+    pub fn is_catalog_entry(&self) -> bool {
+        self.sequence >= ATTACHED_ENTRY_SEQUENCE
+    }
+
+    /// Returns whether the content is the catalog entry of the preceding deal.
+    pub fn is_attached_entry(&self) -> bool {
+        self.sequence == ATTACHED_ENTRY_SEQUENCE
     }
 
     /// Computes the accumulator leaf.

@@ -2,6 +2,7 @@
 
 use zinvault_seal::{ChunkProofError, Hash};
 
+use crate::catalog_log::{LogPosition, MAX_ENTRY_BYTES, MAX_LOG_LOCATIONS};
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId, Height, OperatorId, Tick, VolumeId};
 use crate::obligation::ObligationId;
@@ -74,6 +75,12 @@ pub enum DealError {
     VolumeClosed { volume_id: VolumeId },
     #[error("not all three holders acknowledge the deal")]
     NotAcknowledged,
+    #[error(
+        "a catalog entry needs protocol version 3, a size from 1 to {MAX_ENTRY_BYTES} and a deal with no other entry"
+    )]
+    InvalidCatalogEntry,
+    #[error("the catalog log of account {account_id} has {MAX_LOG_LOCATIONS} locations, and waits for a commit")]
+    CatalogLogFull { account_id: AccountId },
 }
 
 /// Whether a batch that does not apply to one state may apply to another.
@@ -118,6 +125,10 @@ pub enum BatchError {
     NotFirstKey { key: PublicKey, account_id: AccountId },
     #[error("the account withdrew under this reference in block {height}; a new withdrawal needs a new reference")]
     ReferenceUsed { height: u64 },
+    #[error("absorbed_end is {absorbed_end}, outside the catalog log's positions {start} to {end}")]
+    OutsideCatalogLog { absorbed_end: LogPosition, start: LogPosition, end: LogPosition },
+    #[error("the account's catalog log has {location_count} locations that this record ignores; upgrade the client")]
+    CatalogLogNotEmpty { location_count: usize },
     #[error("the account has reached its limit on withdrawals; the next one is possible in {wait_s} s")]
     TooManyWithdrawals { wait_s: u64 },
     #[error("operator {operator_id} holds no copy of volume {volume_id} that allows this record")]
@@ -173,6 +184,7 @@ impl BatchError {
             | Self::KeyInUse { .. }
             | Self::NotFirstKey { .. }
             | Self::ReferenceUsed { .. }
+            | Self::CatalogLogNotEmpty { .. }
             | Self::TooManyWithdrawals { .. }
             | Self::NotOwner { .. }
             | Self::NotVoter { .. }
@@ -188,6 +200,7 @@ impl BatchError {
             | Self::WrongNonce { .. }
             | Self::InsufficientCredits { .. }
             | Self::SupplyOverflow { .. }
+            | Self::OutsideCatalogLog { .. }
             | Self::NotHolder { .. }
             | Self::NoDealApplies(_)
             | Self::Backdated { .. }
@@ -209,9 +222,11 @@ impl DealError {
             Self::TooLarge { .. }
             | Self::Expired { .. }
             | Self::Replay
+            | Self::InvalidCatalogEntry
             | Self::VolumeClosed { .. }
             | Self::NotAcknowledged => true,
             Self::ExpiryTooFar { .. }
+            | Self::CatalogLogFull { .. }
             | Self::UnknownAccount { .. }
             | Self::WrongKey { .. }
             | Self::InsufficientBalance { .. } => false,

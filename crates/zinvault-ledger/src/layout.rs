@@ -141,6 +141,7 @@ define_layouts! {
             former_keys
         }
         lacks {
+            catalog_log: Default::default(),
         }
     }
 
@@ -222,6 +223,7 @@ define_layouts! {
             seals, is_demanded
         }
         lacks {
+            log_locations: BTreeMap::new(),
         }
     }
 

@@ -5,6 +5,7 @@ pub mod activation;
 pub mod attestation;
 pub mod batch;
 pub mod block;
+pub mod catalog_log;
 pub mod certificate;
 pub mod chunk_proof;
 pub mod codec;

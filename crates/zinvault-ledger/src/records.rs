@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use crate::attestation::Attestation;
+use crate::catalog_log::{AttachedEntry, LogPosition};
 use crate::chunk_proof::{ChunkProof, ReplicaVersion};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
@@ -134,7 +135,7 @@ impl Acknowledgement {
 }
 
 /// Deals for one volume, with its three holders' acknowledgements in any order.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DealBatch {
     pub volume_id: VolumeId,
     pub deals: Vec<KeyedDeal>,
@@ -144,7 +145,17 @@ pub struct DealBatch {
 impl DealBatch {
     /// Computes the hash that acknowledgements sign. It excludes the accounts' signatures.
     pub fn hash_deals(volume_id: VolumeId, deals: &[KeyedDeal]) -> Hash {
-        hash_value("deal-batch", &(volume_id, deals.iter().map(|keyed| &keyed.deal).collect::<Vec<_>>()))
+        let content = (volume_id, Vec::from_iter(deals.iter().map(|keyed| keyed.deal.to_fields())));
+        match &Self::list_catalog_entries(deals)[..] {
+            [] => hash_value("deal-batch", &content),
+            entries => hash_value("named-deal-batch", &(content, entries)),
+        }
+    }
+
+    /// Lists the catalog entry of each deal. The result is empty if no deal has one.
+    pub(crate) fn list_catalog_entries(deals: &[KeyedDeal]) -> Vec<Option<AttachedEntry>> {
+        let entries = deals.iter().map(|keyed| keyed.deal.catalog_entry);
+        if entries.clone().any(|entry| entry.is_some()) { entries.collect() } else { Vec::new() }
     }
 
     /// Returns the median of the holders' clocks, which lies between two honest ones.
@@ -351,6 +362,13 @@ pub enum AccountAction {
     WithdrawApproval {
         operator_id: OperatorId,
         proposal_id: crate::proposal::ProposalId,
+    },
+    /// Sets the manifest, and drops the locations below `absorbed_end` from the catalog log. With `new_key` it also
+    /// rotates the key. `SetManifest` and `RotateKey` apply only while the log is empty.
+    CommitCatalog {
+        manifest: FileId,
+        absorbed_end: LogPosition,
+        new_key: Option<PublicKey>,
     },
 }
 

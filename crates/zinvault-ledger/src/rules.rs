@@ -32,6 +32,8 @@ define_rules! {
     pub(crate) silence_report_count: usize = 2 => 1;
 
     // Catalogs
+    /// Whether deals may carry catalog entries, and accounts have a [`crate::catalog_log::CatalogLog`].
+    pub has_catalog_log: bool = false => true;
 
     // Repair, standbys and parity
 

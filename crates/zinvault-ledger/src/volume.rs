@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::merkle::Accumulator;
 
+use crate::catalog_log::LogLocation;
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::BatchError;
 use crate::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
@@ -36,6 +37,8 @@ pub struct Append {
     pub prefix: VolumePrefix,
     /// What each account paid. It enters escrow when the deals are saved.
     pub charges: BTreeMap<AccountId, Credits>,
+    /// Where each account's catalog entries lie. They join its log when the deals are saved.
+    pub log_locations: BTreeMap<AccountId, LogLocation>,
     /// The ids that a release frees. Empty for deals that version 1 recorded.
     pub deal_ids: Vec<DealId>,
     /// The time that the deals keep if they are released and recorded again.
@@ -125,13 +128,14 @@ impl Volume {
                 previous_accumulator: self.accumulator.clone(),
                 prefix: self.prefix,
                 charges: BTreeMap::new(),
+                log_locations: BTreeMap::new(),
                 deal_ids: Vec::new(),
                 first_recorded_ms: 0,
                 seals: None,
                 is_demanded: [false; REPLICA_COUNT],
             });
             if state.protocol_version() > 1 {
-                append.deal_ids.extend(run.iter().map(DealEntry::compute_deal_id));
+                append.deal_ids.extend(run.iter().filter(|it| !it.is_attached_entry()).map(DealEntry::compute_deal_id));
                 append.first_recorded_ms = state.timestamp_ms();
             }
             for entry in run {

@@ -17,7 +17,8 @@ struct Fixture {
 impl Fixture {
     fn new(size: u64) -> Self {
         let (account_id, file_id) = (AccountId::ZERO, Hash::ZERO);
-        let deal = Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0 };
+        let deal =
+            Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
         Self { context: Context::new(Parameters::production(), 1), upload: Upload::new(deal, false) }
     }
 

@@ -1,4 +1,5 @@
 //! The upload: `POST` to [`UPLOAD_PATH`] with the signed deal in [`DEAL_HEADER`] and the file's bytes as the body.
+//! If the deal has a catalog entry, the entry's bytes precede the file's.
 //!
 //! The operator answers `200` with an encoded [`UploadResponse`] once all three holders have the bytes on disk and
 //! have acknowledged the deal. Sending a deal again, to any operator and under any expiry tick, is harmless. An

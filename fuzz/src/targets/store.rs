@@ -170,6 +170,7 @@ fn build_deal(SealedFile { entry, .. }: &SealedFile) -> Deal {
         size: entry.size,
         sequence: 0,
         expiry_tick: 1,
+        catalog_entry: None,
     }
 }
 

@@ -62,7 +62,7 @@ impl MemoryStore {
 #[async_trait]
 impl CatalogStore for MemoryStore {
     async fn read_account(&self, account: &AccountKey) -> Result<Account, ClientError> {
-        Ok(*self.0.lock().account.get_or_insert(Account::new(account.keyring.public_key())))
+        Ok(self.0.lock().account.get_or_insert(Account::new(account.keyring.public_key())).clone())
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {

@@ -50,7 +50,7 @@ impl CatalogStore for NetworkStore {
         let entry = self.get_client()?.check_account_id(account).await?;
         let mut newest_account = self.newest_account.lock();
         *newest_account = newest_account.take().into_iter().chain(entry).max_by_key(|entry| entry.nonce);
-        Ok(newest_account.unwrap_or_else(|| Account::new(account.keyring.public_key())))
+        Ok(newest_account.clone().unwrap_or_else(|| Account::new(account.keyring.public_key())))
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {

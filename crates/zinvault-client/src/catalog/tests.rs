@@ -37,7 +37,7 @@ impl Fixture {
         let catalog = self.open_catalog();
         add_file(&catalog, path, deal).await;
         catalog.publish_changes().await.unwrap();
-        self.store.0.lock().account.unwrap().manifest.unwrap()
+        self.store.0.lock().account.as_ref().unwrap().manifest.unwrap()
     }
 
     async fn publish_manifest(&self, files: &[(&str, u64)]) -> FileId {

@@ -132,7 +132,7 @@ impl Node {
         let request = self
             .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
-            .header(reqwest::header::CONTENT_LENGTH, deal.deal.size);
+            .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length());
         decode_response(self.send_http_request(request.body(body)).await?, MAX_SHORT_RESPONSE_LENGTH).await
     }
 

@@ -11,6 +11,7 @@ mod tracker;
 use std::sync::Arc;
 use std::time::Duration;
 
+use zinvault_ledger::catalog_log::AttachedEntry;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
 use zinvault_upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
@@ -35,6 +36,8 @@ pub struct UploadRequest {
     pub account: Arc<AccountKey>,
     pub digest: FileDigest,
     pub content: Content,
+    /// An encrypted catalog entry, which is stored with the file unless the account has stored that before.
+    pub catalog_entry: Option<bytes::Bytes>,
     /// Deals with a lower sequence number do not count as duplicates. A renewal sets it above that of the last deal.
     pub min_sequence: u32,
     /// Set if an earlier process may have sent the deal, so that a failure is reported only after that deal expired.
@@ -45,7 +48,7 @@ pub struct UploadRequest {
 impl UploadRequest {
     /// Describes the first upload of `content`, whose digest is `digest`.
     pub fn new(account: Arc<AccountKey>, digest: FileDigest, content: Content) -> Self {
-        Self { account, digest, content, min_sequence: 0, is_resumed: false, observer: None }
+        Self { account, digest, content, catalog_entry: None, min_sequence: 0, is_resumed: false, observer: None }
     }
 
     /// Describes the first upload of `bytes`.
@@ -60,7 +63,9 @@ impl Client {
     pub(crate) async fn save_deal(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
         self.network().check_file_size(request.digest.size).map_err(ClientError::Refused)?;
         let (account_id, FileDigest { file_id, sha256, size, .. }) = (request.account.id, request.digest);
-        let deal = Deal { account_id, file_id, sha256, size, sequence: request.min_sequence, expiry_tick: 0 };
+        let (sequence, catalog_entry) =
+            (request.min_sequence, request.catalog_entry.as_deref().map(AttachedEntry::from_bytes));
+        let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
         let (upload, registration) = (Upload::new(deal, request.is_resumed), self.tracker.register_deal(tracked));
         let mut driver =

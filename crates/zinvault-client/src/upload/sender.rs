@@ -94,7 +94,7 @@ impl Sender {
                     PassAction::StartTransfer(operator_id) => {
                         let node = self.light_client.directory.find_operators([&operator_id]).pop();
                         let transfer = Arc::new(Transfer { node, ..Transfer::default() });
-                        let sending = transfer.clone().send_deal(&deal, &request.content, bytes.clone());
+                        let sending = transfer.clone().send_deal(&deal, request, bytes.clone());
                         let (sending, abort_handle) = abortable(async move { (operator_id, sending.await) });
                         requests.push(sending);
                         transfers.insert(operator_id, (transfer, abort_handle));
@@ -154,7 +154,7 @@ impl Transfer {
     async fn send_deal(
         self: Arc<Self>,
         deal: &SignedDeal,
-        content: &Content,
+        request: &UploadRequest,
         bytes: Option<Bytes>,
     ) -> Result<(), TransferFailure> {
         let Some(node) = &self.node else {
@@ -162,7 +162,9 @@ impl Transfer {
         };
         node.record_attempt();
         self.sent_length.store(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64), Ordering::Relaxed);
-        let body = bytes.map_or_else(|| self.clone().stream_content(content.clone(), deal.deal), Into::into);
+        let file = bytes.is_none().then(|| self.clone().stream_content(request.content.clone(), deal.deal));
+        let chunks = futures::stream::iter(request.catalog_entry.clone().into_iter().chain(bytes).map(Ok));
+        let body = reqwest::Body::wrap_stream(chunks.chain(futures::stream::iter(file).flatten()));
         let Err(call_error) = node.send_upload(deal, body).await else {
             node.record_success();
             return Ok(());
@@ -180,9 +182,13 @@ impl Transfer {
         Err(TransferFailure { error, description })
     }
 
-    fn stream_content(self: Arc<Self>, content: Content, deal: Deal) -> reqwest::Body {
+    fn stream_content(
+        self: Arc<Self>,
+        content: Content,
+        deal: Deal,
+    ) -> impl futures::Stream<Item = std::io::Result<Bytes>> {
         let size = deal.size;
-        reqwest::Body::wrap_stream(futures::stream::try_unfold(
+        futures::stream::try_unfold(
             (self, content, Box::new(blake3::Hasher::new())),
             move |(transfer, content, mut hasher)| async move {
                 let position = transfer.sent_length.load(Ordering::Relaxed);
@@ -201,6 +207,6 @@ impl Transfer {
                 transfer.sent_length.store(position + length, Ordering::Relaxed);
                 Ok(Some((chunk, (transfer, content, hasher))))
             },
-        ))
+        )
     }
 }

@@ -46,6 +46,8 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
     let code = match error {
         DealError::TooLarge { .. } => ErrorCode::FileTooLarge,
         DealError::Expired { .. } | DealError::ExpiryTooFar { .. } => ErrorCode::BadExpiry,
+        DealError::InvalidCatalogEntry => ErrorCode::BadRequest,
+        DealError::CatalogLogFull { .. } => ErrorCode::Busy,
         DealError::Replay => ErrorCode::AlreadyRecorded,
         DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
         DealError::WrongKey { .. } => ErrorCode::BadSignature,

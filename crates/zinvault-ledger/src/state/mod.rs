@@ -345,7 +345,8 @@ impl State {
         let max_expiry_tick = tick + self.parameters().compute_deal_lifetime(size);
         ensure!(expiry_tick <= max_expiry_tick, DealError::ExpiryTooFar { expiry_tick, max_expiry_tick });
         let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
-        let (balance, price) = (account.balance, self.parameters().compute_price(size));
+        account.catalog_log.check_deal(deal, self.parameters())?;
+        let (balance, price) = (account.balance, self.parameters().compute_deal_price(deal));
         ensure!(price <= balance, DealError::InsufficientBalance { balance, price });
         Ok((price, account))
     }

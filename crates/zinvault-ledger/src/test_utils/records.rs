@@ -35,7 +35,7 @@ impl TestChain {
         self.holdings.add_file(content);
         let ContentDigest { file_id, sha256, size, .. } = hash_content(content);
         let expiry_tick = self.state.tick() + self.state.parameters().compute_deal_lifetime(size);
-        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick }
+        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None }
     }
 
     /// Signs `deal` with its account's current key.

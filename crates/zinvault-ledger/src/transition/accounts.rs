@@ -26,8 +26,18 @@ impl Transition<'_> {
             AccountAction::Withdraw { amount, ref reference } => {
                 self.apply_withdrawal(account_id, amount, reference)?
             }
-            AccountAction::RotateKey { new_key } => self.rotate_account_key(account_id, new_key),
-            AccountAction::SetManifest { manifest } => self.get_account_mut(&account_id).manifest = Some(manifest),
+            AccountAction::RotateKey { new_key } => {
+                self.require_empty_log(&account_id)?;
+                self.rotate_account_key(account_id, new_key);
+            }
+            AccountAction::SetManifest { manifest } => {
+                self.require_empty_log(&account_id)?;
+                self.get_account_mut(&account_id).manifest = Some(manifest);
+            }
+            AccountAction::CommitCatalog { manifest, absorbed_end, new_key } => {
+                self.commit_catalog(&account_id, manifest, absorbed_end)?;
+                new_key.into_iter().for_each(|new_key| self.rotate_account_key(account_id, new_key));
+            }
             AccountAction::DemandAudit(ref demand) => {
                 self.apply_demand(Demander::Account(account_id), demand, self.height())?;
             }

@@ -33,7 +33,7 @@ impl Transition<'_> {
         for deal in batch.list_acknowledged_deals() {
             let first_chunk = entries.last().map_or(volume.prefix.chunk_count, DealEntry::end_chunk);
             match self.charge_deal(deal, &volume, first_chunk) {
-                Ok(entry) => entries.push(entry),
+                Ok(leaves) => entries.extend(leaves.into_iter().flatten()),
                 // One deal that may apply later makes the whole batch worth keeping.
                 Err(error) if reported_error.is_permanent() => reported_error = error,
                 Err(_) => {}
@@ -43,6 +43,7 @@ impl Transition<'_> {
 
         let first_deal_index = volume.prefix.deal_count;
         volume.append_entries(&entries, &self.state);
+        self.reserve_log_locations(&mut volume, &entries);
         let prefix = volume.prefix;
         let empty = AppendedDeals { volume_id, first_deal_index, entries: Vec::new(), prefix };
         let appended = self.appended.entry(volume_id).or_insert(empty);
@@ -57,7 +58,13 @@ impl Transition<'_> {
         self.state.tick() + REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size)
     }
 
-    fn charge_deal(&mut self, keyed: &KeyedDeal, volume: &Volume, first_chunk: u64) -> Result<DealEntry, DealError> {
+    /// Returns the leaves of the file and of its catalog entry.
+    fn charge_deal(
+        &mut self,
+        keyed: &KeyedDeal,
+        volume: &Volume,
+        first_chunk: u64,
+    ) -> Result<[Option<DealEntry>; 2], DealError> {
         let Deal { account_id, file_id, sha256, size, sequence, .. } = keyed.deal;
         let (deal_id, height, tick) = (keyed.deal.compute_id(), self.height(), self.state.tick());
         ensure!(!self.new_ids.deals.contains_key(&deal_id), DealError::Replay);
@@ -70,17 +77,23 @@ impl Transition<'_> {
         let timestamp_ms = self.state.timestamp_ms();
         let recorded_at_ms = self.state.recent_ids.find_first_recorded_ms(&deal_id).unwrap_or(timestamp_ms);
         let expires_at_ms = timestamp_ms.saturating_add(self.parameters.retention_ms);
-        Ok(DealEntry {
+        let entry_price = self.parameters.compute_entry_price(keyed.deal.entry_size(), true);
+        let file = DealEntry {
             account_id,
             file_id,
             sha256,
             size,
             sequence,
-            price,
+            price: price - entry_price,
             first_chunk,
             height,
             recorded_at_ms,
             expires_at_ms,
-        })
+        };
+        let entry = keyed.deal.to_entry_deal().map(|Deal { file_id, sha256, size, sequence, .. }| {
+            let (price, first_chunk, recorded_at_ms) = (entry_price, file.end_chunk(), timestamp_ms);
+            DealEntry { file_id, sha256, size, sequence, price, first_chunk, recorded_at_ms, ..file }
+        });
+        Ok([Some(file), entry])
     }
 }

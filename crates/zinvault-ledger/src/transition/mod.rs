@@ -9,6 +9,7 @@ mod attestations;
 mod audits;
 mod builder;
 mod candidate;
+mod catalog_log;
 mod context;
 mod deals;
 mod demands;

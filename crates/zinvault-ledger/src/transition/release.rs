@@ -62,6 +62,7 @@ impl Transition<'_> {
         }
         for append in &appends {
             self.refund_charges(append);
+            self.settle_log_locations(append, false);
             self.free_deal_ids(append);
         }
         for replica in &mut volume.replicas {

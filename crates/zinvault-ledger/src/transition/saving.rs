@@ -23,6 +23,7 @@ impl Transition<'_> {
         for append in Vec::from_iter(volume.appends.drain(..saved_count)) {
             volume.saved_prefix = append.prefix;
             self.fund_escrow(volume, &append);
+            self.settle_log_locations(&append, true);
         }
         let prefix = volume.saved_prefix;
         if saved_count > 0 {

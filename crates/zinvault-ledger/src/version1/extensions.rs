@@ -7,7 +7,8 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::records::{Acknowledgement, SealBatch};
+use crate::deal::Deal;
+use crate::records::{Acknowledgement, DealBatch, KeyedDeal, SealBatch};
 
 fn is_version1<T, F: Default + PartialEq>(list: &[T], field: &F) -> bool {
     !list.is_empty() && *field == F::default()
@@ -63,5 +64,29 @@ impl BorshDeserialize for SealBatch {
         let (operator_id, challenge) = BorshDeserialize::deserialize_reader(reader)?;
         let (records, attestations) = read_extended(reader)?;
         Ok(Self { operator_id, challenge, records, attestations })
+    }
+}
+
+impl BorshSerialize for DealBatch {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.volume_id.serialize(writer)?;
+        let deals = Vec::from_iter(self.deals.iter().map(|keyed| (keyed.deal.to_fields(), &keyed.signer)));
+        write_extended(&deals, &Self::list_catalog_entries(&self.deals), writer)?;
+        self.acknowledgements.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for DealBatch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let volume_id = BorshDeserialize::deserialize_reader(reader)?;
+        let (deals, entries): (Vec<_>, Vec<_>) = read_extended(reader)?;
+        let deals = Vec::from_iter(deals.into_iter().enumerate().map(|(index, (fields, signer))| KeyedDeal {
+            deal: Deal::from_fields(fields, entries.get(index).copied().flatten()),
+            signer,
+        }));
+        if entries != Self::list_catalog_entries(&deals) {
+            return Err(Error::new(ErrorKind::InvalidData, "the catalog entries of a batch do not match its deals"));
+        }
+        Ok(Self { volume_id, deals, acknowledgements: BorshDeserialize::deserialize_reader(reader)? })
     }
 }

@@ -24,6 +24,7 @@ impl Batch {
     /// Returns whether a release of version 2 can decode the batch. Later variants follow the counted ones.
     fn has_version2_encoding(&self) -> bool {
         match self {
+            Self::Deals(batch) => batch.deals.iter().all(|keyed| keyed.deal.catalog_entry.is_none()),
             Self::Operator(signed) => is_among_variants(&signed.body.action, 12),
             Self::Account(signed) => is_among_variants(&signed.body.action, 10),
             _ => is_among_variants(self, 5),

@@ -4,6 +4,7 @@ mod assignment;
 mod attestations;
 mod audits;
 mod blocks;
+mod catalog_log;
 mod conservation;
 mod deals;
 mod demands;

@@ -54,6 +54,12 @@ enum RecordDocument<'a> {
         #[serde(flatten)]
         entry: &'a DealEntry,
     },
+    CatalogEntry {
+        volume_id: VolumeId,
+        account_id: AccountId,
+        size: u64,
+        price: u64,
+    },
     Seal {
         volume_id: VolumeId,
         operator_id: OperatorId,
@@ -64,7 +70,19 @@ enum RecordDocument<'a> {
     Outcome(&'a Outcome),
     /// An account's record that has no outcome.
     #[serde(untagged)]
-    Account { r#type: &'static str, account_id: AccountId, operator_id: Option<OperatorId> },
+    Account {
+        r#type: &'static str,
+        account_id: AccountId,
+        operator_id: Option<OperatorId>,
+    },
+}
+
+fn describe_leaf(volume_id: VolumeId, entry: &DealEntry) -> RecordDocument<'_> {
+    let DealEntry { account_id, size, price, .. } = *entry;
+    match entry.is_catalog_entry() {
+        true => RecordDocument::CatalogEntry { volume_id, account_id, size, price },
+        false => RecordDocument::Deal { volume_id, entry },
+    }
 }
 
 pub(super) async fn get_block(
@@ -140,16 +158,14 @@ fn describe_header(header: &Header) -> BlockDocument<'static> {
 }
 
 fn list_deals(appended: &[AppendedDeals]) -> impl Iterator<Item = RecordDocument<'_>> {
-    appended
-        .iter()
-        .flat_map(|deals| deals.entries.iter().map(|entry| RecordDocument::Deal { volume_id: deals.volume_id, entry }))
+    appended.iter().flat_map(|deals| deals.entries.iter().map(|entry| describe_leaf(deals.volume_id, entry)))
 }
 
 fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
     let Batch::Account(signed) = batch else { return None };
     let (r#type, operator_id) = match signed.body.action {
         AccountAction::RotateKey { .. } => ("key_rotation", None),
-        AccountAction::SetManifest { .. } => ("manifest", None),
+        AccountAction::SetManifest { .. } | AccountAction::CommitCatalog { .. } => ("manifest", None),
         AccountAction::UpdateOperator { operator_id, .. } => ("operator_update", Some(operator_id)),
         AccountAction::RotateOperatorKeys { operator_id, .. } => ("key_rotation", Some(operator_id)),
         AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),

@@ -15,7 +15,7 @@ use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::errors::convert_content_mismatch;
-use super::messages::{AcknowledgeRequest, AcknowledgeResponse};
+use super::messages::{AcknowledgeRequest, AcknowledgeResponse, list_inline_deals};
 use super::range_transfer::fetch_large_file;
 use super::reservation::Reservation;
 use crate::run_blocking;
@@ -54,17 +54,16 @@ async fn acknowledge_deals(
     byte_permit: OwnedSemaphorePermit,
 ) -> Result<Acknowledgement, WireError> {
     let request = decode_request(body)?;
-    let (offer, is_large_file) = (request.offer.clone(), request.contents.is_empty());
+    let offer = request.offer.clone();
     let deal_ids = ingest.holder.call_ingest(|mut holder| holder.reserve_offer(&peer, &offer))?;
     let _reservations: Vec<_> =
         deal_ids.iter().flatten().map(|&deal_id| Reservation { holder: ingest.holder.clone(), deal_id }).collect();
     let (network_id, reserved_ids) = (ingest.context.network_id, deal_ids.clone());
     let small_files = run_blocking(move || verify_deals(&network_id, &request, &reserved_ids)).await?;
-    if is_large_file {
+    ingest.stage_small_files(small_files).await?;
+    if let Some(keyed) = offer.deals.first().filter(|keyed| keyed.deal.size > MAX_SMALL_FILE_SIZE) {
         drop(byte_permit);
-        fetch_large_file(ingest, peer, offer.deals[0].deal).await?;
-    } else {
-        ingest.stage_small_files(small_files).await?;
+        fetch_large_file(ingest, peer, keyed.deal).await?;
     }
     Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids)))
 }
@@ -74,7 +73,8 @@ fn decode_request(body: Bytes) -> Result<AcknowledgeRequest, WireError> {
         codec::decode(&body, MAX_BODY_LENGTH).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
     let (deal_count, content_count) = (request.offer.deals.len(), request.contents.len());
     let small_count = request.offer.deals.iter().filter(|keyed| keyed.deal.size <= MAX_SMALL_FILE_SIZE).count();
-    if content_count != small_count || deal_count != small_count.max(1) || deal_count > MAX_OFFERED_DEALS {
+    let inline_count = request.offer.deals.iter().flat_map(|keyed| list_inline_deals(keyed.deal)).count();
+    if content_count != inline_count || deal_count != small_count.max(1) || deal_count > MAX_OFFERED_DEALS {
         let message = format!(
             "the request has {deal_count} deals, {small_count} of them small, and {content_count} contents; \
              expected one large deal, or up to {MAX_OFFERED_DEALS} small ones with their contents"
@@ -90,11 +90,12 @@ fn verify_deals(
     request: &AcknowledgeRequest,
     reserved_ids: &[Option<DealId>],
 ) -> Result<Vec<VerifiedSmallFile>, WireError> {
-    let (mut signature_checks, mut small_files) = (Vec::new(), Vec::new());
-    for (index, keyed) in request.offer.deals.iter().enumerate().filter(|(index, _)| reserved_ids[*index].is_some()) {
-        signature_checks.push(keyed.to_check(network_id));
-        let file = request.contents.get(index).map(|bytes| VerifiedSmallFile::new(keyed.deal, bytes.clone()));
-        small_files.extend(file.transpose().map_err(convert_content_mismatch)?);
+    let (mut signature_checks, mut small_files, mut contents) = (Vec::new(), Vec::new(), request.contents.iter());
+    for (keyed, reserved_id) in request.offer.deals.iter().zip(reserved_ids) {
+        signature_checks.extend(reserved_id.map(|_| keyed.to_check(network_id)));
+        for (deal, content) in list_inline_deals(keyed.deal).zip(&mut contents).filter(|_| reserved_id.is_some()) {
+            small_files.push(VerifiedSmallFile::new(deal, content.clone()).map_err(convert_content_mismatch)?);
+        }
     }
     if !verify_signatures(&signature_checks) {
         return Err(WireError::new(ErrorCode::BadRequest, "the signature of a deal is invalid"));

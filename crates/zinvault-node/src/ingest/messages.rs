@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use zinvault_holder::ingest::DealOffer;
+use zinvault_holder::ingest::{DealOffer, MAX_SMALL_FILE_SIZE};
+use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
 use zinvault_ledger::records::Acknowledgement;
 
@@ -15,8 +16,13 @@ pub(super) const MAX_CONTROL_LENGTH: usize = 4096;
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct AcknowledgeRequest {
     pub offer: Arc<DealOffer>,
-    /// The bytes of each deal's file. Empty for a single large file, which the co-holder fetches by [`RangeRequest`].
+    /// The bytes of each deal's [`list_inline_deals`]. The co-holder fetches a large file by [`RangeRequest`].
     pub contents: Vec<Bytes>,
+}
+
+/// Lists what travels inside an [`AcknowledgeRequest`] for `deal`: its file if that is small, then its catalog entry.
+pub(super) fn list_inline_deals(deal: Deal) -> impl Iterator<Item = Deal> {
+    (deal.size <= MAX_SMALL_FILE_SIZE).then_some(deal).into_iter().chain(deal.to_entry_deal())
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

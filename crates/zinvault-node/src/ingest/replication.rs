@@ -31,8 +31,9 @@ type UploadResult = Result<VolumeId, WireError>;
 
 /// An upload that has passed all of the entry holder's checks.
 pub(super) struct Upload {
-    /// The file with its share of the memory limit. `None` for a large file, which is already staged.
-    pub small_file: Option<(VerifiedSmallFile, quota::Reservation)>,
+    /// The contents of [`list_inline_deals`](super::messages::list_inline_deals). A large upload is already staged.
+    pub small_files: Vec<VerifiedSmallFile>,
+    pub _buffer_permit: quota::Reservation,
     pub _reservation: Reservation,
 }
 
@@ -92,13 +93,16 @@ impl Ingest {
 
     /// Durably stages `files`.
     pub(super) async fn stage_small_files(&self, files: Vec<VerifiedSmallFile>) -> Result<(), WireError> {
+        if files.is_empty() {
+            return Ok(());
+        }
         let context = self.context.clone();
         run_blocking(move || context.staging.add_small_files(&files)).await.map_err(convert_store_error)
     }
 
     fn list_small_files(&self, upload_ids: &[UploadId]) -> Vec<VerifiedSmallFile> {
         let pending = self.pending_uploads.lock();
-        upload_ids.iter().filter_map(|id| Some(pending.uploads.get(id)?.0.small_file.as_ref()?.0.clone())).collect()
+        upload_ids.iter().filter_map(|id| pending.uploads.get(id)).flat_map(|it| it.0.small_files.clone()).collect()
     }
 
     fn finish_uploads(&self, upload_ids: &[UploadId], result: &UploadResult) {

@@ -9,6 +9,7 @@ use axum::http::HeaderMap;
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use zinvault_ledger::catalog_log::MAX_ENTRY_BYTES;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
@@ -39,7 +40,7 @@ pub(super) async fn handle_upload(
 ) -> Result<Encoded<UploadResponse>, WireError> {
     let start_time = Instant::now();
     let signed_deal = decode_deal_header(&headers)?;
-    let mut reader = BodyReader::new(body, signed_deal.deal.size);
+    let mut reader = BodyReader::new(body, signed_deal.deal.body_length());
     match accept_upload(&ingest, signed_deal, &mut reader).await {
         Ok(volume_id) => {
             ingest.accepted_count.inc();
@@ -76,20 +77,27 @@ async fn accept_upload(
         KeyedDeal::new(signed_deal, account_key)
     };
 
-    let small_file = if deal.size <= MAX_SMALL_FILE_SIZE {
-        let buffer_permit = ingest.buffer_quota.try_reserve(deal.account_id, deal.size + REQUEST_OVERHEAD_BYTES)?;
+    let is_small = deal.size <= MAX_SMALL_FILE_SIZE;
+    let buffered_bytes = if is_small { deal.body_length() } else { deal.entry_size() } + REQUEST_OVERHEAD_BYTES;
+    let (buffer_permit, mut small_files) = (ingest.buffer_quota.try_reserve(deal.account_id, buffered_bytes)?, vec![]);
+    if let Some(entry_deal) = deal.to_entry_deal() {
+        let content = reader.read_bytes(entry_deal.size).await?;
+        small_files.push(VerifiedSmallFile::new(entry_deal, content).map_err(convert_content_mismatch)?);
+    }
+    if is_small {
         let content = reader.read_segment().await?;
         let file = if content.len() <= MAX_INLINE_HASH_BYTES {
             VerifiedSmallFile::new(deal, content)
         } else {
             run_blocking(move || VerifiedSmallFile::new(deal, content)).await
         };
-        Some((file.map_err(convert_content_mismatch)?, buffer_permit))
+        small_files.insert(0, file.map_err(convert_content_mismatch)?);
     } else {
         stage_large_file(ingest, deal, reader.stream_segments()).await?;
-        None
-    };
-    ingest.replicate_upload(keyed_deal, Upload { small_file, _reservation: reservation }).await
+        ingest.stage_small_files(small_files.clone()).await?;
+    }
+    let upload = Upload { small_files, _buffer_permit: buffer_permit, _reservation: reservation };
+    ingest.replicate_upload(keyed_deal, upload).await
 }
 
 /// Splits a request body into segments, and checks its length against the deal's size.
@@ -111,8 +119,12 @@ impl BodyReader {
     }
 
     async fn read_segment(&mut self) -> Result<Bytes, WireError> {
+        self.read_bytes(SEGMENT_LENGTH as u64).await
+    }
+
+    async fn read_bytes(&mut self, max_length: u64) -> Result<Bytes, WireError> {
         let offset = self.received_length - self.unread_bytes.len() as u64;
-        let length = (self.file_size - offset).min(SEGMENT_LENGTH as u64);
+        let length = (self.file_size - offset).min(max_length);
         let timeout = BODY_BASE_TIMEOUT + Duration::from_secs(length / MIN_BODY_BYTES_PER_SECOND);
         let read_bytes = async {
             let mut segment = BytesMut::with_capacity(length as usize);
@@ -148,7 +160,7 @@ impl BodyReader {
 
     /// Reads a small body to its end without buffering it, which keeps the connection usable.
     async fn discard_remainder(mut self) {
-        if self.file_size <= MAX_SMALL_FILE_SIZE {
+        if self.file_size <= MAX_SMALL_FILE_SIZE + MAX_ENTRY_BYTES {
             let read_to_end = async { while self.receive_frame().await == Ok(true) {} };
             let _ = tokio::time::timeout(REFUSAL_LINGER_TIME, read_to_end).await;
         } else {

@@ -24,7 +24,8 @@ pub(super) fn list_activity(view: &ChainView, request: ActivityRequest) -> Vec<B
     let activity = blocks.map(|block| BlockActivity {
         height: block.header().height,
         timestamp_ms: block.header().timestamp_ms,
-        deal_count: block.applied.appended.iter().map(|appended| appended.entries.len() as u64).sum(),
+        deal_count: block.applied.appended.iter().flat_map(|it| &it.entries).filter(|it| !it.is_catalog_entry()).count()
+            as u64,
         repair_backlog: block.applied.state.list_busy_volumes().filter(needs_repair).count() as u64,
     });
     activity.collect()
@@ -36,7 +37,7 @@ fn describe_block(block: &ChainBlock, account_ids: Option<&BTreeSet<AccountId>>)
     for appended in &block.applied.appended {
         let entries =
             appended.entries.iter().filter(|entry| account_ids.is_none_or(|ids| ids.contains(&entry.account_id)));
-        events.deals.extend(entries.map(|entry| DealEvent {
+        events.deals.extend(entries.filter(|entry| !entry.is_attached_entry()).map(|entry| DealEvent {
             deal_id: entry.compute_deal_id(),
             volume_id: appended.volume_id,
             end_chunk: entry.end_chunk(),

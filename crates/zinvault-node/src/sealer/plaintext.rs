@@ -24,7 +24,15 @@ const RESTORE_BATCH_BYTES: u64 = 8 << 20;
 fn rebuild_small_deal(tip: &State, entry: &DealEntry) -> Option<Deal> {
     let DealEntry { account_id, file_id, sha256, size, sequence, height, .. } = *entry;
     let expiry_tick = tip.compute_max_tick_at(height) + tip.parameters().compute_deal_lifetime(size);
-    (size <= MAX_SMALL_FILE_SIZE).then_some(Deal { account_id, file_id, sha256, size, sequence, expiry_tick })
+    (size <= MAX_SMALL_FILE_SIZE).then_some(Deal {
+        account_id,
+        file_id,
+        sha256,
+        size,
+        sequence,
+        expiry_tick,
+        catalog_entry: None,
+    })
 }
 
 /// Lists the deals that `version` has sealed completely, the last first.

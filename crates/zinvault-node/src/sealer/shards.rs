@@ -27,7 +27,8 @@ impl Sealer {
     async fn encode_shards(&self, task: &EncodingTask) -> anyhow::Result<ShardDigests> {
         let EncodingTask { shard_index, sequence, expiry_tick, .. } = *task;
         let (file_id, sha256, size) = (Hash::ZERO, Hash::ZERO, compute_shard_size(&task.members));
-        let deal = Deal { account_id: SHARD_ACCOUNT_ID, file_id, sha256, size, sequence, expiry_tick };
+        let deal =
+            Deal { account_id: SHARD_ACCOUNT_ID, file_id, sha256, size, sequence, expiry_tick, catalog_entry: None };
         let encoder = Encoder::from_state(&self.context, &self.context.chain.get_view().tip.state, &task.members)?;
         let context = self.context.clone();
         let mut writer = run_blocking(move || context.staging.create_large_file(deal)).await?;

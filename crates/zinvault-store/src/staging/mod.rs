@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use zinvault_ledger::catalog_log::ATTACHED_ENTRY_SEQUENCE;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, FileId, Tick};
 use zinvault_seal::Hash;
@@ -55,7 +56,7 @@ fn check_digest(digest: &ContentDigest, deal: &Deal) -> Result<(), ContentMismat
         Err(ContentMismatch::Size { actual: digest.size, expected: deal.size })
     } else if digest.file_id != deal.file_id {
         Err(ContentMismatch::FileId { actual: digest.file_id, expected: deal.file_id })
-    } else if digest.sha256 != deal.sha256 {
+    } else if digest.sha256 != deal.sha256 && (deal.sequence, deal.sha256) != (ATTACHED_ENTRY_SEQUENCE, Hash::ZERO) {
         Err(ContentMismatch::Sha256 { actual: digest.sha256, expected: deal.sha256 })
     } else {
         Ok(())

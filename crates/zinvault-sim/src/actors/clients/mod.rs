@@ -89,7 +89,15 @@ fn draw_client_delay_ms(world: &mut World) -> u64 {
 /// Builds the deal for the file of `size` zeros, without an expiry.
 pub(crate) fn build_deal(world: &mut World, account_key: &PublicKey, size: u64, sequence: u32) -> Deal {
     let (digest, account_id) = (world.content.get_file_digest(size), AccountId::from_first_key(account_key));
-    Deal { account_id, file_id: digest.file_id, sha256: digest.sha256, size, sequence, expiry_tick: 0 }
+    Deal {
+        account_id,
+        file_id: digest.file_id,
+        sha256: digest.sha256,
+        size,
+        sequence,
+        expiry_tick: 0,
+        catalog_entry: None,
+    }
 }
 
 impl Clients {

@@ -34,7 +34,7 @@ pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<
             is_observable &= effect.is_some();
             let is_applied = match effect.filter(|_| is_observable) {
                 Some(is_applied) => is_applied,
-                None => previous_entry.map_or(Ok(false), |previous| has_used_nonce(&previous, &entry))?,
+                None => previous_entry.as_ref().map_or(Ok(false), |previous| has_used_nonce(previous, &entry))?,
             };
             if is_applied {
                 return Ok(ActionResult {
