@@ -9,7 +9,7 @@ use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parity::SHARD_COUNT;
 use zinvault_ledger::saved::Saved;
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::Volume;
+use zinvault_ledger::volume::{Replica, Volume};
 
 use crate::report::Property;
 use crate::simulation::Actor;
@@ -119,6 +119,17 @@ fn check_parity(world: &mut World, state: &State, group_id: VolumeId) {
 }
 
 impl Actor for LedgerCheck {
+    /// Counts the copies of the volumes that are full before the first block as sealed, and as recorded at height 0.
+    fn handle_timer(&mut self, world: &mut World, _: u64) {
+        for volume in world.final_state.clone().list_volumes().filter(|volume| volume.saved_prefix.chunk_count > 0) {
+            for &Replica { operator_id, version, .. } in volume.holders() {
+                let (index, chunk_count) = (world.get_operator_index(&operator_id), version.sealed_chunk_count);
+                self.sealed_counts.insert((volume.id, operator_id, 0), chunk_count);
+                world.nodes[index].sealing_log.record_version(volume.id, version.replica_root, chunk_count);
+            }
+        }
+    }
+
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
         let (header, state) = (block.header(), block.state());
         check_ticket(world, block);

@@ -18,7 +18,7 @@ pub struct SealingLog {
 }
 
 impl SealingLog {
-    pub(super) fn record_version(&mut self, volume_id: VolumeId, replica_root: Hash, chunk_count: u64) {
+    pub(crate) fn record_version(&mut self, volume_id: VolumeId, replica_root: Hash, chunk_count: u64) {
         self.roots.insert(replica_root);
         let longest_count = self.chunk_counts.entry(volume_id).or_default();
         *longest_count = chunk_count.max(*longest_count);
