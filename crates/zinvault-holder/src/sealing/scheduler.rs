@@ -22,6 +22,8 @@ struct RunningTask {
     task: SealingTask,
     start_ms: u64,
     is_of_current_round: bool,
+    /// Whether the task may decode a volume whose holders do not serve it.
+    is_decoding_retry: bool,
     is_cancelled: bool,
 }
 
@@ -51,13 +53,15 @@ impl Scheduler {
         self.running_tasks.values().filter(is_new_upload).map(|running| running.task.volume_id)
     }
 
-    /// Lists the running repairs, without background copies and lookups of finished versions.
+    /// Returns whether `task` is a repair, and neither a background copy nor the lookup of a finished version.
+    fn is_foreground_repair(&self, task: &SealingTask) -> bool {
+        task.kind.is_repair()
+            && !task.kind.is_background()
+            && self.finished_targets.get(&task.volume_id) != Some(&task.target)
+    }
+
     fn list_foreground_repairs(&self) -> impl Iterator<Item = &SealingTask> {
-        self.running_tasks.values().map(|running| &running.task).filter(|task| {
-            task.kind.is_repair()
-                && !task.kind.is_background()
-                && self.finished_targets.get(&task.volume_id) != Some(&task.target)
-        })
+        self.running_tasks.values().map(|running| &running.task).filter(|task| self.is_foreground_repair(task))
     }
 
     /// Replaces the waiting tasks by those of the tip, and cancels the running ones that left the chain.
@@ -97,6 +101,11 @@ impl Scheduler {
         let mut foreground_count = self.list_foreground_repairs().count();
         let mut retry_count =
             self.list_foreground_repairs().filter(|task| self.backoffs.contains_key(&task.volume_id)).count();
+        // Decoding reads a whole parity group, so one such retry runs at a time, and only after the other repairs.
+        let mut may_decode = foreground_count == retry_count
+            && !self.running_tasks.values().any(|running| running.is_decoding_retry)
+            && !(self.waiting_tasks.iter())
+                .any(|task| self.is_foreground_repair(task) && !self.backoffs.contains_key(&task.volume_id));
         let Self { waiting_tasks, running_tasks, backoffs, finished_targets } = self;
         let mut background_count = running_tasks.values().filter(|running| running.task.kind.is_background()).count();
         waiting_tasks.retain(|task| {
@@ -123,12 +132,17 @@ impl Scheduler {
             foreground_count = foreground_count.saturating_add(is_foreground.into());
             background_count = background_count.saturating_add(task.kind.is_background().into());
             retry_count = retry_count.saturating_add((is_foreground && backoff.is_some()).into());
-            let is_retry = backoff.is_some_and(|backoff| backoff.failure_count % 2 == 1);
+            let is_due_for_retry = backoff.is_some_and(|backoff| backoff.failure_count % 2 == 1);
+            let would_decode = is_due_for_retry
+                && (context.tip().get_volume(volume_id))
+                    .is_some_and(|volume| is_repair && volume.parity.coverage.is_some() && !volume.needs_decoding());
+            let is_decoding_retry = would_decode && std::mem::take(&mut may_decode);
+            let is_retry = is_due_for_retry && (!would_decode || is_decoding_retry);
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });
             let (task, start_ms) = (task.clone(), context.now_ms);
-            running_tasks
-                .insert(volume_id, RunningTask { task, start_ms, is_of_current_round: true, is_cancelled: false });
+            let running = RunningTask { task, start_ms, is_of_current_round: true, is_decoding_retry, is_cancelled: false };
+            running_tasks.insert(volume_id, running);
             false
         });
     }

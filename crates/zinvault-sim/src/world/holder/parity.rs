@@ -1,6 +1,7 @@
 //! How long it takes to compute parity shards, and to decode a volume from its group.
 
 use zinvault_holder::{EncodingTask, Event};
+use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_ledger::test_utils::derive_shard_digests;
 use zinvault_ledger::volume::Volume;
@@ -9,14 +10,18 @@ use crate::world::{NodeIndex, World};
 
 /// The rate at which a node fetches the volumes of a group: what 1 Gbit/s leaves beside 48 MiB/s of other repairs,
 /// less a fifth for the segments that cross a stripe's ends.
-const GROUP_FETCH_BYTES_PER_MS: u64 = 60_000;
+pub(super) const GROUP_FETCH_BYTES_PER_MS: u64 = 60_000;
 
 impl World {
+    /// Returns whether node `index` gets the files of `prefix` if it asks `peer`, which may be itself.
+    pub(super) fn can_fetch_from(&self, index: NodeIndex, peer: NodeIndex, prefix: &VolumePrefix) -> bool {
+        (peer == index || self.nodes[peer].serves_repairs && self.can_exchange(index, peer))
+            && self.find_missing_part(peer, prefix).is_staged
+    }
+
     fn can_fetch_volume(&self, index: NodeIndex, volume: &Volume) -> bool {
-        volume.list_source_ids().iter().map(|id| self.get_operator_index(id)).any(|peer| {
-            (peer == index || self.can_exchange(index, peer))
-                && self.find_missing_part(peer, &volume.saved_prefix).is_staged
-        })
+        let mut peers = volume.list_source_ids().into_iter().map(|id| self.get_operator_index(&id));
+        peers.any(|peer| self.can_fetch_from(index, peer, &volume.saved_prefix))
     }
 
     pub(super) fn encode_shards(&mut self, index: NodeIndex, task: EncodingTask) {
@@ -32,15 +37,16 @@ impl World {
         self.schedule_holder_event(index, delay_ms, Event::ShardsEncoded { task, result });
     }
 
-    /// Returns the bytes per millisecond at which node `index` decodes the volume, if enough of its group is reachable.
-    /// A shard that the node has computed needs no transfer.
-    pub(super) fn find_decoding_rate(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
+    /// Returns whether `volume` is a shard that node `index` has computed.
+    pub(super) fn has_staged_shard(&self, index: NodeIndex, volume: &Volume) -> bool {
+        let shard_ids = &self.nodes[index].disk.files.staged_shard_ids;
+        volume.parity.shard.as_ref().is_some_and(|shard| shard_ids.contains(&shard.entry.file_id))
+    }
+
+    /// Counts the volumes that node `index` reads to decode the volume, if enough of its group is reachable.
+    pub(super) fn count_decoding_inputs(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
         let (state, volume) = (&self.final_state, self.final_state.get_volume(volume_id)?);
-        if let Some(shard) = &volume.parity.shard {
-            return self.nodes[index].disk.files.staged_shard_ids.contains(&shard.entry.file_id).then_some(u64::MAX);
-        }
         let input_count = state.find_group_members(volume.parity.coverage?.group_id)?.len() as u64 + 1;
-        let can_decode = state.can_decode(volume, |other| self.can_fetch_volume(index, other));
-        can_decode.then_some(GROUP_FETCH_BYTES_PER_MS / input_count)
+        state.can_decode(volume, |other| self.can_fetch_volume(index, other)).then_some(input_count)
     }
 }

@@ -5,6 +5,7 @@ use zinvault_holder::sealing::{TaskKind, WorkClass, get_commit_interval_ms};
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 
 use super::HolderInput;
+use super::parity::GROUP_FETCH_BYTES_PER_MS;
 use super::sealing::{SYNC_DURATION_MS, VersionTemplate};
 use crate::world::{NodeIndex, World};
 
@@ -14,12 +15,28 @@ const UPLINK_BYTES_PER_MS: u64 = 125_000;
 const FETCH_ROUND_TRIPS: u64 = 2;
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
+/// Where a job can get files that its node has not staged.
+pub(super) struct FetchPlan {
+    pub peers: Vec<NodeIndex>,
+    /// Whether the volume is decoded from its parity group if none of them serves it.
+    pub may_decode: bool,
+}
+
+/// How a job's files arrive.
+#[derive(Clone, Copy)]
+enum Supply {
+    Local,
+    Peer { bytes_per_ms: u64 },
+    Decoding { input_count: u64 },
+}
+
 struct Job {
     template: VersionTemplate,
     kind: TaskKind,
     class: WorkClass,
-    /// The peers that may have the files. Empty if they are staged.
-    sources: Vec<NodeIndex>,
+    /// `None` if the files are staged.
+    fetch_plan: Option<FetchPlan>,
+    supply: Supply,
     first_chunk: u64,
     committed_chunk_count: u64,
     /// The position, in bytes, up to which the replica is sealed.
@@ -40,6 +57,31 @@ pub(super) struct SealingPool {
     step_ms: Option<u64>,
 }
 
+/// Divides `total_bytes_per_ms` by the queues' turns. As on a node, a job that waits for its files leaves the rest of its
+/// share to the others. The jobs that decode share one link.
+fn divide_sealing_rate(jobs: &mut [Job], mut total_bytes_per_ms: u64) {
+    let decoding_count = jobs.iter().filter(|job| matches!(job.supply, Supply::Decoding { .. })).count() as u64;
+    let get_limit = |job: &Job| match job.supply {
+        Supply::Local => u64::MAX,
+        Supply::Peer { bytes_per_ms } => bytes_per_ms,
+        Supply::Decoding { input_count } => GROUP_FETCH_BYTES_PER_MS / input_count / decoding_count,
+    };
+    let mut unlimited_jobs = Vec::from_iter(jobs);
+    loop {
+        let classes = Vec::from_iter(unlimited_jobs.iter().map(|job| job.class));
+        let busy_turn_count = WorkClass::SERVICE_CYCLE.iter().filter(|class| classes.contains(class)).count() as u64;
+        for job in &mut unlimited_jobs {
+            let count_equal = |classes: &[WorkClass]| classes.iter().filter(|it| **it == job.class).count() as u64;
+            let class_rate = total_bytes_per_ms * count_equal(&WorkClass::SERVICE_CYCLE) / busy_turn_count;
+            job.bytes_per_ms = (class_rate / count_equal(&classes)).max(1);
+        }
+        let Some(index) = unlimited_jobs.iter().position(|job| get_limit(job) < job.bytes_per_ms) else { return };
+        let job = unlimited_jobs.swap_remove(index);
+        job.bytes_per_ms = get_limit(job).max(1);
+        total_bytes_per_ms = total_bytes_per_ms.saturating_sub(job.bytes_per_ms);
+    }
+}
+
 impl World {
     /// Starts sealing the template's target from `first_chunk` on.
     pub(super) fn add_pool_job(
@@ -49,8 +91,9 @@ impl World {
         kind: TaskKind,
         class: WorkClass,
         first_chunk: u64,
-        sources: Vec<NodeIndex>,
+        fetch_plan: Option<FetchPlan>,
     ) {
+        let sources = fetch_plan.as_ref().map_or(&[][..], |plan| &plan.peers);
         let link_delay_ms = sources.iter().map(|&source| self.network.get_delay_ms(index, source)).min();
         // A standby has the deal entries from the block, and asks its first holder for the files.
         let response_bytes =
@@ -64,7 +107,8 @@ impl World {
             template,
             kind,
             class,
-            sources,
+            fetch_plan,
+            supply: Supply::Local,
             first_chunk,
             committed_chunk_count: first_chunk,
             sealed_bytes: first_chunk * CHUNK_BYTES,
@@ -102,18 +146,17 @@ impl World {
             job.sealed_bytes = target_bytes.min(job.sealed_bytes + new_bytes);
             job.rate_start_ms = job.rate_start_ms.max(self.now_ms());
             job.result = job.result.or((job.sealed_bytes == target_bytes).then_some(Ok(())));
-            job.bytes_per_ms = self.reserve_uplink(index, job);
+            match self.reserve_supply(index, job) {
+                Some(supply) => job.supply = supply,
+                None => job.result = Some(Err("no reachable peer has the files")),
+            }
             self.report_progress(index, job);
             job.result.is_none()
         });
 
-        let classes: Vec<_> = jobs.iter().map(|job| job.class).collect();
-        let busy_turn_count = WorkClass::SERVICE_CYCLE.iter().filter(|class| classes.contains(class)).count() as u64;
+        divide_sealing_rate(&mut jobs, self.nodes[index].sealing_rate / 1_000);
         let mut step_ms = None;
-        for job in &mut jobs {
-            let count_equal = |classes: &[WorkClass]| classes.iter().filter(|it| **it == job.class).count() as u64;
-            let class_rate = self.nodes[index].sealing_rate * count_equal(&WorkClass::SERVICE_CYCLE) / busy_turn_count;
-            job.bytes_per_ms = job.bytes_per_ms.min(class_rate / count_equal(&classes) / 1_000).max(1);
+        for job in &jobs {
             let remaining_bytes = job.template.target.chunk_count * CHUNK_BYTES - job.sealed_bytes;
             let end_ms = job.rate_start_ms + remaining_bytes.div_ceil(job.bytes_per_ms);
             step_ms = Some(step_ms.unwrap_or(u64::MAX).min(end_ms).min(job.commit_ms));
@@ -124,26 +167,24 @@ impl World {
         self.get_holder_process(index).expect("a step stops no process").pool = SealingPool { jobs, step_ms };
     }
 
-    /// Returns the rate at which the job's files arrive until its next commit. Fails the job if it has no source.
-    fn reserve_uplink(&mut self, index: NodeIndex, job: &mut Job) -> u64 {
+    /// Returns how the job's files arrive until its next commit, or `None` if it has no source.
+    fn reserve_supply(&mut self, index: NodeIndex, job: &Job) -> Option<Supply> {
         let (key, now_ms) = ((index, job.template.volume_id), self.now_ms());
-        for &source in &job.sources {
+        let Some(plan) = &job.fetch_plan else { return Some(Supply::Local) };
+        for &source in &plan.peers {
             self.nodes[source].served_fetches.retain(|other_key, end_ms| *other_key != key && *end_ms >= now_ms);
         }
-        if job.sources.is_empty() || job.result.is_some() {
-            return u64::MAX;
+        if job.result.is_some() {
+            return Some(Supply::Local);
         }
-        let has_files =
-            |peer| self.can_exchange(index, peer) && self.find_missing_part(peer, &job.template.target).is_staged;
-        let sources = job.sources.iter().copied().filter(|&peer| self.nodes[peer].serves_repairs && has_files(peer));
+        let sources = plan.peers.iter().copied().filter(|&peer| self.can_fetch_from(index, peer, &job.template.target));
         let Some(source) = sources.min_by_key(|&peer| self.nodes[peer].served_fetches.len()) else {
-            let rate = self.find_decoding_rate(index, job.template.volume_id);
-            job.result = rate.is_none().then_some(Err("no reachable peer has the files"));
-            return rate.unwrap_or(0);
+            let input_count = plan.may_decode.then(|| self.count_decoding_inputs(index, job.template.volume_id))??;
+            return Some(Supply::Decoding { input_count });
         };
         let served_fetches = &mut self.nodes[source].served_fetches;
         served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.kind));
-        UPLINK_BYTES_PER_MS / served_fetches.len() as u64
+        Some(Supply::Peer { bytes_per_ms: UPLINK_BYTES_PER_MS / served_fetches.len() as u64 })
     }
 
     /// Commits the job's progress if that is due, and reports its end.

@@ -11,6 +11,7 @@ use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::Hash;
 
+use super::pool::FetchPlan;
 use super::tickets::compute_ticket_root;
 use crate::world::{NodeIndex, World};
 
@@ -89,15 +90,15 @@ impl World {
             return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(0) });
         }
         let class = WorkClass::select(state.parameters(), task.kind, !is_staged, max_file_bytes);
-        let source_ids = if is_staged {
-            Vec::new()
-        } else if task.kind == TaskKind::Standby && !is_retry {
+        let source_ids = if task.kind == TaskKind::Standby && !is_retry {
             volume.order_holders_for_standby(&self.nodes[index].operator_id.unwrap_or_default()).into()
         } else {
             list_sources(state, volume, is_retry)
         };
-        let sources = source_ids.iter().map(|id| self.get_operator_index(id)).filter(|&peer| peer != index).collect();
-        self.add_pool_job(index, template, task.kind, class, first_chunk, sources);
+        let peers = source_ids.iter().map(|id| self.get_operator_index(id)).filter(|&peer| peer != index).collect();
+        let fetch_plan = (!is_staged && !self.has_staged_shard(index, volume))
+            .then_some(FetchPlan { peers, may_decode: is_retry || volume.needs_decoding() });
+        self.add_pool_job(index, template, task.kind, class, first_chunk, fetch_plan);
     }
 
     pub(super) fn finish_refresh(
