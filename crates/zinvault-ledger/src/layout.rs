@@ -125,6 +125,7 @@ define_layouts! {
             deposit_count, transfers, supply, producer_pool, lost_operator_ids
         }
         lacks {
+            queue_cursors: Default::default(),
             volume_queue: Default::default(),
         }
     }
@@ -169,6 +170,7 @@ define_layouts! {
             demand_close_height, stalled_repair_count
         }
         lacks {
+            disruption_refill_ms: 0,
         }
     }
 
@@ -209,6 +211,7 @@ define_layouts! {
             opened_ms, closed_height, closed_tick, is_truncated, void_deadline_ms, expires_at_ms, parity, standbys
         }
         lacks {
+            departed_chunk_count: 0,
         }
     }
 

@@ -219,6 +219,8 @@ pub struct Operator {
     pub demand_close_height: Height,
     /// Rises with each repair that the operator stalls, falls with each that it finishes, and halves at each audit.
     pub stalled_repair_count: u32,
+    /// The ledger time at which the operator's budget for false alarms of a failure is full again.
+    pub disruption_refill_ms: u64,
 }
 
 impl Operator {
@@ -265,6 +267,7 @@ impl Operator {
             demand_refill_ms: 0,
             demand_close_height: 0,
             stalled_repair_count: 0,
+            disruption_refill_ms: 0,
         }
     }
 

@@ -30,9 +30,9 @@ pub const OUTBOARD_BYTES_PER_CHUNK: u64 = 5;
 /// A signer must fetch and encode at this multiple of `min_sealing_rate`.
 const ENCODING_RATE_FACTOR: u64 = 16;
 /// The members' terms end within this fraction of `retention_ms`.
-const EXPIRY_CLASS_DIVISOR: u64 = 256;
-/// The size of a full volume in the unit whose logarithm is the size class. Its class spans 0.75 to 1.5 of that size.
-const FULL_VOLUME_UNITS: u64 = 85;
+const EXPIRY_CLASS_DIVISOR: u64 = 16;
+/// The number of size classes between a size and its double.
+pub(crate) const SIZE_CLASSES_PER_DOUBLING: u32 = 4;
 
 /// One part of the input of the code. Each is padded with zeros to the longest member's. A shard has them in order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,6 +67,18 @@ impl Region {
 /// Computes the size of each shard over `members`.
 pub fn compute_shard_size(members: &[GroupMember]) -> u64 {
     Region::ALL.iter().map(|region| region.compute_length(members)).sum()
+}
+
+/// Returns whether shards over `chunk_count` chunks, of which the longest member has `max_chunk_count`, protect at
+/// least three quarters of what a full group does. With 16 + 2, that stores at most 3.5 bytes for each byte.
+pub(crate) fn is_efficient_group(chunk_count: u64, max_chunk_count: u64, parameters: &Parameters) -> bool {
+    4 * chunk_count >= 3 * parameters.parity_group_size * max_chunk_count
+}
+
+/// Returns the chunks of all `members`, and those of the longest.
+pub(crate) fn measure_members(members: &[GroupMember]) -> (u64, u64) {
+    let chunk_counts = members.iter().map(|member| member.prefix.chunk_count);
+    (chunk_counts.clone().sum(), chunk_counts.max().unwrap_or(0))
 }
 
 /// The saved content of one volume that a group encodes.
@@ -144,7 +156,8 @@ pub struct Shard {
 pub struct Coverage {
     pub group_id: VolumeId,
     pub deal_count: u32,
-    /// Set once the group has lost a shard, or has three volumes with the same holders. It may still decode.
+    /// Set once the group has lost a shard or two members, or has three volumes with the same holders.
+    /// It may still decode.
     pub has_lapsed: bool,
 }
 
@@ -169,11 +182,11 @@ pub struct VolumeParity {
     pub last_saved: Option<Arc<SavedProof>>,
 }
 
-/// A volume that waits for a group. Members have the same `class`.
+/// A volume that waits for a group, or the first shard of a short group that waits to be merged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct GroupRequest {
-    /// By size, largest first, and by expiry.
-    pub(crate) class: (u32, u64),
+    /// By expiry, and then by size, largest first.
+    pub(crate) class: (u64, u64),
     pub(crate) ready_tick: Tick,
     pub(crate) volume_id: VolumeId,
 }
@@ -215,6 +228,11 @@ impl Volume {
         [own_id, self.parity.coverage.map(|coverage| coverage.group_id), pending_id].into_iter().flatten()
     }
 
+    /// Returns whether the volume is a member that the group `group_id` covers or is about to cover.
+    pub(crate) fn uses_group(&self, group_id: VolumeId) -> bool {
+        !self.is_shard() && self.list_group_ids().any(|id| id == group_id)
+    }
+
     pub(crate) fn get_sorted_holder_ids(&self) -> [OperatorId; REPLICA_COUNT] {
         let mut holder_ids = self.holder_ids();
         holder_ids.sort_unstable();
@@ -222,13 +240,24 @@ impl Volume {
     }
 
     pub(crate) fn find_group_request(&self, parameters: &Parameters) -> Option<GroupRequest> {
-        let is_saved = self.prefix.deal_count > 0 && !self.has_waiting_receipts();
-        let has_group = self.is_shard() || self.is_protected_by_parity() || self.parity.pending_group.is_some();
-        let closed_tick = self.closed_tick.filter(|_| is_saved && !has_group && !self.is_founding())?;
-        let size_units = self.prefix.chunk_count * CHUNK_BYTES * FULL_VOLUME_UNITS / parameters.volume_bytes;
+        let chunk_count = match &self.parity.shard {
+            Some(shard) => {
+                let (chunk_count, max_chunk_count) = measure_members(&shard.members);
+                let is_short =
+                    !is_efficient_group(chunk_count - self.departed_chunk_count, max_chunk_count, parameters);
+                (is_short && shard.group_id == self.id).then_some(max_chunk_count)?
+            }
+            None => {
+                let is_saved = self.prefix.deal_count > 0 && !self.has_waiting_receipts();
+                let has_group = self.is_protected_by_parity() || self.parity.pending_group.is_some();
+                (is_saved && !has_group && !self.is_founding()).then_some(self.prefix.chunk_count)?
+            }
+        };
+        let closed_tick = self.closed_tick?;
+        let size_class = u128::from(chunk_count).saturating_pow(SIZE_CLASSES_PER_DOUBLING).leading_zeros();
         let expiry_class = self.expires_at_ms / parameters.retention_ms.div_ceil(EXPIRY_CLASS_DIVISOR);
         Some(GroupRequest {
-            class: (size_units.max(1).leading_zeros(), expiry_class),
+            class: (expiry_class, size_class.into()),
             ready_tick: self.parity.ready_tick.max(closed_tick + get_settling_ticks(parameters)),
             volume_id: self.id,
         })

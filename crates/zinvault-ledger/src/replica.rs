@@ -103,6 +103,11 @@ impl Replica {
         has_grace.then(|| since_ms + parameters.grace_ms)
     }
 
+    /// Returns whether the copy has missed the deadline of an obligation that is still unanswered.
+    pub(crate) fn has_overdue_obligation(&self) -> bool {
+        self.obligations.iter().any(|obligation| obligation.is_overdue)
+    }
+
     /// Returns whether the operator is one of the volume's three holders.
     pub fn is_holder(&self) -> bool {
         self.status != ReplicaStatus::Repairing

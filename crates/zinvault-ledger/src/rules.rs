@@ -4,8 +4,13 @@
 //! old form lies in [`crate::version2`]. Fields are listed in `layout`, and records in `version2::records`.
 
 use crate::parameters::Parameters;
+use crate::parity::{GroupRequest, SHARD_COUNT};
 use crate::state::State;
+use crate::transition::Transition;
+use crate::transition::assignment::Candidate;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+use crate::version2;
+use crate::volume::Volume;
 
 /// Each row is `name: type = value in version 2 => value in version 3;`.
 macro_rules! define_rules {
@@ -36,6 +41,32 @@ define_rules! {
     pub has_catalog_log: bool = false => true;
 
     // Repair, standbys and parity
+    /// Whether a block visits only the operators and volumes that its records or their timers concern.
+    pub(crate) bounds_block_work: bool = false => true;
+    /// Assigns replacements and parity signers, before new volumes open. Only version 2 reads the candidates.
+    pub(crate) assign_repair_and_parity: fn(&mut Transition, &mut [Candidate]) =
+        version2::repair::assign_repair_and_parity => |transition, _| transition.serve_request_queues();
+    /// Assigns standbys, after new volumes have opened. Only version 2 reads the candidates.
+    pub(crate) assign_standbys: fn(&mut Transition, &[Candidate]) =
+        version2::repair::assign_standbys => |transition, _| transition.serve_urgent_standby_requests();
+    /// Starts and ends the early repair of a mass failure.
+    pub(crate) update_unresponsive_holders: fn(&mut Transition) =
+        version2::repair::update_unresponsive_holders => |transition| transition.update_unresponsive_holders();
+    /// Decides whether a volume waits for a parity group, and where in the queue.
+    pub(crate) find_group_request: fn(&Volume, &Parameters) -> Option<GroupRequest> =
+        version2::parity::find_group_request => Volume::find_group_request;
+    /// A group with more members that have no copy protects none of the others.
+    pub(crate) max_lost_members: usize = usize::MAX => SHARD_COUNT - 1;
+    /// Whether a group counts the members that have left it, and refunds its escrow by their length and not evenly.
+    pub(crate) merges_groups: bool = false => true;
+    /// Whether a part of each operator's capacity stays free for repair and parity.
+    pub(crate) reserves_capacity: bool = false => true;
+    /// Whether false alarms of a failure use up the operator's disruption budget.
+    pub(crate) charges_disruptions: bool = false => true;
+    /// Whether a second loss report cancels a replacement, and a stalled one lets the old holder return.
+    pub(crate) ignores_failed_replacements: bool = false => true;
+    /// Whether a copy with an overdue obligation gets further ones.
+    pub(crate) audits_overdue_copies: bool = true => false;
 
     // Blocks and votes
     /// The voters of each row of the vote grid that relay votes at a time, or `None` if all do.

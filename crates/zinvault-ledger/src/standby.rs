@@ -1,11 +1,14 @@
 //! Standbys: further copies that protect a volume until parity does. See `docs/standbys.md`.
 
+use std::ops::Bound;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::parameters::Parameters;
+use crate::state::State;
 use crate::volume::{ProgressMark, Volume};
 
 /// Whether a standby's copy counts.
@@ -90,6 +93,14 @@ pub(crate) struct StandbyRequest {
     pub(crate) volume_id: VolumeId,
 }
 
+impl State {
+    /// Finds the first request from `start` on, among those on which no upload depends.
+    pub(crate) fn find_background_standby_request(&self, start: Bound<StandbyRequest>) -> Option<StandbyRequest> {
+        let first = StandbyRequest { is_background: true, active_count: 0, volume_id: 0 };
+        self.list_standby_requests(if start == Bound::Unbounded { Bound::Included(first) } else { start }).next()
+    }
+}
+
 impl Volume {
     /// Finds the operator's standby copy.
     pub fn find_standby(&self, operator_id: &OperatorId) -> Option<&Standby> {
@@ -110,6 +121,12 @@ impl Volume {
     /// Lists the active standbys that have every saved file.
     pub fn list_current_standbys(&self) -> impl Iterator<Item = &Standby> {
         self.list_good_standbys(self.saved_prefix.chunk_count)
+    }
+
+    /// Lists the active standbys on which no upload and no repair depends.
+    pub(crate) fn list_evictable_standbys(&self) -> impl Iterator<Item = OperatorId> {
+        let is_settled = !self.is_open() && !self.has_waiting_receipts() && self.count_outgoing_holders() == 0;
+        self.list_good_standbys(0).filter(move |_| is_settled).map(|standby| standby.operator_id)
     }
 
     /// Lists the operators that are only standbys and may have a copy.

@@ -87,6 +87,8 @@ pub struct Volume {
     /// The block timestamp at which the last deal's term ends and the volume is removed.
     pub expires_at_ms: u64,
     pub parity: VolumeParity,
+    /// In the first shard of a parity group: the chunks of the members that have moved to other groups.
+    pub departed_chunk_count: u64,
     pub standbys: VolumeStandbys,
 }
 
@@ -110,6 +112,7 @@ impl Volume {
             void_deadline_ms: None,
             expires_at_ms: u64::MAX,
             parity: VolumeParity::default(),
+            departed_chunk_count: 0,
             standbys: VolumeStandbys::default(),
         }
     }

@@ -141,7 +141,8 @@ impl Scheduler {
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });
             let (task, start_ms) = (task.clone(), context.now_ms);
-            let running = RunningTask { task, start_ms, is_of_current_round: true, is_decoding_retry, is_cancelled: false };
+            let running =
+                RunningTask { task, start_ms, is_of_current_round: true, is_decoding_retry, is_cancelled: false };
             running_tasks.insert(volume_id, running);
             false
         });

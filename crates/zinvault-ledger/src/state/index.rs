@@ -1,12 +1,14 @@
-//! Look-up structures that are functions of the volumes, and therefore neither hashed nor stored.
+//! Look-up structures that are functions of the state, and therefore neither hashed nor stored.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{self, Excluded, Unbounded};
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 
 use super::State;
+use super::operator_timers::OperatorTimers;
 use super::repair_queue::RepairRequest;
-use crate::ids::{OperatorId, VolumeId};
+use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
 use crate::parity::GroupRequest;
@@ -17,12 +19,19 @@ use crate::volume::{Replica, ReplicaStatus, Volume};
 /// A set of copies that can be listed by operator.
 pub(crate) type ReplicaSet = OrdSet<(OperatorId, VolumeId)>;
 
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub(crate) struct VolumeIndex {
+    pub(super) operators: OperatorTimers,
     pub(crate) assigned: ReplicaSet,
     pub(crate) unsealed: ReplicaSet,
     pub(crate) obligated: ReplicaSet,
+    /// The replacements, the incomplete standbys, and all copies of open volumes.
+    growing: ReplicaSet,
     standbys: ReplicaSet,
+    /// [`Volume::list_evictable_standbys`], each with whether it is the volume's last current one.
+    evictable_standbys: OrdSet<(OperatorId, bool, VolumeId)>,
+    /// Their bytes.
+    evictable_bytes: OrdMap<OperatorId, u64>,
     incomplete_standbys: ReplicaSet,
     standby_requests: OrdSet<StandbyRequest>,
     protection_counts: ProtectionCounts,
@@ -31,12 +40,15 @@ pub(crate) struct VolumeIndex {
     pub(crate) open: OrdSet<VolumeId>,
     /// The volumes with something to seal, repair or answer.
     pub(crate) busy: OrdSet<VolumeId>,
-    /// The volumes with an unresponsive holder.
-    pub(crate) unresponsive: OrdSet<VolumeId>,
+    /// The copies that are [`ReplicaStatus::Unresponsive`].
+    unresponsive: ReplicaSet,
     pub(crate) repair_requests: OrdSet<RepairRequest>,
     pub(crate) group_requests: OrdSet<GroupRequest>,
-    /// The replacements that are at work, each with its bytes.
-    pub(crate) running_repairs: OrdSet<(OperatorId, VolumeId, u64)>,
+    /// The sum of [`Volume::count_repair_bytes`] over each operator's running repairs.
+    repair_bytes: OrdMap<OperatorId, u64>,
+    /// Rises with each change of `repair_requests`, `repair_bytes` or `standby_requests`. Nodes agree only on its
+    /// difference between a block and its parent.
+    request_change_count: u64,
     /// The ledger time at which each volume may next change without a record.
     pub(crate) timers: OrdSet<(u64, VolumeId)>,
     /// The block timestamp at which each volume expires.
@@ -58,7 +70,18 @@ impl VolumeIndex {
         update_set(&mut self.incomplete_standbys, change, |volume| {
             list_standby_keys(volume, |operator_id| volume.needs_standby_copy_by(operator_id))
         });
-        update_set(&mut self.standby_requests, change, |volume| volume.find_standby_request(parameters));
+        update_set(&mut self.growing, change, |volume| {
+            let mut keys = list_replica_keys(volume, |replica| volume.is_open() || !replica.is_holder());
+            keys.extend(list_standby_keys(volume, |id| volume.is_open() || volume.needs_standby_copy_by(id)));
+            keys
+        });
+        update_set(&mut self.evictable_standbys, change, |volume| {
+            let is_last = |id| volume.list_current_standbys().map(|standby| standby.operator_id).eq([id]);
+            Vec::from_iter(volume.list_evictable_standbys().map(|id| (id, is_last(id), volume.id)))
+        });
+        update_sums(&mut self.evictable_bytes, change, |volume| {
+            Vec::from_iter(volume.list_evictable_standbys().map(|id| (id, volume.prefix.chunk_count * CHUNK_BYTES)))
+        });
         if let Some(protection) = old.and_then(Volume::find_protection) {
             *self.protection_counts.get_count_mut(protection) -= 1;
         }
@@ -72,14 +95,18 @@ impl VolumeIndex {
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
         update_set(&mut self.unresponsive, change, |volume| {
-            volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Unresponsive).then_some(volume.id)
+            list_replica_keys(volume, |replica| replica.status == ReplicaStatus::Unresponsive)
         });
-        update_set(&mut self.repair_requests, change, |volume| volume.find_repair_request(parameters));
-        update_set(&mut self.group_requests, change, |volume| volume.find_group_request(parameters));
-        update_set(&mut self.running_repairs, change, |volume| {
-            let build_key = |it: &Replica| (it.operator_id, volume.id, volume.count_repair_bytes(parameters));
-            Vec::from_iter(volume.list_working_repairers().map(build_key))
-        });
+        update_set(&mut self.group_requests, change, |it| (parameters.rules().find_group_request)(it, parameters));
+        let changes = [
+            update_set(&mut self.standby_requests, change, |volume| volume.find_standby_request(parameters)),
+            update_set(&mut self.repair_requests, change, |volume| volume.find_repair_request(parameters)),
+            update_sums(&mut self.repair_bytes, change, |volume| {
+                let byte_count = volume.count_repair_bytes(parameters);
+                Vec::from_iter(volume.list_working_repairers().map(|repairer| (repairer.operator_id, byte_count)))
+            }),
+        ];
+        self.request_change_count += u64::from(changes.contains(&true));
         update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
     }
@@ -101,14 +128,54 @@ impl State {
         self.index.protection_counts
     }
 
-    /// Lists the volumes that lack a standby, the most urgent first.
-    pub(crate) fn list_standby_requests(&self) -> impl Iterator<Item = StandbyRequest> {
-        self.index.standby_requests.iter().copied()
+    /// Lists the volumes that lack a standby from `start` on, the most urgent first.
+    pub(crate) fn list_standby_requests(&self, start: Bound<StandbyRequest>) -> impl Iterator<Item = StandbyRequest> {
+        self.index.standby_requests.range((start, Unbounded)).copied()
     }
 
-    /// Lists the volumes that wait for a parity group, class by class.
-    pub(crate) fn list_group_requests(&self) -> impl Iterator<Item = GroupRequest> {
-        self.index.group_requests.iter().copied()
+    /// Lists what waits for a parity group from `start` on, class by class.
+    pub(crate) fn list_group_requests(&self, start: Bound<GroupRequest>) -> impl Iterator<Item = GroupRequest> {
+        self.index.group_requests.range((start, Unbounded)).copied()
+    }
+
+    /// Returns whether a request for a replacement or a standby, or a running repair, has changed since `parent`.
+    pub(crate) fn has_request_changes(&self, parent: &Self) -> bool {
+        self.index.request_change_count != parent.index.request_change_count
+    }
+
+    /// Returns the sum of [`Volume::count_repair_bytes`] over the operator's running repairs.
+    pub(crate) fn get_repair_bytes(&self, operator_id: &OperatorId) -> u64 {
+        self.index.repair_bytes.get(operator_id).copied().unwrap_or(0)
+    }
+
+    /// Returns the bytes of the operator's standby copies that may be evicted.
+    pub(crate) fn get_evictable_bytes(&self, operator_id: &OperatorId) -> u64 {
+        self.index.evictable_bytes.get(operator_id).copied().unwrap_or(0)
+    }
+
+    /// Finds the volume of one of those copies, if possible one that has another standby.
+    pub(crate) fn find_evictable_volume(&self, operator_id: OperatorId) -> Option<&Volume> {
+        let mut keys =
+            self.index.evictable_standbys.range((operator_id, false, 0)..=(operator_id, true, VolumeId::MAX));
+        self.get_volume(keys.next()?.2)
+    }
+
+    /// Lists the volumes in which the operator is a replacement, an incomplete standby, or any copy of an open volume.
+    pub(crate) fn list_growing_volumes(&self, operator_id: OperatorId) -> impl Iterator<Item = &Volume> {
+        self.list_indexed_volumes(&self.index.growing, operator_id)
+    }
+
+    /// Lists the volumes in which the operator is [`ReplicaStatus::Unresponsive`].
+    pub(crate) fn list_unresponsive_volumes(&self, operator_id: OperatorId) -> impl Iterator<Item = &Volume> {
+        self.list_indexed_volumes(&self.index.unresponsive, operator_id)
+    }
+
+    /// Lists the operators that have such a volume.
+    pub(crate) fn list_unresponsive_holder_ids(&self) -> impl Iterator<Item = OperatorId> {
+        let find_first = |start: Bound<(OperatorId, VolumeId)>| {
+            self.index.unresponsive.range((start, Unbounded)).next().map(|(operator_id, _)| *operator_id)
+        };
+        std::iter::successors(find_first(Unbounded), move |id| find_first(Excluded((*id, VolumeId::MAX))))
     }
 
     /// Lists the operator's volumes, in this state or in `other`, that may differ between the two.
@@ -122,17 +189,36 @@ impl State {
     }
 }
 
-/// Leaves unchanged keys alone, because each write copies a node that other states share.
+/// Leaves unchanged keys alone, because each write copies a node that other states share. Returns whether the
+/// volume's keys have changed.
 fn update_set<K: Ord + Copy, I: IntoIterator<Item = K>>(
     set: &mut OrdSet<K>,
     change: [Option<&Volume>; 2],
     list_keys: impl Fn(&Volume) -> I,
-) {
+) -> bool {
     let [old_keys, new_keys] = change.map(|volume| volume.into_iter().flat_map(&list_keys).collect::<Vec<_>>());
     for key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
         set.remove(key);
     }
-    set.extend(new_keys.into_iter().filter(|key| !old_keys.contains(key)));
+    set.extend(new_keys.iter().copied().filter(|key| !old_keys.contains(key)));
+    old_keys != new_keys
+}
+
+/// Returns whether the volume's terms have changed.
+fn update_sums(
+    sums: &mut OrdMap<OperatorId, u64>,
+    change: [Option<&Volume>; 2],
+    list_terms: impl Fn(&Volume) -> Vec<(OperatorId, u64)>,
+) -> bool {
+    let [old_terms, new_terms] = change.map(|volume| volume.map(&list_terms).unwrap_or_default());
+    for (operator_id, amount) in new_terms.iter().filter(|term| !old_terms.contains(term)) {
+        *sums.entry(*operator_id).or_default() += amount;
+    }
+    for (operator_id, amount) in old_terms.iter().filter(|term| !new_terms.contains(term)) {
+        let sum = sums.remove(operator_id).unwrap_or(0) - amount;
+        sums.extend((sum > 0).then_some((*operator_id, sum)));
+    }
+    old_terms != new_terms
 }
 
 fn list_replica_keys(volume: &Volume, predicate: impl Fn(&&Replica) -> bool) -> Vec<(OperatorId, VolumeId)> {
@@ -161,7 +247,10 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
         return Some(0);
     }
     let closing_ms = volume.opened_ms + parameters.volume_age_ms;
-    let has_finished_repairer = volume.repairers().iter().any(|replica| !volume.needs_sealing_by(&replica.operator_id));
+    let has_finished_repairer = volume.repairers().iter().any(|replica| {
+        !volume.needs_sealing_by(&replica.operator_id)
+            && (volume.is_repair_finished(replica) || !parameters.rules().bounds_block_work)
+    });
     let is_draining = volume.holders().iter().any(|holder| holder.status == ReplicaStatus::Draining);
     if has_finished_repairer && is_draining && parameters.retains_last_tickets() {
         return Some(0);

@@ -6,6 +6,7 @@ mod founding;
 mod id_window;
 mod index;
 mod merkle_map;
+mod operator_timers;
 mod recent_ids;
 pub(crate) mod repair_queue;
 mod transfers;
@@ -78,6 +79,7 @@ pub(crate) struct Globals {
     pub(crate) volume_count: u32,
     pub(crate) volume_queue: crate::upload_order::VolumeQueue,
     pub(crate) forming_groups: Arc<crate::parity::FormingGroups>,
+    pub(crate) queue_cursors: crate::transition::QueueCursors,
     pub(crate) registration_count: u32,
     pub(crate) obligation_count: u64,
     /// The ledger time at which the shared budget for demands is full again.

@@ -1,9 +1,9 @@
-//! Which volumes wait for a replacement, in which order, and how much repair work each operator has.
+//! Which volumes wait for a replacement, and in which order.
 
-use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Unbounded};
 
 use super::State;
-use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
+use crate::ids::{CHUNK_BYTES, VolumeId};
 use crate::parameters::Parameters;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
@@ -33,11 +33,11 @@ pub(crate) enum RepairNeed {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RepairRequest {
     pub(crate) need: RepairNeed,
-    /// Makes the volumes with the same need take turns.
-    last_assigned_height: u64,
-    pub(crate) volume_id: VolumeId,
     /// The ledger time from which the request holds.
-    pub(crate) due_ms: u64,
+    due_ms: u64,
+    /// Makes the volumes with the same need take turns.
+    pub(crate) last_assigned_height: u64,
+    pub(crate) volume_id: VolumeId,
 }
 
 impl Volume {
@@ -107,22 +107,18 @@ impl Volume {
 }
 
 impl State {
-    /// Lists the requests that are due, the most urgent first.
-    pub(crate) fn list_repair_requests(&self) -> impl Iterator<Item = &RepairRequest> {
-        self.index.repair_requests.iter().filter(|request| request.due_ms <= self.ledger_time_ms())
-    }
-
-    /// Sums [`Volume::count_repair_bytes`] over each operator's running repairs.
-    pub(crate) fn sum_repair_bytes(&self) -> BTreeMap<OperatorId, u64> {
-        let mut sums = BTreeMap::new();
-        for (operator_id, _, byte_count) in &self.index.running_repairs {
-            *sums.entry(*operator_id).or_default() += byte_count;
-        }
-        sums
-    }
-
-    /// Returns whether any holder is [`ReplicaStatus::Unresponsive`].
-    pub(crate) fn has_unresponsive_holders(&self) -> bool {
-        !self.index.unresponsive.is_empty()
+    /// Lists the requests that are due from `start` on, the most urgent first.
+    pub(crate) fn list_repair_requests(&self, start: Bound<RepairRequest>) -> impl Iterator<Item = RepairRequest> {
+        let mut requests = self.index.repair_requests.range((start, Unbounded));
+        std::iter::from_fn(move || {
+            loop {
+                let request = *requests.next()?;
+                if request.due_ms <= self.ledger_time_ms() {
+                    return Some(request);
+                }
+                let end_of_need = RepairRequest { due_ms: u64::MAX, ..request };
+                requests = self.index.repair_requests.range((Excluded(end_of_need), Unbounded));
+            }
+        })
     }
 }

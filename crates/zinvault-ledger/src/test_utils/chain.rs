@@ -14,6 +14,7 @@ use crate::genesis::Genesis;
 use crate::header::WitnessProof;
 use crate::ids::OperatorId;
 use crate::lottery::list_witnesses;
+use crate::outcome::AppendedDeals;
 use crate::parameters::Parameters;
 use crate::records::Signable;
 use crate::state::State;
@@ -132,6 +133,13 @@ impl TestChain {
     /// Makes a child the tip.
     pub fn adopt_block(&mut self, applied: &AppliedBlock) {
         self.holdings.add_deals(&applied.appended);
+        let new_ids = self.state.next_volume_id()..applied.state.next_volume_id();
+        for volume in new_ids.filter_map(|volume_id| applied.state.get_volume(volume_id)) {
+            if let Some(shard) = &volume.parity.shard {
+                let (volume_id, entries, prefix) = (volume.id, vec![shard.entry], volume.prefix);
+                self.holdings.add_deals(&[AppendedDeals { volume_id, first_deal_index: 0, entries, prefix }]);
+            }
+        }
         self.state = applied.state.clone();
         assert_eq!(self.state.sum_credits(), self.state.supply(), "credits are not conserved");
     }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod holdings;
+mod model;
 mod parity;
 mod records;
 
@@ -9,6 +10,7 @@ use zinvault_seal::merkle::Accumulator;
 
 pub use self::chain::TestChain;
 pub use self::holdings::Holdings;
+pub use self::model::ModelNetwork;
 pub use self::parity::{derive_shard_digests, protect_closed_volumes};
 use crate::batch::VerifiedBatch;
 use crate::chunk_proof::ReplicaVersion;

@@ -23,7 +23,11 @@ pub fn protect_closed_volumes(state: &State) -> State {
     let mut transition = Transition::new(state);
     loop {
         let (mut candidates, first_id) = (transition.list_candidates(), transition.state.next_volume_id());
-        transition.form_groups(&candidates, Tick::MAX);
+        if state.rules().merges_groups {
+            transition.form_groups(&candidates, Tick::MAX);
+        } else {
+            crate::version2::parity::form_groups(&mut transition, &candidates, Tick::MAX);
+        }
         if transition.state.forming_groups().is_empty() {
             return transition.state;
         }

@@ -1,6 +1,7 @@
 //! Fair queuing: how operators are drawn, and who holds a new volume.
 
 use super::Transition;
+use super::capacity::SpaceUse;
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::Outcome;
@@ -75,16 +76,19 @@ pub(crate) fn restrict_to_band(candidates: &mut Vec<&Candidate>) -> u64 {
 impl Transition<'_> {
     /// Assigns replacements, and then opens volumes. Only version 1 reads `short_volume_ids`.
     pub(crate) fn assign_copies(&mut self, short_volume_ids: Vec<VolumeId>) {
-        let mut candidates = self.list_candidates();
-
+        // Older versions use one list for the whole block.
+        let is_lazy = self.state.rules().bounds_block_work;
+        let mut candidates = if is_lazy { Vec::new() } else { self.list_candidates() };
         if self.is_version1() {
             self.assign_version1_repairs(&mut candidates, short_volume_ids);
         } else {
-            self.assign_replacements(&mut candidates);
-            self.advance_group_formation(&mut candidates);
+            (self.state.rules().assign_repair_and_parity)(self, &mut candidates);
         }
 
         self.prune_volume_queue();
+        if is_lazy && self.state.globals.volume_queue.volumes.len() < MAX_OPEN_VOLUMES {
+            candidates = self.list_candidates();
+        }
         while let Some(holder_ids) = self.choose_holders(&candidates) {
             let volume_id = self.state.next_volume_id();
             self.state.globals.volume_count += 1;
@@ -95,7 +99,7 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
             holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
         }
-        self.assign_standbys(&candidates);
+        (self.state.rules().assign_standbys)(self, &candidates);
     }
 
     /// Lists the assignable operators in order of registration.
@@ -153,7 +157,8 @@ impl Transition<'_> {
             .map(|candidate| candidate.open_volume_count.saturating_sub(count_slots(candidate)).min(catch_up_volumes))
             .sum();
 
-        let mut band: Vec<_> = candidates.iter().filter(|candidate| candidate.free_bytes >= volume_bytes).collect();
+        let has_room = |it: &&Candidate| it.count_usable_bytes(SpaceUse::Growth, self.parameters) >= volume_bytes;
+        let mut band: Vec<_> = candidates.iter().filter(has_room).collect();
         prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_unreliable);
         // Only frozen slots above the median count, so a fault that stalls all volumes freezes nobody.
         let frozen_counts = band.iter().map(|candidate| (candidate.frozen_slot_count, candidate.capacity_bytes));

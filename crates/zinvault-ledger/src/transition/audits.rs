@@ -60,12 +60,21 @@ impl Transition<'_> {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
             let Ok(index) = volume.find_replica_index(operator_id) else { continue };
             let length = positions.end - positions.start;
+            if !self.may_open_obligation(&volume.replicas[index]) {
+                self.get_operator_mut(operator_id).storage_estimate.record_range(length, 0);
+                continue;
+            }
             let samples =
                 (0..self.parameters.audit_sample_count).map(|_| positions.start + random.draw_below(length)).collect();
             let scan = self.build_scan(positions, audited_chunk_count);
             self.open_obligation(volume_id, &mut volume.replicas[index], samples, Some(scan), None);
             self.state.put_volume(volume);
         }
+    }
+
+    /// A copy with an overdue obligation is suspended already, and further ones would accumulate without limit.
+    pub(super) fn may_open_obligation(&self, replica: &Replica) -> bool {
+        self.state.rules().audits_overdue_copies || !replica.has_overdue_obligation()
     }
 
     /// Opens an audit of the whole recorded copy of the replacement at `index`.

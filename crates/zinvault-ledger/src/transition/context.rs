@@ -28,6 +28,7 @@ struct BodySize {
 }
 
 pub(crate) struct Transition<'a> {
+    pub(crate) parent: &'a State,
     pub(crate) parameters: &'a Parameters,
     /// Its height, times and latest challenge are already those of the new block.
     pub(crate) state: State,
@@ -49,6 +50,7 @@ impl<'a> Transition<'a> {
             Default::default();
         let (parameters, state) = (parent.parameters(), parent.clone());
         Self {
+            parent,
             parameters,
             state,
             outcomes,

@@ -32,7 +32,7 @@ impl Transition<'_> {
         let operator_id = demander.to_operator_id();
         let is_replay = operator_id.is_some_and(|id| signing_height < self.get_operator(&id).demand_close_height);
         let is_duplicate = volume.replicas[index].obligations.iter().any(|open| open.demander == Some(demander));
-        ensure!(!is_replay && !is_duplicate, BatchError::Stale);
+        ensure!(!is_replay && !is_duplicate && self.may_open_obligation(&volume.replicas[index]), BatchError::Stale);
 
         let own_refill = operator_id.and_then(|id| Some((id, self.find_own_refill_ms(&id)?)));
         let is_reserved = own_refill.is_some_and(|(id, _)| volume.find_replica(&id).is_some());

@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use super::Transition;
-use crate::ids::{OperatorId, REPLICA_COUNT};
+use crate::ids::OperatorId;
 use crate::operator::Operator;
-use crate::volume::{Replica, ReplicaStatus};
+use crate::volume::{Replica, ReplicaStatus, Volume};
 use crate::voters::sum_weights;
 
 /// More silent weight means a partition without a quorum. The limit exceeds a dead tenth plus a third that feigns silence.
@@ -17,39 +17,56 @@ const MAX_CHANGED_VOLUMES_PER_BLOCK: usize = 4_096;
 
 impl Transition<'_> {
     /// Sets [`ReplicaStatus::Unresponsive`] during a mass failure, and clears it for operators that are active again.
+    ///
+    /// The silence of a disruptive operator does not count, and its copies are replaced only after its suspension.
     pub(crate) fn update_unresponsive_holders(&mut self) {
-        let silent_ids = BTreeSet::from_iter(self.select_operators(|operator| self.is_unresponsive(operator)));
-        let is_mass_failure = !silent_ids.is_empty() && self.is_mass_failure(&silent_ids);
-        if !is_mass_failure && !self.state.has_unresponsive_holders() {
+        let due_ids = self.state.list_due_operator_ids();
+        let state = self.state.clone();
+        let mut silent = Vec::from_iter(due_ids.iter().filter_map(|operator_id| state.get_operator(operator_id)));
+        silent.retain(|operator| self.is_unresponsive(operator) && !self.is_disruptive(operator));
+        let silent_ids = BTreeSet::from_iter(silent.iter().map(|operator| operator.id));
+        let marked_ids = BTreeSet::from_iter(state.list_unresponsive_holder_ids());
+        for &operator_id in marked_ids.difference(&silent_ids) {
+            let volumes = state.list_unresponsive_volumes(operator_id);
+            self.replace_statuses(operator_id, volumes, ReplicaStatus::Unresponsive, ReplicaStatus::Active);
+        }
+        // The test reads all operators, so a small failure repeats it only with new silence or a new tick.
+        let is_new = |operator: &&Operator| !self.is_heartbeat_late(operator, self.parent.confirmed_time_ms());
+        if !silent_ids.is_subset(&marked_ids)
+            && (!marked_ids.is_empty() || self.is_tick_start() || silent.iter().any(is_new))
+            && self.is_mass_failure(&silent_ids)
+        {
+            for &operator_id in silent_ids.difference(&marked_ids) {
+                let volumes = state.list_operator_volumes(&operator_id);
+                self.replace_statuses(operator_id, volumes, ReplicaStatus::Active, ReplicaStatus::Unresponsive);
+            }
+        }
+        self.unresponsive_ids = self.state.list_unresponsive_holder_ids().collect();
+    }
+
+    /// Changes the operator's status in all of `volumes`, or in none if the block has changed too many.
+    fn replace_statuses<'a>(
+        &mut self,
+        operator_id: OperatorId,
+        volumes: impl Iterator<Item = &'a Volume>,
+        old_status: ReplicaStatus,
+        new_status: ReplicaStatus,
+    ) {
+        if self.has_many_changed_volumes() {
             return;
         }
-        let compute_status = |holder: &Replica| match holder.status {
-            ReplicaStatus::Active if is_mass_failure && silent_ids.contains(&holder.operator_id) => {
-                ReplicaStatus::Unresponsive
-            }
-            ReplicaStatus::Unresponsive if !silent_ids.contains(&holder.operator_id) => ReplicaStatus::Active,
-            status => status,
-        };
-        let state = self.state.clone();
-        let failed_volumes = silent_ids.iter().flat_map(|operator_id| state.list_operator_volumes(operator_id));
-        let mut changed_ids = BTreeSet::new();
-        for volume in state
-            .list_busy_volumes()
-            .chain(state.list_open_volumes().take_while(|_| is_mass_failure))
-            .chain(failed_volumes)
-        {
-            if changed_ids.len() < MAX_CHANGED_VOLUMES_PER_BLOCK
-                && volume.holders().iter().any(|holder| compute_status(holder) != holder.status)
-                && changed_ids.insert(volume.id)
-            {
-                let mut volume = volume.clone();
-                volume.replicas[..REPLICA_COUNT].iter_mut().for_each(|holder| holder.status = compute_status(holder));
-                self.store_volume(volume);
+        for volume in volumes {
+            let is_match = |holder: &Replica| (holder.operator_id, holder.status) == (operator_id, old_status);
+            if let Some(index) = volume.holders().iter().position(is_match) {
+                self.edit_volume(volume.id, |volume| volume.replicas[index].status = new_status);
+                self.dirty_volume_ids.insert(volume.id);
             }
         }
-        if is_mass_failure {
-            self.unresponsive_ids = silent_ids;
-        }
+    }
+
+    /// Returns whether further operators' failures must wait for the next block.
+    pub(super) fn has_many_changed_volumes(&self) -> bool {
+        self.state.rules().bounds_block_work && self.dirty_volume_ids.len() >= MAX_CHANGED_VOLUMES_PER_BLOCK
     }
 
     /// Returns whether the operator has left a request unanswered for long enough that a failure is likely.
@@ -57,13 +74,18 @@ impl Transition<'_> {
         if self.is_version1() {
             return self.is_silent_under_demand(operator);
         }
-        let request = operator.find_open_heartbeat_request();
-        request.is_some_and(|it| it.time_ms + self.parameters.early_repair_ms() <= self.state.confirmed_time_ms())
+        self.is_heartbeat_late(operator, self.state.confirmed_time_ms())
+    }
+
+    fn is_heartbeat_late(&self, operator: &Operator, time_ms: u64) -> bool {
+        operator
+            .find_open_heartbeat_request()
+            .is_some_and(|it| it.time_ms + self.parameters.early_repair_ms() <= time_ms)
     }
 
     /// Returns whether the copies of `silent_ids` and of the suspended operators exceed the others' repair windows. A
     /// smaller loss has enough slack, so a single reboot in a large network moves no data.
-    fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
+    pub(crate) fn is_mass_failure(&self, silent_ids: &BTreeSet<OperatorId>) -> bool {
         let (mut failed_bytes, mut survivors) = (0u64, Vec::new());
         for operator in self.state.list_operators() {
             if operator.is_suspended || silent_ids.contains(&operator.id) {

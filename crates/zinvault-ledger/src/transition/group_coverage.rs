@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::group_selection::has_repeated_triple;
 use super::{Transition, build_saved_proofs, to_recorded_seal};
 use crate::ids::{Credits, REPLICA_COUNT, VolumeId};
 use crate::outcome::Outcome;
-use crate::parity::{Coverage, GroupMember, PendingGroup, SHARD_COUNT, get_settling_ticks};
+use crate::parameters::multiply_divide;
+use crate::parity::{Coverage, GroupMember, PendingGroup, SHARD_COUNT, get_settling_ticks, measure_members};
 use crate::random::RandomStream;
 use crate::saved::Saved;
 use crate::volume::{Replica, Volume};
@@ -33,16 +35,38 @@ impl Transition<'_> {
             let is_pending =
                 volumes.iter().any(|it| it.parity.pending_group == Some(PendingGroup::Sealing { group_id }));
             let is_sealed = volumes.iter().all(|it| !it.is_shard() || it.count_good_copies() == REPLICA_COUNT);
-            match (is_sound(&volumes, members.len()), is_pending) {
+            match (self.is_group_sound(&volumes, members.len()), is_pending) {
                 (true, true) if is_sealed => group_ids.extend(self.start_coverage(group_id, &members)),
                 (true, _) => {}
                 (false, true) => members.iter().for_each(|member| self.requeue_member(member.volume_id)),
                 (false, false) => members.iter().for_each(|member| self.end_coverage(group_id, member.volume_id)),
             }
-            let is_user = |volume: &Volume| !volume.is_shard() && volume.list_group_ids().any(|id| id == group_id);
-            if !self.state.list_group_volumes(group_id).any(is_user) {
-                self.remove_shards(group_id, &members);
-            }
+            self.record_departures(group_id, &members);
+        }
+    }
+
+    /// Returns whether a group has all its `volumes`, a holder for each shard and no three with the same holders, and
+    /// can still decode one more member.
+    fn is_group_sound(&self, volumes: &[&Volume], member_count: usize) -> bool {
+        let is_lost = |it: &&&Volume| it.count_good_copies() == 0 && it.list_current_standbys().next().is_none();
+        let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
+        shards.len() == SHARD_COUNT
+            && shards.iter().all(|shard| shard.holders().iter().any(Replica::is_in_good_standing))
+            && members.iter().filter(is_lost).count() <= self.state.rules().max_lost_members
+            && !has_repeated_triple(volumes)
+    }
+
+    /// Notes which members have left for other groups, so that the rest can be merged. The shards go with the last.
+    fn record_departures(&mut self, group_id: VolumeId, members: &[GroupMember]) {
+        let mut departed = members.to_vec();
+        departed.retain(|member| !self.state.get_volume(member.volume_id).is_some_and(|it| it.uses_group(group_id)));
+        let (chunk_count, _) = measure_members(&departed);
+        if departed.len() == members.len() {
+            self.remove_shards(group_id, members);
+        } else if self.state.rules().merges_groups
+            && self.state.get_volume(group_id).is_some_and(|shard| shard.departed_chunk_count != chunk_count)
+        {
+            self.edit_volume(group_id, |shard| shard.departed_chunk_count = chunk_count);
         }
     }
 
@@ -108,12 +132,18 @@ impl Transition<'_> {
         self.distribute_escrow(refund, member_ids.filter(|id| self.state.get_volume(*id).is_some()).collect());
     }
 
-    /// Divides `amount` evenly among the holders of `volume_ids`. The remainder goes to the producers' pool.
+    /// Divides `amount` among the holders of `volume_ids` by length. The remainder goes to the producers' pool.
     fn distribute_escrow(&mut self, amount: Credits, volume_ids: Vec<VolumeId>) {
-        let (holder_count, timestamp_ms) = ((volume_ids.len() * REPLICA_COUNT) as u64, self.state.timestamp_ms());
-        let share = amount.checked_div(holder_count).unwrap_or(0);
-        self.state.globals.producer_pool += amount - share * holder_count;
-        for volume_id in volume_ids {
+        let get_weight = |volume_id: &VolumeId| {
+            let volume = self.state.get_volume(*volume_id).filter(|_| self.state.rules().merges_groups);
+            volume.map_or(1, |volume| volume.prefix.chunk_count)
+        };
+        let (weights, timestamp_ms) = (Vec::from_iter(volume_ids.iter().map(get_weight)), self.state.timestamp_ms());
+        let total_weight = weights.iter().sum::<u64>() * REPLICA_COUNT as u64;
+        self.state.globals.producer_pool += amount;
+        for (volume_id, weight) in volume_ids.into_iter().zip(weights) {
+            let share = multiply_divide(amount, weight, total_weight);
+            self.state.globals.producer_pool -= share * REPLICA_COUNT as u64;
             self.edit_volume(volume_id, |volume| {
                 for holder in &mut volume.replicas[..REPLICA_COUNT] {
                     holder.paid_until_ms = if holder.escrow == 0 { timestamp_ms } else { holder.paid_until_ms };
@@ -143,13 +173,4 @@ impl Transition<'_> {
             self.state.set_last_saved(Arc::new(proof));
         }
     }
-}
-
-/// Returns whether a group has all its `volumes`, a holder for each shard, and no three with the same holders.
-fn is_sound(volumes: &[&Volume], member_count: usize) -> bool {
-    let mut triples = Vec::from_iter(volumes.iter().map(|volume| volume.get_sorted_holder_ids()));
-    triples.sort_unstable();
-    volumes.len() == member_count + SHARD_COUNT
-        && volumes.iter().all(|volume| !volume.is_shard() || volume.holders().iter().any(Replica::is_in_good_standing))
-        && triples.chunk_by(PartialEq::eq).all(|run| run.len() <= SHARD_COUNT)
 }

@@ -11,10 +11,10 @@ use super::seals::compute_sealing_ms;
 use crate::codec::hash_value;
 use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::{BatchError, ensure};
-use crate::ids::{OperatorId, REPLICA_COUNT, Tick};
+use crate::ids::{OperatorId, REPLICA_COUNT};
 use crate::parity::{
-    FormingGroup, FormingGroups, GroupMember, GroupRequest, MAX_SIGNER_REPLACEMENTS, PendingGroup, SHARD_ACCOUNT_ID,
-    SHARD_COUNT, SIGNER_COUNT, Shard, ShardDigest, ShardDigests, ShardSigner, compute_shard_size,
+    FormingGroup, FormingGroups, GroupMember, MAX_SIGNER_REPLACEMENTS, PendingGroup, SHARD_ACCOUNT_ID, SHARD_COUNT,
+    SIGNER_COUNT, Shard, ShardDigest, ShardDigests, ShardSigner, compute_shard_size,
 };
 use crate::volume::Volume;
 
@@ -39,16 +39,6 @@ impl Transition<'_> {
         ensure!(groups[group_index].signers[signer_index].digests.is_none(), BatchError::Stale);
         self.get_forming_groups_mut().groups[group_index].signers[signer_index].digests = Some(digests);
         Ok(())
-    }
-
-    /// Once per tick, settles the forming groups and starts new ones. In a mass failure the links serve repair only.
-    pub(crate) fn advance_group_formation(&mut self, candidates: &mut [Candidate]) {
-        if self.state.tick() > self.state.get_tick_at(self.height().saturating_sub(1)) {
-            self.settle_forming_groups(candidates);
-            if !self.state.has_unresponsive_holders() {
-                self.form_groups(candidates, self.state.tick());
-            }
-        }
     }
 
     pub(crate) fn settle_forming_groups(&mut self, candidates: &mut [Candidate]) {
@@ -98,45 +88,14 @@ impl Transition<'_> {
         group.members.iter().all(|member| self.state.get_volume(member.volume_id).is_some())
     }
 
-    /// Starts groups of the volumes that are ready at `tick`, for as long as there are idle signers.
-    pub(crate) fn form_groups(&mut self, candidates: &[Candidate], tick: Tick) {
-        let has_signers = |it: &Self| (it.state.forming_groups().len() + 1) * SIGNER_COUNT <= candidates.len();
-        if self.parameters.parity_group_size == 0 || !has_signers(self) {
-            return;
-        }
-        let requests = Vec::from_iter(self.state.list_group_requests().filter(|request| request.ready_tick <= tick));
-        let mut classes = Vec::from_iter(requests.chunk_by(|left, right| left.class == right.class));
-        classes.sort_by_key(|class| class[0].ready_tick);
-        for class in classes {
-            while has_signers(self)
-                && let Some(members) = self.select_members(class, tick)
-                && self.start_group(members, candidates)
-            {}
-        }
-    }
-
-    /// Selects a full group, or a short one whose oldest member has waited for `parity_wait_ms`.
-    fn select_members(&self, requests: &[GroupRequest], tick: Tick) -> Option<Vec<GroupMember>> {
-        let (mut members, mut triples, mut has_waited) = (Vec::new(), Vec::new(), false);
-        for request in requests {
-            let volume = self.state.get_volume(request.volume_id)?;
-            if volume.parity.pending_group.is_none()
-                && volume.count_good_copies() == REPLICA_COUNT
-                && count_equal(&triples, &volume.get_sorted_holder_ids()) < SHARD_COUNT
-            {
-                triples.push(volume.get_sorted_holder_ids());
-                members.push(GroupMember { volume_id: volume.id, prefix: volume.prefix });
-                has_waited |= tick - request.ready_tick >= self.parameters.to_ticks(self.parameters.parity_wait_ms);
-                if members.len() as u64 == self.parameters.parity_group_size {
-                    return Some(members);
-                }
-            }
-        }
-        has_waited.then_some(members)
+    /// Returns whether enough of `candidates` may be idle to sign one more group.
+    pub(crate) fn has_idle_signers(&self, candidates: &[Candidate]) -> bool {
+        let required_count = (self.state.forming_groups().len() + 1) * SIGNER_COUNT;
+        self.parameters.parity_group_size > 0 && required_count <= candidates.len()
     }
 
     /// Returns `false` if too few operators can sign.
-    fn start_group(&mut self, members: Vec<GroupMember>, candidates: &[Candidate]) -> bool {
+    pub(crate) fn start_group(&mut self, members: Vec<GroupMember>, candidates: &[Candidate]) -> bool {
         let first_sequence = self.state.globals.forming_groups.next_sequence;
         let hash = hash_value("parity-group", &(first_sequence, &members));
         let signers = Default::default();

@@ -63,10 +63,15 @@ impl Transition<'_> {
         let operator = self.get_operator(&operator_id);
         if let Some(request) = operator.find_open_heartbeat_request() {
             ensure!(signing_height >= request.height, BatchError::Stale);
+            let has_started_repairs = self.state.list_unresponsive_volumes(operator_id).next().is_some();
+            if self.is_unresponsive(operator) && (has_started_repairs || self.is_disruptive(operator)) {
+                self.charge_disruption(&operator_id, self.now_ms() - request.time_ms);
+            }
         } else {
             ensure!(operator.is_suspended && signing_height >= operator.status_height, BatchError::Stale);
             self.change_status(&operator_id).is_suspended = false;
             self.outcomes.push(Outcome::OperatorResumed { operator_id });
+            self.charge_disruption(&operator_id, self.parameters.deadline_ms);
         }
         if let Some(request) = &mut self.get_operator_mut(&operator_id).last_heartbeat_request {
             request.is_answered = true;
@@ -76,9 +81,12 @@ impl Transition<'_> {
 
     /// Other records than a heartbeat do not count, because a producer can include them long after their signer died.
     pub(crate) fn suspend_silent_operators(&mut self) {
-        let is_overdue = |request: HeartbeatRequest| request.time_ms + self.parameters.deadline_ms <= self.now_ms();
-        for operator_id in self.select_operators(|it| it.find_open_heartbeat_request().is_some_and(is_overdue)) {
-            self.suspend_operator(&operator_id);
+        let (deadline_ms, now_ms) = (self.parameters.deadline_ms, self.now_ms());
+        let is_overdue = |request: HeartbeatRequest| request.time_ms + deadline_ms <= now_ms;
+        for operator_id in self.select_due_operators(|it| it.find_open_heartbeat_request().is_some_and(is_overdue)) {
+            if !self.has_many_changed_volumes() {
+                self.suspend_operator(&operator_id);
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! An operator's own records, its suspension and exit, and its audit schedule.
 
 use super::Transition;
-use crate::error::{BatchError, ensure};
+use crate::error::BatchError;
 use crate::ids::{Credits, OperatorId};
 use crate::obligation::Demander;
 use crate::operator::{Membership, Operator};
@@ -48,13 +48,7 @@ impl Transition<'_> {
             OperatorAction::ReportLinkDelay { link_delay_ms } => {
                 self.state.record_link_delay(operator_id, link_delay_ms, signing_height)?;
             }
-            OperatorAction::SetDiskFull(is_full) => {
-                let operator = self.get_operator(&operator_id);
-                let is_current = (operator.status_height..self.height()).contains(&signing_height);
-                ensure!(operator.is_disk_full != is_full && is_current, BatchError::Stale);
-                self.change_status(&operator_id).is_disk_full = is_full;
-                self.end_weight_retention(&operator_id);
-            }
+            OperatorAction::SetDiskFull(is_full) => self.apply_disk_report(operator_id, is_full, signing_height)?,
         }
         self.record_activity(&operator_id);
         Ok(())
@@ -67,6 +61,11 @@ impl Transition<'_> {
     /// Returns the operator for a change that affects all its copies.
     pub(crate) fn change_status(&mut self, operator_id: &OperatorId) -> &mut Operator {
         self.mark_operator_volumes_dirty(operator_id);
+        self.record_status_change(operator_id)
+    }
+
+    /// Returns the operator for a change after which its earlier reports of its status are stale.
+    pub(super) fn record_status_change(&mut self, operator_id: &OperatorId) -> &mut Operator {
         let (height, tick) = (self.height(), self.state.tick());
         let operator = self.get_operator_mut(operator_id);
         (operator.status_height, operator.status_tick) = (height, tick);
@@ -110,26 +109,32 @@ impl Transition<'_> {
         bond
     }
 
-    /// Runs what is due for each operator. Most blocks read every operator and write few.
+    /// Runs what is due for each operator.
     pub(crate) fn advance_operators(&mut self) {
         let now_ms = self.now_ms();
-        for operator_id in self.select_operators(|operator| operator.next_audit_ms <= now_ms) {
+        for operator_id in self.select_due_operators(|operator| operator.next_audit_ms <= now_ms) {
             let period_ms = self.parameters.audit_period_ms;
             self.get_operator_mut(&operator_id).next_audit_ms += period_ms;
             self.open_scheduled_audit(&operator_id);
         }
         self.update_refresh_jobs();
-        for operator_id in self.select_operators(|operator| operator.membership != Membership::Active) {
+        for operator_id in self.select_due_operators(|operator| operator.membership != Membership::Active) {
             self.advance_exit(operator_id);
         }
         // A lapse completes a repair, so the handover that carries it must not wait for idle blocks.
-        if !self.select_lapsing_founders().is_empty() {
+        let may_wait = self.state.is_idle() || now_ms >= self.state.globals.clock.epoch_end_ms;
+        if (may_wait || !self.state.rules().bounds_block_work) && !self.select_lapsing_founders().is_empty() {
             self.require_burial();
         }
     }
 
     pub(crate) fn select_operators(&self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
         self.state.list_operators().filter(|operator| predicate(operator)).map(|operator| operator.id).collect()
+    }
+
+    /// Does [`Self::select_operators`] among those of `State::list_due_operator_ids`.
+    pub(super) fn select_due_operators(&mut self, predicate: impl Fn(&Operator) -> bool) -> Vec<OperatorId> {
+        self.state.list_due_operator_ids().into_iter().filter(|id| predicate(self.get_operator(id))).collect()
     }
 
     fn advance_exit(&mut self, operator_id: OperatorId) {

@@ -16,7 +16,7 @@ impl Transition<'_> {
         }
         self.retire_lost_operators();
         self.suspend_silent_operators();
-        self.update_unresponsive_holders();
+        (self.state.rules().update_unresponsive_holders)(self);
         self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
 
         // Suspending an operator marks its volumes dirty again, which happens once per operator.
@@ -81,11 +81,10 @@ impl Transition<'_> {
 
     pub(crate) fn find_suspension_reason(&self, replica: &Replica) -> Option<SuspensionReason> {
         let operator = self.get_operator(&replica.operator_id);
-        let has_missed_audit = replica.obligations.iter().any(|obligation| obligation.is_overdue);
         (operator.is_expelled.then_some(SuspensionReason::BadChunk))
             .or(operator.is_suspended.then_some(SuspensionReason::OperatorSilent))
             .or(replica.fault)
-            .or(has_missed_audit.then_some(SuspensionReason::MissedAudit))
+            .or(replica.has_overdue_obligation().then_some(SuspensionReason::MissedAudit))
     }
 
     fn update_holder_status(&mut self, volume_id: VolumeId, holder: &mut Replica) {

@@ -15,7 +15,12 @@ fn has_sealed(volume: &Volume, operator_id: &OperatorId, prefix: &VolumePrefix) 
 
 impl Transition<'_> {
     pub(crate) fn update_refresh_jobs(&mut self) {
-        for operator_id in self.select_operators(|operator| self.needs_refresh_job(operator)) {
+        let mut operator_ids = match self.state.rules().bounds_block_work && self.height() > 0 {
+            true => self.state.list_refresh_candidate_ids(self.parent),
+            false => self.state.list_operators().map(|operator| operator.id).collect(),
+        };
+        operator_ids.retain(|operator_id| self.needs_refresh_job(self.get_operator(operator_id)));
+        for operator_id in operator_ids {
             let job = self.choose_refresh_job(self.get_operator(&operator_id));
             if job != self.get_operator(&operator_id).refresh {
                 self.get_operator_mut(&operator_id).refresh = job;

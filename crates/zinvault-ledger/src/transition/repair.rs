@@ -57,7 +57,8 @@ impl Transition<'_> {
         while let Some(index) = find_repairer(volume, |repairer| self.is_disqualified(repairer, is_finished(repairer)))
         {
             self.count_abandoned_repair(&volume.replicas[index]);
-            if self.find_suspension_reason(&volume.replicas[index]) == Some(SuspensionReason::MissedAudit) {
+            let reason = self.find_suspension_reason(&volume.replicas[index]);
+            if reason == Some(SuspensionReason::MissedAudit) || self.has_lost_repeatedly(&volume.replicas[index]) {
                 self.start_probation(&volume.replicas[index].operator_id);
             }
             self.cancel_repair(volume, index);
@@ -116,7 +117,13 @@ impl Transition<'_> {
         operator.is_suspended
             || operator.membership != Membership::Active
             || (operator.is_disk_full && !is_finished)
-            || repairer.obligations.iter().any(|obligation| obligation.is_overdue)
+            || repairer.has_overdue_obligation()
+            || self.has_lost_repeatedly(repairer)
+    }
+
+    /// Sealing does not end this fault of a replacement, so it could never take over.
+    fn has_lost_repeatedly(&self, repairer: &Replica) -> bool {
+        self.state.rules().ignores_failed_replacements && repairer.fault == Some(SuspensionReason::LostRepeatedly)
     }
 
     /// Suspended holders go before draining ones, whose copies still count.
@@ -128,7 +135,8 @@ impl Transition<'_> {
             });
         }
         volume.holders().iter().position(|holder| {
-            let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms);
+            let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms)
+                && !self.is_disruptive(self.get_operator(&holder.operator_id));
             !(holder.is_in_good_standing() || has_grace && is_in_grace)
         })
     }

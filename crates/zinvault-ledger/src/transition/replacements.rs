@@ -3,15 +3,14 @@
 //! Each operator has a window of repair work, and gets more only as its copies are checked. Its share thus follows its
 //! real rate, and one that stalls holds up no more than its window. See `journal/repair-windows.md`.
 
-use std::collections::BTreeMap;
-
 use super::Transition;
 use super::assignment::{Candidate, find_weighted_median, prefer_candidates, restrict_to_band};
+use super::queues::{ServiceResult, serve_queue};
 use super::seals::compute_sealing_ms;
-use crate::ids::{CHUNK_BYTES, OperatorId};
+use crate::ids::CHUNK_BYTES;
 use crate::operator::Operator;
 use crate::parameters::multiply_divide;
-use crate::state::repair_queue::RepairNeed;
+use crate::state::repair_queue::{RepairNeed, RepairRequest};
 use crate::volume::Volume;
 
 /// A window is at most this fraction of the operator's bonded work on record.
@@ -25,7 +24,7 @@ const SEALING_ALLOWANCE_PERCENT: u64 = 125;
 /// It adds this fraction of `deadline_ms` for records and attestations.
 const RECORDING_ALLOWANCE_DIVISOR: u64 = 4;
 /// Bounds the work of one block.
-const MAX_ASSIGNMENTS_PER_BLOCK: usize = 1_024;
+const MAX_REQUESTS_PER_BLOCK: usize = 1_024;
 
 /// One operator's repair work. Its index is that of its [`Candidate`].
 struct Window {
@@ -42,22 +41,32 @@ impl Window {
     }
 }
 
-/// Lists the operators that may get a repair of `volume` now. While a preferred one could, the volume waits for it.
-fn list_choices<'a>(
-    candidates: &'a [Candidate],
-    windows: &[Window],
-    volume: &Volume,
-    need: RepairNeed,
-    correlated_ids: &[OperatorId],
-) -> Vec<&'a Candidate> {
-    let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
-    let is_eligible = |it: &Candidate| it.free_bytes >= byte_count && volume.find_replica(&it.id).is_none();
-    let pairs = || candidates.iter().zip(windows);
-    let has_preferred = pairs().any(|(candidate, window)| window.is_preferred && is_eligible(candidate));
-    let open_pairs = pairs().filter(|(_, window)| window.has_room(need) && window.is_preferred == has_preferred);
-    let mut choices = open_pairs.map(|(candidate, _)| candidate).filter(|candidate| is_eligible(candidate)).collect();
-    prefer_candidates(&mut choices, 1, |candidate| !correlated_ids.contains(&candidate.id));
-    choices
+/// The windows of a list of candidates.
+pub(crate) struct RepairWindows {
+    windows: Vec<Window>,
+    median_rate: u64,
+}
+
+impl RepairWindows {
+    /// Returns whether a preferred operator has room for a repair with `need`.
+    pub(crate) fn has_room(&self, need: RepairNeed) -> bool {
+        self.windows.iter().any(|window| window.is_preferred && window.has_room(need))
+    }
+
+    /// Lists the operators that may get a repair of `volume` now. While a preferred one could, the volume waits for it.
+    fn list_choices<'a>(&self, candidates: &'a [Candidate], volume: &Volume, need: RepairNeed) -> Vec<&'a Candidate> {
+        let pairs = || candidates.iter().zip(&self.windows);
+        let has_preferred = pairs().any(|(candidate, window)| window.is_preferred && candidate.can_repair(volume));
+        let open_pairs = pairs().filter(|(_, window)| window.has_room(need) && window.is_preferred == has_preferred);
+        open_pairs.map(|(candidate, _)| candidate).filter(|candidate| candidate.can_repair(volume)).collect()
+    }
+}
+
+impl Candidate {
+    /// Returns whether the operator has no copy of `volume`, and the capacity for one.
+    pub(super) fn can_repair(&self, volume: &Volume) -> bool {
+        self.free_bytes >= volume.prefix.chunk_count * CHUNK_BYTES && volume.find_replica(&self.id).is_none()
+    }
 }
 
 impl Transition<'_> {
@@ -71,37 +80,50 @@ impl Transition<'_> {
     }
 
     /// Serves the repair requests in order, until all windows are full.
-    pub(crate) fn assign_replacements(&mut self, candidates: &mut [Candidate]) {
-        if self.state.list_repair_requests().next().is_none() {
-            return;
-        }
-        let rates = candidates.iter().map(|candidate| (candidate.sealing_rate, candidate.capacity_bytes));
-        let median_rate = find_weighted_median(rates.collect(), 1);
-        let mut windows = self.build_windows(candidates, median_rate);
-        let (state, mut assignment_count) = (self.state.clone(), 0);
-        for request in state.list_repair_requests() {
-            let has_room = windows.iter().any(|window| window.is_preferred && window.has_room(request.need));
-            if !has_room || assignment_count >= MAX_ASSIGNMENTS_PER_BLOCK {
-                return;
+    pub(super) fn assign_replacements(&mut self, candidates: &mut [Candidate]) {
+        let (state, mut windows) = (self.state.clone(), None);
+        let cursor = state.globals.queue_cursors.repair;
+        let cursor = cursor.and_then(|volume_id| state.get_volume(volume_id)?.find_repair_request(self.parameters));
+        let find_next = |start| state.list_repair_requests(start).next();
+        let cursor = serve_queue(find_next, cursor, MAX_REQUESTS_PER_BLOCK, |request| {
+            let windows = windows.get_or_insert_with(|| self.build_repair_windows(candidates));
+            match windows.has_room(request.need).then(|| self.serve_repair_request(request, candidates, windows)) {
+                None => ServiceResult::Exhausted,
+                Some(0) => ServiceResult::Skipped,
+                Some(_) => ServiceResult::Served,
             }
-            while let Some(volume) = self.state.get_volume(request.volume_id)
-                && volume.find_repair_request(self.parameters).is_some_and(|current| current.need == request.need)
-                && let correlated_ids = self.state.list_correlated_operators(volume)
-                && let mut choices = list_choices(candidates, &windows, volume, request.need, &correlated_ids)
-                && let reference = restrict_to_band(&mut choices)
-                && let Some(operator_id) = self.draw_candidate(&choices, reference)
-                && let Some(index) = candidates.iter().position(|candidate| candidate.id == operator_id)
-                && let Ok(volume) = self.load_volume(request.volume_id)
-            {
-                self.start_repair(volume, &candidates[index], &mut windows[index], median_rate);
-                self.update_candidate(candidates, &operator_id);
-                assignment_count += 1;
-            }
-        }
+        });
+        self.state.globals.queue_cursors.repair = cursor.map(|request| request.volume_id);
     }
 
-    fn build_windows(&self, candidates: &[Candidate], median_rate: u64) -> Vec<Window> {
-        let used_bytes: BTreeMap<OperatorId, u64> = self.state.sum_repair_bytes();
+    /// Draws replacements for as long as the volume has the need of `request`, and returns their number.
+    pub(crate) fn serve_repair_request(
+        &mut self,
+        request: RepairRequest,
+        candidates: &mut [Candidate],
+        windows: &mut RepairWindows,
+    ) -> usize {
+        let mut assignment_count = 0;
+        while let Some(volume) = self.state.get_volume(request.volume_id)
+            && volume.find_repair_request(self.parameters).is_some_and(|current| current.need == request.need)
+            && let mut choices = windows.list_choices(candidates, volume, request.need)
+            && !choices.is_empty()
+        {
+            let (volume, correlated_ids) = (volume.clone(), self.state.list_correlated_operators(volume));
+            prefer_candidates(&mut choices, 1, |candidate| !correlated_ids.contains(&candidate.id));
+            let reference = restrict_to_band(&mut choices);
+            let Some(operator_id) = self.draw_candidate(&choices, reference) else { break };
+            let Some(index) = candidates.iter().position(|candidate| candidate.id == operator_id) else { break };
+            self.start_repair(volume, &candidates[index], &mut windows.windows[index], windows.median_rate);
+            self.update_candidate(candidates, &operator_id);
+            assignment_count += 1;
+        }
+        assignment_count
+    }
+
+    pub(crate) fn build_repair_windows(&self, candidates: &[Candidate]) -> RepairWindows {
+        let rates = candidates.iter().map(|candidate| (candidate.sealing_rate, candidate.capacity_bytes));
+        let median_rate = find_weighted_median(rates.collect(), 1);
         // Only stalls above the median count, so that an overload of all operators excludes none.
         let get_stall_count = |it: &Candidate| u64::from(self.get_operator(&it.id).stalled_repair_count);
         let stall_counts = candidates.iter().map(|candidate| (get_stall_count(candidate), candidate.capacity_bytes));
@@ -111,7 +133,7 @@ impl Transition<'_> {
             let is_reliable = !candidate.is_unreliable && !self.is_unresponsive(operator);
             Window {
                 limit_bytes: self.compute_repair_window_bytes(operator),
-                used_bytes: used_bytes.get(&candidate.id).copied().unwrap_or(0),
+                used_bytes: self.state.get_repair_bytes(&candidate.id),
                 is_preferred: is_reliable
                     && get_stall_count(candidate) < stall_limit
                     && candidate.sealing_rate >= median_rate / 2,
@@ -121,7 +143,7 @@ impl Transition<'_> {
         if !windows.iter().any(|window| window.is_preferred) {
             windows.iter_mut().for_each(|window| window.is_preferred = true);
         }
-        windows
+        RepairWindows { windows, median_rate }
     }
 
     /// Fixes the deadline. For any but the volume's first replacements, a rate below `median_rate` gains no time.

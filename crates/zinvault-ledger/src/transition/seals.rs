@@ -27,7 +27,12 @@ impl Transition<'_> {
     ///
     /// Only founding copies and replacements have a deadline. An upload that is not sealed in time is released.
     pub(crate) fn update_faults(&mut self, volume: &mut Volume) {
-        let has_repairer = !volume.repairers().is_empty();
+        let has_failed = |repairer: &Replica| {
+            let is_late = repairer.seal_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.now_ms());
+            (repairer.fault.is_some() || is_late) && !volume.is_repair_finished(repairer)
+        };
+        let ignores_failed = self.state.rules().ignores_failed_replacements;
+        let has_repairer = volume.repairers().iter().any(|repairer| !(ignores_failed && has_failed(repairer)));
         for holder in &mut volume.replicas[..REPLICA_COUNT] {
             if holder.attested_chunk_count() >= volume.prefix.chunk_count {
                 clear_seal_fault(holder, has_repairer);

@@ -4,4 +4,6 @@
 
 mod migration;
 pub(crate) mod parameters;
+pub(crate) mod parity;
 mod records;
+pub(crate) mod repair;

@@ -10,11 +10,12 @@ use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, Opera
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::execute_block;
-use zinvault_ledger::volume::{ReplicaStatus, Volume};
+use zinvault_ledger::volume::ReplicaStatus;
 
 use crate::support::*;
 
 const ACCOUNT_COUNT: usize = 4;
+const OPERATOR_COUNT: usize = 9;
 
 fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatch> {
     let account_index = random.random_range(0..ACCOUNT_COUNT);
@@ -24,7 +25,7 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
     let replica = volume.replicas.choose(random)?;
     let (volume_id, holder_id, replica_root) = (volume.id, replica.operator_id, replica.version.replica_root);
     let amount = random.random_range(0..INITIAL_BALANCE / 2);
-    Some(match random.random_range(0..100) {
+    Some(match random.random_range(0..116) {
         0..40 => chain.build_upload(account_id, volume_id, &vec![0; random.random_range(0..3_000)]),
         40..46 => {
             chain.sign_deposit(derive_account_keyring(account_index).public_key(), amount, random.random_range(1..4))
@@ -45,6 +46,11 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
             chain.add_keyring(keyring);
             chain.sign_account_action(account_id, AccountAction::RegisterOperator { keys, profile: build_profile(0) })
         }
+        100..110 => sign_heartbeat_requests(chain, derive_operator_id(0), &[holder_id]),
+        110..116 => {
+            let standby_id = volume.standbys.copies.choose(random)?.operator_id;
+            chain.sign_operator_action(holder_id, OperatorAction::ReportStandby { volume_id, standby_id })
+        }
         // Operator 0 stays honest and online, so that there is always a producer.
         _ if [operator.id, holder_id].contains(&derive_operator_id(0)) => return None,
         86 => chain.sign_account_action(operator.owner_id, AccountAction::ExitOperator { operator_id: operator.id }),
@@ -55,7 +61,8 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
             chain.sign_seals(holder_id, vec![record])
         }
         _ => {
-            let report = Box::new(find_bad_chunk(chain)?);
+            // No producer includes the proof of its own fraud.
+            let report = Box::new(find_bad_chunk(chain).filter(|it| it.holder_id != chain.run_lottery().producer_id)?);
             let version = get_replica(chain, report.volume_id, report.holder_id).version;
             chain.sign_operator_action(operator.id, OperatorAction::ReportFraud { version, report })
         }
@@ -63,10 +70,7 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
 }
 
 fn find_bad_chunk(chain: &TestChain) -> Option<BadChunkReport> {
-    // A report would void the tickets of its own block's producer.
-    let has_tickets =
-        |volume: &Volume| volume.appends.last().is_some_and(|append| append.height == chain.state.height());
-    let volumes = chain.state.list_volumes().filter(|volume| !volume.is_founding() && !has_tickets(volume));
+    let volumes = chain.state.list_volumes().filter(|volume| !volume.is_founding() && !volume.is_shard());
     let copies =
         volumes.flat_map(|volume| volume.replicas.iter().map(|copy| (volume.id, copy.operator_id, copy.version)));
     copies.filter(|(.., version)| version.sealed_chunk_count > 0).find_map(|(volume_id, holder_id, version)| {
@@ -86,7 +90,7 @@ fn assert_consistent(state: &State) {
     for operator in state.list_operators() {
         let copies: Vec<_> = state.list_volumes().filter_map(|volume| volume.find_replica(&operator.id)).collect();
         let sealed_counts = state.list_volumes().filter_map(|volume| {
-            let holder = volume.find_replica(&operator.id).filter(|copy| copy.is_holder())?;
+            let holder = volume.find_replica(&operator.id).filter(|copy| copy.is_holder() && !volume.is_shard())?;
             Some(holder.attested_chunk_count().min(volume.saved_prefix.chunk_count))
         });
         let sealed_bytes: u64 = sealed_counts.map(|count| state.parameters().compute_counted_bytes(count)).sum();
@@ -94,7 +98,8 @@ fn assert_consistent(state: &State) {
         assert_eq!(state.list_operator_volumes(&operator.id).count(), copies.len());
     }
     for volume in state.list_volumes() {
-        assert!(volume.replicas.len() <= 10);
+        // Beyond one replacement for each outgoing holder, two may be spares and two may have stalled.
+        assert!(volume.repairers().len() <= if volume.count_outgoing_holders() == 0 { 0 } else { 3 + 4 });
         for (index, replica) in volume.replicas.iter().enumerate() {
             assert_eq!(replica.status == ReplicaStatus::Repairing, index >= 3);
             assert!(volume.replicas[..index].iter().all(|earlier| earlier.operator_id != replica.operator_id));
@@ -102,6 +107,23 @@ fn assert_consistent(state: &State) {
             assert!(is_complete || replica.seal_deadline_ms.is_some() || replica.fault.is_some(), "{volume:?}");
         }
     }
+}
+
+/// Starts at version 1, has a deal voided there, and upgrades to the current version.
+fn start_upgraded_chain(parameters: &Parameters) -> (TestChain, Vec<Outcome>) {
+    let mut chain = start_chain_with(parameters.to_version1(), OPERATOR_COUNT);
+    let (volume_id, holder_ids) = record_upload(&mut chain, 100);
+    chain.non_sealer_ids.extend(holder_ids);
+    chain.non_attester_ids.extend(holder_ids);
+    let mut outcomes = Vec::new();
+    while chain.state.get_volume(volume_id).is_some() {
+        outcomes.extend(chain.produce_block(Vec::new()).applied.outcomes);
+    }
+    (chain.non_sealer_ids, chain.non_attester_ids) = Default::default();
+    while chain.state.protocol_version() < parameters.protocol_version() {
+        chain.activate_next_version();
+    }
+    (chain, outcomes)
 }
 
 /// Returns the outcomes of all blocks, reverted ones included.
@@ -118,11 +140,15 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
         unbonding_ms: 3_000,
         volume_age_ms: 30_000,
         retention_ms: 90_000,
+        parity_group_size: 1 + seed % 2,
         ..build_parameters()
     };
     let mut random = StdRng::seed_from_u64(seed);
-    let mut chain = TestChain::new(parameters, 7, ACCOUNT_COUNT);
-    let (mut ancestors, mut outcomes) = (Vec::new(), Vec::new());
+    let (mut chain, mut outcomes) = match seed % 3 {
+        2 => start_upgraded_chain(&parameters),
+        _ => (TestChain::new(parameters, OPERATOR_COUNT, ACCOUNT_COUNT), Vec::new()),
+    };
+    let mut ancestors = Vec::new();
     let mut restored_state = chain.state.clone();
     // The first uploads expire before the end.
     let end_ms = chain.state.timestamp_ms() + chain.state.parameters().retention_ms * 3 / 2;
@@ -132,9 +158,11 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
         }
         ancestors.push((chain.clone(), restored_state.clone()));
         if random.random_bool(0.12) {
-            chain.offline_ids = (1..12).filter(|_| random.random_bool(0.4)).map(derive_operator_id).collect();
+            let offline_share = *[0.0, 0.4, 0.8].choose(&mut random).unwrap();
+            chain.offline_ids = (1..12).filter(|_| random.random_bool(offline_share)).map(derive_operator_id).collect();
         }
-        let batches = (0..4).filter_map(|_| draw_batch(&mut chain, &mut random)).collect();
+        let mut batches = sign_shards(&mut chain, |_, digests| Some(digests));
+        batches.extend((0..5).filter_map(|_| draw_batch(&mut chain, &mut random)));
         let is_sealing_stalled = (40..48).contains(&chain.state.height());
         let built = if is_sealing_stalled { chain.produce_block(batches) } else { chain.run_block(batches) };
 
@@ -157,10 +185,11 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
 /// `ZINVAULT_TEST_SEEDS` raises the number of seeds.
 #[test]
 fn credits_are_conserved_across_random_records_and_reorgs() {
-    const OUTCOME_VARIANT_COUNT: usize = 25;
-
     let seed_count = std::env::var("ZINVAULT_TEST_SEEDS").map_or(6, |text| text.parse().unwrap());
     let variants: std::collections::HashSet<_> =
         (0..seed_count).flat_map(run_random_chain).map(|outcome| std::mem::discriminant(&outcome)).collect();
-    assert_eq!(variants.len(), OUTCOME_VARIANT_COUNT, "the kinds of outcome that the runs reach");
+    let decode_variant = |tag| borsh::BorshDeserialize::deserialize(&mut &[&[tag][..], &[0; 1_024]].concat()[..]).ok();
+    for outcome in (0..=u8::MAX).filter_map(decode_variant) {
+        assert!(variants.contains(&std::mem::discriminant::<Outcome>(&outcome)), "no run reaches {outcome:?}");
+    }
 }

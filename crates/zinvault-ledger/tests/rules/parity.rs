@@ -2,13 +2,12 @@
 
 use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
-use zinvault_ledger::outcome::{AppendedDeals, Outcome};
+use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::parity::{FormingGroup, ShardDigest, ShardDigests, compute_shard_size};
+use zinvault_ledger::parity::{FormingGroup, ShardDigests};
 use zinvault_ledger::records::{AccountAction, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_shard_digests};
-use zinvault_seal::content::hash_content;
 use zinvault_seal::{Hash, merkle};
 
 use crate::support::*;
@@ -33,16 +32,6 @@ fn start_group(parameters: Parameters) -> (TestChain, Vec<VolumeId>, FormingGrou
     (chain, member_ids, group)
 }
 
-/// The ledger never sees a shard's bytes, so any content of the right size serves.
-fn compute_digests(chain: &mut TestChain, group: &FormingGroup) -> ShardDigests {
-    std::array::from_fn(|index| {
-        let content = generate_file(u64::MAX - index as u64, compute_shard_size(&group.members) as usize);
-        chain.holdings.add_file(&content);
-        let digest = hash_content(&content);
-        ShardDigest { file_id: digest.file_id, sha256: digest.sha256 }
-    })
-}
-
 /// Runs until `predicate` holds. Each online signer signs what `filter` makes of the right digests.
 #[track_caller]
 fn run_signers(
@@ -54,22 +43,8 @@ fn run_signers(
         if predicate(&chain.state) {
             return;
         }
-        let mut batches = Vec::new();
-        for group in chain.state.clone().forming_groups() {
-            let expected = compute_digests(chain, group);
-            for signer in group.signers.iter().filter(|it| !chain.offline_ids.contains(&it.operator_id)) {
-                let digests = filter(signer.operator_id, expected).filter(|_| signer.digests.is_none());
-                let action = digests.map(|digests| OperatorAction::SignShards { group_hash: group.hash, digests });
-                batches.extend(action.map(|action| chain.sign_operator_action(signer.operator_id, action)));
-            }
-        }
+        let batches = sign_shards(chain, &filter);
         chain.run_block(batches);
-        for volume in chain.state.list_volumes() {
-            if let Some(shard) = volume.parity.shard.as_ref().filter(|it| it.entry.height == chain.state.height()) {
-                let (volume_id, entries, prefix) = (volume.id, vec![shard.entry], volume.prefix);
-                chain.holdings.add_deals(&[AppendedDeals { volume_id, first_deal_index: 0, entries, prefix }]);
-            }
-        }
     }
     panic!("the predicate is false after 2,000 blocks");
 }
@@ -218,7 +193,7 @@ fn a_member_without_holders_gets_three_new_ones_and_keeps_its_group() {
 fn a_late_upload_is_accepted_and_gets_a_new_group() {
     let (mut chain, member_ids, group_id) =
         protect_group(Parameters { deal_lifetime_ms: 400_000, ..build_parity_parameters() });
-    let batch = chain.build_upload(derive_account_id(1), member_ids[0], b"late");
+    let batch = chain.build_upload(derive_account_id(1), member_ids[0], &generate_file(0, (1 << 20) + 1));
     include_batch(&mut chain, batch);
     assert!(!are_protected(&chain.state, &member_ids[..1]) && are_protected(&chain.state, &member_ids[1..]));
     run_honest_signers(&mut chain, |state| are_protected(state, &member_ids));

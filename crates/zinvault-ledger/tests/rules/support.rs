@@ -6,11 +6,13 @@ use zinvault_ledger::ids::{AccountId, Credits, OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::parity::{FormingGroup, ShardDigest, ShardDigests, compute_shard_size};
 use zinvault_ledger::records::{AuditDemand, OperatorAction, SealRecord};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id};
 use zinvault_ledger::transition::BuiltBlock;
 use zinvault_ledger::volume::{Replica, Volume};
+use zinvault_seal::content::hash_content;
 
 /// Asserts that a value matches a pattern, and prints the value if it does not.
 macro_rules! assert_matches {
@@ -131,6 +133,34 @@ pub fn sign_silence_report(
         1 => sign_demand(chain, checker_id, volume_id, holder_id),
         _ => sign_heartbeat_requests(chain, checker_id, &[holder_id]),
     }
+}
+
+/// The ledger never sees a shard's bytes, so any content of the right size serves.
+fn compute_digests(chain: &mut TestChain, group: &FormingGroup) -> ShardDigests {
+    std::array::from_fn(|index| {
+        let content = generate_file(u64::MAX - index as u64, compute_shard_size(&group.members) as usize);
+        chain.holdings.add_file(&content);
+        let digest = hash_content(&content);
+        ShardDigest { file_id: digest.file_id, sha256: digest.sha256 }
+    })
+}
+
+/// Has each online signer of a forming group sign what `filter` makes of the right digests.
+pub fn sign_shards(
+    chain: &mut TestChain,
+    filter: impl Fn(OperatorId, ShardDigests) -> Option<ShardDigests>,
+) -> Vec<VerifiedBatch> {
+    let mut batches = Vec::new();
+    for group in chain.state.clone().forming_groups() {
+        let expected = compute_digests(chain, group);
+        let is_online = |id| !chain.offline_ids.contains(id) && chain.state.get_operator(id).is_some();
+        for signer in group.signers.iter().filter(|signer| is_online(&signer.operator_id)) {
+            let digests = filter(signer.operator_id, expected).filter(|_| signer.digests.is_none());
+            let action = digests.map(|digests| OperatorAction::SignShards { group_hash: group.hash, digests });
+            batches.extend(action.map(|action| chain.sign_operator_action(signer.operator_id, action)));
+        }
+    }
+    batches
 }
 
 pub fn get_volume(chain: &TestChain, volume_id: VolumeId) -> &Volume {

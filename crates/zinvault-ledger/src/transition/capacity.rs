@@ -1,0 +1,78 @@
+//! Who gets an operator's last free capacity: repair first, then parity, and then new volumes and standbys.
+
+use super::Transition;
+use super::assignment::Candidate;
+use crate::ids::CHUNK_BYTES;
+use crate::operator::Operator;
+use crate::parameters::Parameters;
+use crate::parity::SIGNER_COUNT;
+
+/// Only repair takes the last tenth of a capacity, which suffices for the loss of a tenth of the operators.
+const REPAIR_RESERVE_DIVISOR: u64 = 10;
+/// Only repair and parity take the last eighth, so that the volumes of a full network still get shards.
+const PARITY_RESERVE_DIVISOR: u64 = 8;
+/// Bounds the work of one block.
+const MAX_EVICTIONS_PER_BLOCK: usize = 1_024;
+
+/// What a new copy is for.
+#[derive(Clone, Copy)]
+pub(crate) enum SpaceUse {
+    Repair,
+    Parity,
+    /// A new volume or a standby.
+    Growth,
+}
+
+impl SpaceUse {
+    /// Computes the part of `capacity_bytes` that such a copy must leave free, in whole volumes.
+    fn compute_reserve(self, capacity_bytes: u64, parameters: &Parameters) -> u64 {
+        let reserve_bytes = match self {
+            _ if !parameters.rules().reserves_capacity => 0,
+            Self::Repair => 0,
+            Self::Parity => capacity_bytes / REPAIR_RESERVE_DIVISOR,
+            Self::Growth => capacity_bytes / PARITY_RESERVE_DIVISOR,
+        };
+        reserve_bytes - reserve_bytes % parameters.volume_bytes
+    }
+}
+
+impl Candidate {
+    /// Counts the free bytes that a copy for `space_use` may take.
+    pub(crate) fn count_usable_bytes(&self, space_use: SpaceUse, parameters: &Parameters) -> u64 {
+        self.free_bytes.saturating_sub(space_use.compute_reserve(self.capacity_bytes, parameters))
+    }
+}
+
+impl Transition<'_> {
+    /// Removes standbys of closed volumes, where that gives their operator room for `byte_count` bytes of `space_use`.
+    ///
+    /// An operator with a full disk gives up that many bytes too, if too few `candidates` have room.
+    pub(super) fn evict_standbys(&mut self, candidates: &[Candidate], space_use: SpaceUse, byte_count: u64) {
+        let parameters = self.parameters;
+        let has_room = |candidate: &&Candidate| candidate.count_usable_bytes(space_use, parameters) >= byte_count;
+        let needs_full_disks = candidates.iter().filter(has_room).nth(SIGNER_COUNT - 1).is_none();
+        let count_missing_bytes = |operator: &Operator| {
+            let capacity_bytes = operator.active_capacity_bytes;
+            let required_bytes = space_use.compute_reserve(capacity_bytes, parameters) + byte_count;
+            match operator.is_assignable() {
+                true => (operator.usage.reserved_bytes + required_bytes).saturating_sub(capacity_bytes),
+                false if operator.is_disk_full && needs_full_disks => byte_count,
+                false => 0,
+            }
+        };
+        let (state, mut eviction_count) = (self.state.clone(), 0);
+        for operator in state.list_operators() {
+            let mut missing_bytes = count_missing_bytes(operator);
+            while missing_bytes > 0
+                && missing_bytes <= self.state.get_evictable_bytes(&operator.id)
+                && eviction_count < MAX_EVICTIONS_PER_BLOCK
+                && let Some(mut volume) = self.state.find_evictable_volume(operator.id).cloned()
+            {
+                missing_bytes = missing_bytes.saturating_sub(volume.prefix.chunk_count * CHUNK_BYTES);
+                eviction_count += 1;
+                self.remove_standbys(&mut volume, |standby| standby.operator_id == operator.id);
+                self.state.put_volume(volume);
+            }
+        }
+    }
+}
