@@ -10,21 +10,15 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, OperatorId, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
+use zinvault_ledger::upload_order::DEAL_OVERHEAD_BYTES;
 use zinvault_ledger::volume::Append;
 
 /// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
-/// The sealing time, in bytes, that stands for a file's padding, signature checks and bookkeeping.
-const FILE_OVERHEAD_BYTES: u64 = 4 << 10;
 /// The bulk budget, in admission windows. One bulk file or volume counts for at most one window.
 const BULK_WINDOW_COUNT: u64 = 6;
 /// An acknowledged deal that is not recorded within these many ticks probably lacks another holder's acknowledgement.
 const RESERVATION_LIFETIME_TICKS: u64 = 3;
-
-/// Returns the size above which a file is a bulk file.
-pub fn get_bulk_threshold(parameters: &Parameters) -> u64 {
-    parameters.deal_lifetime_bytes_per_unit.max(zinvault_seal::content::SEGMENT_LENGTH as u64)
-}
 
 /// Returns the sealing time that a holder's ordinary uploads may add up to. It does not vary with the block rate.
 pub fn get_admission_window_ms(parameters: &Parameters) -> u64 {
@@ -52,7 +46,7 @@ pub enum AdmissionError {
 /// What a holder can take on top of one tip. Arrays are indexed by class: ordinary, then bulk.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Capacity {
-    /// See [`get_bulk_threshold`].
+    /// See [`Parameters::get_bulk_threshold`].
     pub bulk_threshold: u64,
     pub budget_bytes: [u64; 2],
     /// The part of each budget that recorded deals use.
@@ -85,7 +79,7 @@ impl Capacity {
                 backlog_bytes[1].saturating_add(count_bytes(volume.prefix.chunk_count).min(window_bytes));
         }
         Self {
-            bulk_threshold: get_bulk_threshold(state.parameters()),
+            bulk_threshold: state.parameters().get_bulk_threshold(),
             budget_bytes: [window_bytes, window_bytes.saturating_mul(BULK_WINDOW_COUNT)],
             backlog_bytes,
             unsealed_bytes: operator.usage.backlog_bytes,
@@ -149,7 +143,7 @@ impl ReservationTable {
     ) -> Result<DealId, AdmissionError> {
         let deal_id = deal.compute_id();
         let is_bulk = deal.size > capacity.bulk_threshold;
-        let cost_bytes = deal.body_length().saturating_add(FILE_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
+        let cost_bytes = deal.body_length().saturating_add(DEAL_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
         let mut reservation =
             Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_tick: None };
         // The id does not cover the size, so only a deal of the same size is a retry.
@@ -245,7 +239,7 @@ mod tests {
 
     use super::*;
 
-    const FILE_SIZE: u64 = 10_000 - FILE_OVERHEAD_BYTES;
+    const FILE_SIZE: u64 = 10_000 - DEAL_OVERHEAD_BYTES;
     const CAPACITY: Capacity = Capacity {
         bulk_threshold: 1 << 20,
         budget_bytes: [900_000, 5_400_000],

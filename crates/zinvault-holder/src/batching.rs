@@ -1,15 +1,21 @@
-//! How often an operator sends its waiting uploads as one batch of deals.
+//! How often an entry holder sends its waiting uploads as one batch of deals.
 
 use zinvault_ledger::state::State;
 
-/// Every node receives and verifies every batch, so all operators together aim at no more than this rate.
-const NETWORK_BATCHES_PER_SECOND: u64 = 80;
+/// Every node receives and verifies every batch, so all active volumes together aim at no more than this rate.
+const NETWORK_BATCHES_PER_SECOND: u64 = 30;
+/// The same for a network without an upload order, in which every operator sends batches.
+const UNORDERED_BATCHES_PER_SECOND: u64 = 80;
 const MIN_BATCH_INTERVAL_MS: u64 = 100;
-/// Bounds the latency that batching adds in a large network.
+/// Bounds the latency that batching adds.
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 3;
 
-/// Computes the least time between two of an operator's batches that are not full.
+/// Computes the least time between two of a volume's batches that are not full.
 pub fn compute_batch_interval_ms(state: &State) -> u64 {
-    let interval_ms = (state.voters().voters.len() as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND;
+    let interval_ms = if state.rules().has_upload_order {
+        (state.count_required_volumes(false) as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND
+    } else {
+        (state.voters().voters.len() as u64).saturating_mul(1000) / UNORDERED_BATCHES_PER_SECOND
+    };
     interval_ms.min(state.parameters().time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT).max(MIN_BATCH_INTERVAL_MS)
 }

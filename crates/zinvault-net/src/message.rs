@@ -26,12 +26,22 @@ pub enum Protocol {
     Index,
     /// New roots and their checks among a volume's holders.
     Attestation,
+    /// Uploads for an entry holder.
+    Relay,
 }
 
 impl Protocol {
     /// All protocols. The index in this list is the number on the wire.
-    pub const ALL: [Self; 7] =
-        [Self::Sync, Self::Ingest, Self::IngestRange, Self::Replica, Self::Audit, Self::Index, Self::Attestation];
+    pub const ALL: [Self; 8] = [
+        Self::Sync,
+        Self::Ingest,
+        Self::IngestRange,
+        Self::Replica,
+        Self::Audit,
+        Self::Index,
+        Self::Attestation,
+        Self::Relay,
+    ];
 }
 
 /// A gossip message or a direct message.

@@ -27,6 +27,8 @@ pub struct WorldConfig {
     pub joiner_count: usize,
     pub node_count: usize,
     pub account_count: usize,
+    /// Whether each upload comes from a new client, which knows nothing of earlier failures.
+    pub has_one_shot_clients: bool,
     /// Sealed volumes that exist before the first block.
     pub full_volume_count: usize,
     /// Overrides the rate of the scenarios that run at peak load.
@@ -64,6 +66,7 @@ impl WorldConfig {
             joiner_count: 0,
             node_count,
             account_count: 9 * node_count,
+            has_one_shot_clients: false,
             full_volume_count: 0,
             peak_uploads_per_minute: None,
             mean_file_bytes: 280_000,

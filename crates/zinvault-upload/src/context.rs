@@ -3,13 +3,18 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use zinvault_ledger::ids::{Height, Tick};
+use zinvault_ledger::pace::Pace;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_wire::UploadOrder;
 
-use crate::LatencyEstimate;
-use crate::suspects::Suspects;
+use crate::{Router, Window};
 
 /// How far the answer to a look-up may lag behind the client's last final block.
 pub const MAX_LAG_BLOCKS: u64 = 3;
+/// An older upload order is fetched again beside an upload's look-up.
+pub const ORDER_REFRESH_AGE_MS: u64 = 300;
+/// A pass waits for a new upload order rather than use an older one.
+pub const MAX_ORDER_AGE_MS: u64 = 2_000;
 const MAX_QUORUM: usize = 5;
 
 /// Computes how many of `operator_count` operators must agree on a statement that has no proof.
@@ -36,16 +41,22 @@ pub struct Context {
     pub chain: ChainPosition,
     pub(crate) parameters: Parameters,
     pub(crate) rng: ChaCha8Rng,
-    /// The time from sending a small file to its acknowledgement.
-    pub(crate) small_file_latency: LatencyEstimate,
-    pub(crate) suspects: Suspects,
+    pub router: Router,
+    pub window: Window,
 }
 
 impl Context {
     /// `seed` selects operators and back-off delays.
     pub fn new(parameters: Parameters, seed: u64) -> Self {
-        let (chain, small_file_latency, suspects) = Default::default();
-        Self { now_ms: 0, chain, parameters, rng: ChaCha8Rng::seed_from_u64(seed), small_file_latency, suspects }
+        let (rng, router) = (ChaCha8Rng::seed_from_u64(seed), Router::default());
+        Self { now_ms: 0, chain: ChainPosition::default(), parameters, rng, router, window: Window::default() }
+    }
+
+    /// Takes a node's answer to an `UploadOrderRequest`.
+    pub fn set_upload_order(&mut self, order: UploadOrder) {
+        let max_interval_ms = Pace::new(&self.parameters, u64::MAX).block_interval_ms();
+        self.window.block_interval_ms = order.block_interval_ms.min(max_interval_ms);
+        self.router.set_volumes(order.volumes);
     }
 
     pub(crate) fn time_unit_ms(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! A Zinvault client's decisions for one upload, without I/O. The client library and the simulator both drive it.
 //!
 //! An [`Upload`] answers each input with the next [`Step`]. During [`Step::Send`], a [`SendPass`] decides which
-//! operators get the bytes. All uploads of one client share a [`Context`].
+//! operators get the bytes. All uploads of one client share a [`Context`], with its [`Router`] and its [`Window`].
 
 #![cfg_attr(
     not(test),
@@ -18,10 +18,15 @@
 mod context;
 mod health;
 mod pass;
-mod suspects;
+mod router;
 mod upload;
+mod window;
 
-pub use self::context::{ChainPosition, Context, MAX_LAG_BLOCKS, compute_quorum};
+pub use self::context::{
+    ChainPosition, Context, MAX_LAG_BLOCKS, MAX_ORDER_AGE_MS, ORDER_REFRESH_AGE_MS, compute_quorum,
+};
 pub use self::health::{LatencyEstimate, NodeHealth};
-pub use self::pass::{Candidate, MAX_SMALL_FILE_SIZE, PassAction, SendPass, TransferError, TransferFailure};
+pub use self::pass::{PassAction, SendPass, TransferError, TransferFailure};
+pub use self::router::{Attempts, Router, Selection, Target};
 pub use self::upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
+pub use self::window::{Slot, Window};

@@ -1,45 +1,40 @@
-//! Sends one signed deal with its bytes to operators, each at most once, until one reports three acknowledgements.
+//! Sends one signed deal with its bytes to one target after another, until one reports three acknowledgements.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::Rng;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::OperatorId;
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
-use crate::{Context, UploadError, compute_quorum};
+use crate::window::{DeliveryMark, compute_rate};
+use crate::{Attempts, Context, Selection, Target, UploadError, compute_quorum};
 
-/// A file up to this size is sent to further operators if the first is slow.
-pub const MAX_SMALL_FILE_SIZE: u64 = 1 << 20;
-const MAX_SMALL_FILE_TRANSFERS: usize = 3;
-/// After this many answers of overload, the upload backs off instead of sending its bytes to more operators.
-const MAX_BUSY_RESPONSES: usize = 3;
-/// The most operators that must refuse a deal before the refusal counts as permanent.
+/// A further transfer replaces the oldest one.
+const MAX_TRANSFER_COUNT: usize = 3;
+/// The most operators that must refuse a deal before the refusal ends the pass.
 const MAX_REFUSAL_QUORUM: usize = 3;
 /// The lowest rate at which an operator is expected to pass a file on to its co-holders, which is 4 MB/s.
 const MIN_REPLICATION_BYTES_PER_MS: u64 = 4_000;
+/// The bytes that a connection takes from the client before any of them has arrived.
+const SOCKET_BUFFER_BYTES: u64 = 8 << 20;
+const MIN_HEDGE_DELAY_MS: u64 = 1_000;
 const MIN_STALL_TIMEOUT_MS: u64 = 8_000;
+/// The least range of the random delay that spreads the uploads which wait for one pause.
+const MIN_JITTER_MS: u64 = 200;
 
-/// An operator that may get the file.
-#[derive(Debug, Clone, Copy)]
-pub struct Candidate {
-    pub operator_id: OperatorId,
-    /// See [`crate::NodeHealth`].
-    pub is_backing_off: bool,
-}
-
-/// Work for the driver of a [`SendPass`].
+/// Work for the driver of a [`SendPass`], which calls [`SendPass::handle_result`] when a request ends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PassAction {
-    /// Send the deal and the bytes, and call [`SendPass::handle_result`] when the request ends.
-    StartTransfer(OperatorId),
-    /// Drop the request, which has timed out, and count that against the operator's health.
-    CancelTransfer(OperatorId),
-    /// Count the slow request against the operator's health, and let it run on.
-    ReportSlowTransfer(OperatorId),
+    /// Send the deal in an `AdmissionRequest`. A node that lacks this call counts as admitting it.
+    RequestAdmission(Target),
+    /// Send the deal and the bytes.
+    StartTransfer(Target),
+    /// Drop the request.
+    CancelRequest(Target),
 }
 
-/// How a transfer failed.
+/// How a request failed.
 #[derive(Debug, Clone)]
 pub enum TransferError {
     /// The operator received nothing.
@@ -51,7 +46,7 @@ pub enum TransferError {
     Local(UploadError),
 }
 
-/// A failed transfer.
+/// A failed request.
 #[derive(Debug, Clone)]
 pub struct TransferFailure {
     pub error: TransferError,
@@ -61,10 +56,12 @@ pub struct TransferFailure {
 
 #[derive(Debug)]
 struct Transfer {
-    operator_id: OperatorId,
+    target: Target,
+    /// Whether the request is the one for admission.
+    is_asking: bool,
     start_ms: u64,
     sent_bytes: u64,
-    /// The transfer times out at `check_ms` unless it has sent more than `checked_bytes`.
+    /// Unless it has sent more than `checked_bytes` by `check_ms`, the transfer becomes slow, or ends if it is slow.
     checked_bytes: u64,
     check_ms: u64,
     is_slow: bool,
@@ -74,40 +71,41 @@ struct Transfer {
 #[derive(Debug)]
 pub struct SendPass {
     deal: Deal,
-    /// The untried operators: the healthy ones, and those that are backing off.
-    candidate_ids: [Vec<OperatorId>; 2],
+    is_bulk: bool,
+    start_mark: DeliveryMark,
+    /// Set once bytes have been sent in vain, or may have been.
+    must_ask: bool,
+    attempts: Attempts,
     transfers: Vec<Transfer>,
     actions: VecDeque<PassAction>,
-    hedge_ms: u64,
-    started_count: usize,
-    busy_count: usize,
-    /// The further refusals that make a refusal permanent.
-    missing_refusal_count: usize,
+    /// Set before the first request, and while all usable targets are busy.
+    wait_end_ms: Option<u64>,
+    /// The operators that have refused the deal for a cause that lies in the deal.
+    refuser_ids: BTreeSet<OperatorId>,
     last_failure: Option<String>,
-    /// Whether a transfer has ended after which the operator may have accepted the deal.
+    /// Whether a request has ended after which the operator may have accepted the deal.
     may_be_accepted: bool,
-    /// The operator that has reported three acknowledgements.
-    pub(crate) entry_holder_id: Option<OperatorId>,
+    /// The target that has reported three acknowledgements, or that the deal is recorded.
+    pub(crate) accepting_target: Option<Target>,
     result: Option<Result<(), UploadError>>,
 }
 
 impl SendPass {
-    pub(crate) fn new(deal: Deal, candidates: &[Candidate]) -> Self {
-        let list_ids = |is_backing_off| {
-            candidates.iter().filter(|it| it.is_backing_off == is_backing_off).map(|it| it.operator_id).collect()
-        };
+    pub(crate) fn new(context: &mut Context, deal: Deal, is_resend: bool) -> Self {
+        let is_bulk = context.parameters.is_bulk_file(deal.size);
         Self {
             deal,
-            candidate_ids: [false, true].map(list_ids),
+            is_bulk,
+            start_mark: context.window.mark_delivery(context.now_ms),
+            must_ask: is_resend || is_bulk,
+            attempts: Attempts { seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
-            hedge_ms: u64::MAX,
-            started_count: 0,
-            busy_count: 0,
-            missing_refusal_count: compute_quorum(candidates.len()).min(MAX_REFUSAL_QUORUM),
+            wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, is_bulk)),
+            refuser_ids: BTreeSet::new(),
             last_failure: None,
             may_be_accepted: false,
-            entry_holder_id: None,
+            accepting_target: None,
             result: None,
         }
     }
@@ -117,49 +115,49 @@ impl SendPass {
         &self.deal
     }
 
-    /// Notes how many bytes have left for `operator_id`. Call it before a result and before a timeout.
-    pub fn handle_progress(&mut self, operator_id: &OperatorId, sent_bytes: u64) {
-        if let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.operator_id == *operator_id) {
-            transfer.sent_bytes = sent_bytes;
+    /// Notes how many bytes of a streamed file have left for `target`. Call it before a result and before a timeout.
+    pub fn handle_progress(&mut self, target: &Target, sent_bytes: u64) {
+        if let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.target == *target) {
+            transfer.sent_bytes = transfer.sent_bytes.max(sent_bytes);
         }
     }
 
-    /// Takes the end of the request to `operator_id`.
-    pub fn handle_result(
-        &mut self,
-        context: &mut Context,
-        operator_id: &OperatorId,
-        result: Result<(), TransferFailure>,
-    ) {
-        let Some(transfer) = self.transfers.extract_if(.., |it| it.operator_id == *operator_id).next() else { return };
+    /// Takes the end of the request to `target`.
+    pub fn handle_result(&mut self, context: &mut Context, target: &Target, result: Result<(), TransferFailure>) {
+        let Some(transfer) = self.transfers.extract_if(.., |it| it.target == *target).next() else { return };
         match result {
-            Ok(()) => {
-                if self.deal.size <= MAX_SMALL_FILE_SIZE {
-                    context.small_file_latency.record_latency(context.now_ms.saturating_sub(transfer.start_ms));
-                }
-                (self.may_be_accepted, self.result) = (true, Some(Ok(())));
-                self.entry_holder_id = Some(*operator_id);
+            Ok(()) if !transfer.is_asking => {
+                let (now_ms, size) = (context.now_ms, self.deal.size);
+                context.window.record_delivery(now_ms, self.start_mark, transfer.start_ms, size, self.is_bulk);
+                context.router.record_success(*target);
+                (self.may_be_accepted, self.accepting_target, self.result) = (true, Some(*target), Some(Ok(())));
             }
-            Err(failure) => self.handle_failure(&transfer, failure),
+            Ok(()) if self.transfers.iter().all(|other| other.is_asking || other.is_slow) => {
+                self.start_request(context, *target, false);
+            }
+            Ok(()) => {}
+            Err(failure) => self.handle_failure(context, &transfer, failure),
         }
     }
 
     /// Returns the next action. Call it at [`Self::poll_timeout`] too.
     pub fn poll_action(&mut self, context: &mut Context) -> Option<PassAction> {
         if self.actions.is_empty() && !self.is_finished() {
-            self.cancel_stalled_transfers(context);
-            self.start_due_transfers(context);
+            self.check_progress(context);
+            self.wait_end_ms.take_if(|end_ms| *end_ms <= context.now_ms);
+            if self.wait_end_ms.is_none() && self.transfers.iter().all(|transfer| transfer.is_slow) {
+                self.try_next_target(context);
+            }
         }
         self.actions.pop_front()
     }
 
     /// Returns the time of the next timeout.
     pub fn poll_timeout(&self) -> u64 {
-        let hedge_ms = if self.transfers.len() < self.get_max_transfer_count() { self.hedge_ms } else { u64::MAX };
-        self.transfers.iter().map(|transfer| transfer.check_ms).fold(hedge_ms, u64::min)
+        self.transfers.iter().map(|transfer| transfer.check_ms).chain(self.wait_end_ms).min().unwrap_or(u64::MAX)
     }
 
-    /// Returns whether to drop the running transfers and to call [`crate::Upload::finish_pass`].
+    /// Returns whether to drop the running requests and to call [`crate::Upload::finish_pass`].
     pub fn is_finished(&self) -> bool {
         self.result.is_some()
     }
@@ -175,11 +173,8 @@ impl SendPass {
         (self.result.clone().unwrap_or_else(|| Err(self.build_error())), may_be_accepted)
     }
 
-    fn get_max_transfer_count(&self) -> usize {
-        if self.deal.size <= MAX_SMALL_FILE_SIZE { MAX_SMALL_FILE_TRANSFERS } else { 1 }
-    }
-
-    fn handle_failure(&mut self, transfer: &Transfer, TransferFailure { error, description }: TransferFailure) {
+    fn handle_failure(&mut self, context: &mut Context, transfer: &Transfer, failure: TransferFailure) {
+        let (TransferFailure { error, description }, target) = (failure, transfer.target);
         // An operator's own explanation is more useful than the connection errors of the others.
         if self.last_failure.is_none() || !matches!(error, TransferError::NotSent) {
             self.last_failure = Some(description);
@@ -191,90 +186,135 @@ impl SendPass {
             // No honest holder acknowledges a deal without all of its bytes.
             TransferError::Interrupted | TransferError::Local(_) => transfer.sent_bytes >= self.deal.size,
         };
+        self.must_ask |= !matches!(error, TransferError::NotSent);
         match error {
-            TransferError::NotSent | TransferError::Interrupted => {}
+            TransferError::NotSent | TransferError::Interrupted => self.record_failure(context, target),
             TransferError::Local(error) => self.abort_with(error),
-            TransferError::Refused(refusal) => self.handle_refusal(refusal),
+            TransferError::Refused(refusal) => self.handle_refusal(context, target, refusal),
         }
     }
 
-    fn handle_refusal(&mut self, refusal: WireError) {
+    fn handle_refusal(&mut self, context: &mut Context, target: Target, refusal: WireError) {
         match refusal.code {
-            ErrorCode::AlreadyRecorded => self.result = Some(Ok(())),
-            ErrorCode::Busy | ErrorCode::BadExpiry => {
-                self.busy_count = self.busy_count.saturating_add(1);
-                if self.busy_count >= MAX_BUSY_RESPONSES {
-                    self.abort_with(self.build_error());
-                }
+            ErrorCode::AlreadyRecorded => (self.accepting_target, self.result) = (Some(target), Some(Ok(()))),
+            // The upload gives up its slot, which the deals that end this state may need.
+            ErrorCode::Busy if refusal.retry.is_some_and(|retry| retry.scope == RetryScope::Deal) => {
+                self.count_deal_refusal(context, target, self.build_error());
+            }
+            ErrorCode::BadExpiry => self.count_deal_refusal(context, target, self.build_error()),
+            ErrorCode::Busy => {
+                let retry = refusal.retry.unwrap_or_default();
+                context.router.record_refusal(context.now_ms, target, self.deal.account_id, retry);
+                self.attempts.busy_targets.push(target);
             }
             ErrorCode::InsufficientBalance
             | ErrorCode::BadSignature
             | ErrorCode::DigestMismatch
-            | ErrorCode::FileTooLarge => {
-                self.missing_refusal_count = self.missing_refusal_count.saturating_sub(1);
-                if self.missing_refusal_count == 0 {
-                    self.abort_with(UploadError::Refused(refusal));
-                }
+            | ErrorCode::FileTooLarge => self.count_deal_refusal(context, target, UploadError::Refused(refusal)),
+            _ => self.record_failure(context, target),
+        }
+    }
+
+    /// Ends the pass with `error` once several operators have found fault with the deal itself.
+    fn count_deal_refusal(&mut self, context: &Context, target: Target, error: UploadError) {
+        self.attempts.failed_targets.push(target);
+        self.refuser_ids.insert(target.operator_id);
+        if self.refuser_ids.len() >= compute_quorum(context.router.count_operators()).min(MAX_REFUSAL_QUORUM) {
+            self.abort_with(error);
+        }
+    }
+
+    fn record_failure(&mut self, context: &mut Context, target: Target) {
+        if !self.attempts.failed_targets.contains(&target) {
+            context.router.record_failure(context.now_ms, target);
+            self.attempts.failed_targets.push(target);
+        }
+    }
+
+    /// Marks the overdue transfers as slow, and cancels those that have stayed slow for the stall timeout.
+    fn check_progress(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        for mut transfer in Vec::from_iter(self.transfers.extract_if(.., |it| it.check_ms <= now_ms)) {
+            let delay_ms = self.compute_hedge_delay_ms(context, &transfer);
+            if std::mem::replace(&mut transfer.checked_bytes, transfer.sent_bytes) < transfer.sent_bytes {
+                transfer.check_ms = context.add_delay(delay_ms);
+            } else if transfer.is_slow {
+                self.cancel_request(context, &transfer);
+                continue;
+            } else if transfer.is_asking || context.window.permit_hedge(now_ms, transfer.start_ms, delay_ms) {
+                transfer.is_slow = true;
+                transfer.check_ms = context.add_delay(delay_ms.max(get_stall_timeout_ms(context)));
+                self.must_ask = true;
+                self.record_failure(context, transfer.target);
+            } else {
+                transfer.check_ms = context.add_delay(MIN_HEDGE_DELAY_MS / 2);
             }
+            self.transfers.push(transfer);
+        }
+    }
+
+    fn cancel_request(&mut self, context: &mut Context, transfer: &Transfer) {
+        self.actions.push_back(PassAction::CancelRequest(transfer.target));
+        let description = format!("operator {}: the request timed out", transfer.target.operator_id);
+        self.handle_failure(context, transfer, TransferFailure { error: TransferError::Interrupted, description });
+    }
+
+    fn try_next_target(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        // A new pass renews the look-up and the deal's expiry.
+        let may_wait = now_ms.saturating_sub(self.start_mark.time_ms) < get_stall_timeout_ms(context);
+        match context.router.select_target(now_ms, &context.parameters, &self.deal, &self.attempts) {
+            Selection::Send { target, may_refuse } => {
+                if self.transfers.len() >= MAX_TRANSFER_COUNT {
+                    self.transfers.sort_by_key(|transfer| (!transfer.is_asking, transfer.start_ms));
+                    let oldest = self.transfers.remove(0);
+                    self.cancel_request(context, &oldest);
+                }
+                self.start_request(context, target, may_refuse || self.must_ask);
+            }
+            Selection::Wait { end_ms } if may_wait || !self.transfers.is_empty() => {
+                let delay_ms = end_ms.saturating_sub(now_ms);
+                let jitter_ms = context.rng.random_range(0..=delay_ms.max(MIN_JITTER_MS));
+                self.wait_end_ms = Some(context.add_delay(delay_ms.saturating_add(jitter_ms)));
+                self.attempts.busy_targets.clear();
+                self.attempts.wait_count = self.attempts.wait_count.saturating_add(1);
+            }
+            _ if self.transfers.is_empty() => self.abort_with(self.build_error()),
             _ => {}
         }
     }
 
-    /// Cancels the transfers whose body has stopped advancing, or has been sent and whose response is overdue.
-    fn cancel_stalled_transfers(&mut self, context: &Context) {
-        let size = self.deal.size;
-        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.check_ms <= context.now_ms) {
-            if std::mem::replace(&mut transfer.checked_bytes, transfer.sent_bytes) < transfer.sent_bytes {
-                transfer.check_ms = compute_check_time_ms(context, transfer.sent_bytes, size);
-            }
-        }
-        for transfer in self.transfers.extract_if(.., |it| it.check_ms <= context.now_ms).collect::<Vec<_>>() {
-            self.actions.push_back(PassAction::CancelTransfer(transfer.operator_id));
-            let description = format!("operator {}: the request timed out", transfer.operator_id);
-            self.handle_failure(&transfer, TransferFailure { error: TransferError::Interrupted, description });
-        }
+    fn start_request(&mut self, context: &Context, target: Target, is_asking: bool) {
+        // A buffered file is handed to the connection at once.
+        let sent_bytes = if !is_asking && self.deal.size <= MAX_BUFFERED_FILE_SIZE { self.deal.size } else { 0 };
+        let (start_ms, checked_bytes) = (context.now_ms, sent_bytes);
+        let transfer = Transfer { target, is_asking, start_ms, sent_bytes, checked_bytes, check_ms: 0, is_slow: false };
+        let check_ms = context.add_delay(self.compute_hedge_delay_ms(context, &transfer));
+        self.transfers.push(Transfer { check_ms, ..transfer });
+        self.actions
+            .push_back(if is_asking { PassAction::RequestAdmission } else { PassAction::StartTransfer }(target));
     }
 
-    /// Keeps one transfer running that is not slow. Each time that the hedge delay passes, their number doubles.
-    fn start_due_transfers(&mut self, context: &mut Context) {
-        let free_count = self.get_max_transfer_count().saturating_sub(self.transfers.len());
-        let mut new_count = usize::from(self.transfers.iter().all(|transfer| transfer.is_slow));
-        if free_count > 0 && self.hedge_ms <= context.now_ms {
-            for transfer in self.transfers.iter_mut().filter(|transfer| !transfer.is_slow) {
-                transfer.is_slow = true;
-                self.actions.push_back(PassAction::ReportSlowTransfer(transfer.operator_id));
-            }
-            (new_count, self.hedge_ms) = (self.transfers.len().max(1), u64::MAX);
-        }
-        (0..new_count.min(free_count)).for_each(|_| self.start_transfer(context));
-        if self.transfers.is_empty() {
-            self.abort_with(self.build_error());
-        }
-    }
-
-    fn start_transfer(&mut self, context: &mut Context) {
-        let Some(operator_ids) = self.candidate_ids.iter_mut().find(|ids| !ids.is_empty()) else { return };
-        let operator_id = operator_ids.swap_remove(context.rng.random_range(0..operator_ids.len()));
-        // A small file is handed to the connection at once.
-        let sent_bytes = if self.deal.size <= MAX_SMALL_FILE_SIZE { self.deal.size } else { 0 };
-        let (start_ms, check_ms) = (context.now_ms, compute_check_time_ms(context, sent_bytes, self.deal.size));
-        let checked_bytes = sent_bytes;
-        self.transfers.push(Transfer { operator_id, start_ms, sent_bytes, checked_bytes, check_ms, is_slow: false });
-        self.actions.push_back(PassAction::StartTransfer(operator_id));
-        self.started_count = self.started_count.saturating_add(1);
-        let (delay_ms, unit_ms) = (context.small_file_latency.get_hedge_delay_ms(), context.time_unit_ms());
-        self.hedge_ms = context.add_delay(delay_ms.clamp(unit_ms / 2, unit_ms.saturating_mul(8)));
+    /// Allows for an answer, for twice the time that the buffered bytes need, and for the copies to the co-holders.
+    fn compute_hedge_delay_ms(&self, context: &Context, transfer: &Transfer) -> u64 {
+        let response_ms =
+            context.window.get_response_timeout_ms().max(context.time_unit_ms() / 5).max(MIN_HEDGE_DELAY_MS);
+        let buffered_bytes = transfer.sent_bytes.min(SOCKET_BUFFER_BYTES);
+        let duration_ms = context.now_ms.saturating_sub(transfer.start_ms);
+        let own_rate = compute_rate(transfer.sent_bytes.saturating_sub(buffered_bytes), duration_ms);
+        let rate = own_rate.max(context.window.get_transfer_rate()).max(1);
+        let is_sent = transfer.sent_bytes >= self.deal.size;
+        let replication_ms = if is_sent { self.deal.size / MIN_REPLICATION_BYTES_PER_MS } else { 0 };
+        response_ms.saturating_add(buffered_bytes.saturating_mul(2_000).div_ceil(rate)).saturating_add(replication_ms)
     }
 
     fn build_error(&self) -> UploadError {
-        let cause = self.last_failure.as_ref().map(|description| format!(" ({description})")).unwrap_or_default();
-        let node_count = self.started_count;
-        UploadError::Unavailable(format!("cannot get three acknowledgements after trying {node_count} nodes{cause}"))
+        let cause = self.last_failure.as_deref().unwrap_or("all operators are busy or unknown");
+        let failure_count = self.attempts.failed_targets.len();
+        UploadError::Unavailable(format!("cannot get three acknowledgements after {failure_count} failures ({cause})"))
     }
 }
 
-fn compute_check_time_ms(context: &Context, sent_bytes: u64, size: u64) -> u64 {
-    let replication_ms = if sent_bytes < size { 0 } else { size / MIN_REPLICATION_BYTES_PER_MS };
-    let stall_timeout_ms = context.time_unit_ms().saturating_mul(3).max(MIN_STALL_TIMEOUT_MS);
-    context.add_delay(stall_timeout_ms.saturating_add(replication_ms))
+fn get_stall_timeout_ms(context: &Context) -> u64 {
+    context.time_unit_ms().saturating_mul(3).max(MIN_STALL_TIMEOUT_MS)
 }

@@ -5,14 +5,14 @@
 
 use rand::Rng;
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{DealId, Height, OperatorId, Tick};
+use zinvault_ledger::ids::{DealId, Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::WireError;
 
-use crate::{Candidate, ChainPosition, Context, MAX_LAG_BLOCKS, SendPass};
+use crate::{ChainPosition, Context, MAX_LAG_BLOCKS, SendPass, Slot, Target};
 
-/// An acknowledged deal may just miss the next block. If it is not recorded within this, it is sent again.
-const RECORD_TIMEOUT: Timeout = Timeout { block_count: 2, half_unit_count: 3 };
+/// An acknowledged deal may miss the next blocks. If it is not recorded within this, it is sent again.
+const RECORD_TIMEOUT: Timeout = Timeout { block_count: 4, half_unit_count: 1 };
 /// That timeout doubles at every second resend, up to this many times.
 const MAX_RESEND_DOUBLINGS: u32 = 3;
 /// How often the holders are asked about a final deal that is not saved.
@@ -26,6 +26,8 @@ const MAX_BACKOFF_DOUBLINGS: u32 = 4;
 const UNREACHABLE_HOLDERS_TIMEOUT_TICKS: u64 = 90;
 /// Counts from the last final block, which on an idle chain is several ticks behind the tip.
 const SHORT_DEAL_LIFETIME_TICKS: u64 = 30;
+/// An older look-up is repeated before a pass, because the deal's lifetime counts from it.
+const MAX_LOOKUP_AGE_TICKS: u64 = 6;
 
 /// Why an upload is delayed or has failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +73,7 @@ pub struct LookupResult {
 pub enum Step {
     /// Call [`Upload::start_lookup`], find the account's deals for the file, and call [`Upload::handle_lookup`].
     LookUp,
-    /// Watch blocks for `deal_id`, wait for a free transfer slot, and call [`Upload::start_pass`].
+    /// Watch blocks for `deal_id`, wait for the slot of [`Upload::enqueue_pass`], and call [`Upload::start_pass`].
     Send { deal_id: DealId },
     /// Watch blocks for the deal, which is the one at `deal_index` if that is set. Call [`Upload::handle_recording`]
     /// when a block records it, [`Upload::handle_release`] when the block after its release arrives, and [`Upload::handle_timeout`] at [`Upload::poll_timeout`]. When a final block saves
@@ -112,8 +114,8 @@ pub struct Upload {
     holders_deadline_tick: Option<Tick>,
     /// Whether a look-up has found a live deal.
     has_found_deal: bool,
-    /// The operator that last reported three acknowledgements.
-    entry_holder_id: Option<OperatorId>,
+    /// The target that last reported three acknowledgements.
+    accepting_target: Option<Target>,
     is_recorded: bool,
     /// The permanent error to report once no sent deal can be recorded. Until then, passes keep `live_expiry_tick`.
     failure: Option<UploadError>,
@@ -137,7 +139,7 @@ impl Upload {
             expired_height: None,
             holders_deadline_tick: None,
             has_found_deal: false,
-            entry_holder_id: None,
+            accepting_target: None,
             is_recorded: false,
             failure: None,
             wait_end_ms: 0,
@@ -196,25 +198,34 @@ impl Upload {
 
     /// Takes what the holders answer after a final block has saved the deal. `deals` is empty if they did not.
     pub fn handle_saved_deals(&mut self, context: &mut Context, deals: &[KnownDeal]) -> Step {
-        if let Some(operator_id) = self.entry_holder_id.take() {
-            context.suspects.record_saved_upload(context.now_ms, operator_id);
-        }
+        self.accepting_target = None;
         self.adopt_deal(context, deals).unwrap_or(Step::LookUp)
     }
 
-    /// Sets the deal's expiry, and starts sending it to `candidates`, which are all operators.
-    pub fn start_pass(&self, context: &Context, candidates: &[Candidate]) -> SendPass {
+    /// Queues the next pass in the client's window.
+    pub fn enqueue_pass(&self, context: &mut Context) -> Slot {
+        let Deal { account_id, size, .. } = self.deal;
+        context.window.enqueue_upload(account_id, size, context.parameters.is_bulk_file(size))
+    }
+
+    /// Returns whether the upload has waited so long for its slot that it should keep it and repeat [`Step::LookUp`].
+    pub fn is_lookup_stale(&self, context: &Context) -> bool {
+        context.chain.finalized_tick.saturating_sub(self.lookup_position.finalized_tick) > MAX_LOOKUP_AGE_TICKS
+    }
+
+    /// Sets the deal's expiry, and starts sending it.
+    pub fn start_pass(&self, context: &mut Context) -> SendPass {
         let (parameters, lookup_tick) = (&context.parameters, self.lookup_position.finalized_tick);
         // The deal expires before the ledger can forget the id of a duplicate that the look-up did not cover.
         let lifetime = compute_deal_lifetime(parameters, self.deal.size);
         let max_lag_ticks = MAX_LAG_BLOCKS.saturating_mul(parameters.max_ticks_per_block());
         let margin_ticks = max_lag_ticks.saturating_sub(lifetime).max(MAX_LAG_BLOCKS);
         let expiry_tick = lookup_tick.saturating_add(lifetime).saturating_sub(margin_ticks);
-        let candidates = &context.suspects.mark_candidates(context.now_ms, candidates);
+        let is_resend = self.live_expiry_tick.is_some();
         if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
-            return SendPass::new(Deal { expiry_tick, ..self.deal }, candidates);
+            return SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend);
         }
-        let mut pass = SendPass::new(Deal { expiry_tick, ..self.deal }, candidates);
+        let mut pass = SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
         }
@@ -224,6 +235,7 @@ impl Upload {
     /// Takes the finished `pass`. Returns the next step, and whether three holders have acknowledged the deal.
     pub fn finish_pass(&mut self, context: &mut Context, pass: SendPass) -> (Step, bool) {
         let expiry_tick = pass.deal().expiry_tick;
+        self.accepting_target = pass.accepting_target;
         let (result, may_be_accepted) = pass.into_result();
         self.live_expiry_tick = self.live_expiry_tick.max(may_be_accepted.then_some(expiry_tick));
         let is_acknowledged = result.is_ok();
@@ -301,8 +313,8 @@ impl Upload {
     }
 
     fn blame_entry_holder(&mut self, context: &mut Context) {
-        if let Some(operator_id) = self.entry_holder_id.take() {
-            context.suspects.record_loss(context.now_ms, context.time_unit_ms(), operator_id);
+        if let Some(target) = self.accepting_target.take() {
+            context.router.record_loss(context.now_ms, context.parameters.time_unit_ms(), target);
         }
     }
 

@@ -4,8 +4,9 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::upload_order::{UploadVolume, VolumeRole};
 use zinvault_upload::*;
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, RetryScope, UploadOrder, WireError};
 
 const WAIT: Step = Step::Wait { deal_index: None };
 
@@ -19,7 +20,28 @@ impl Fixture {
         let (account_id, file_id) = (AccountId::ZERO, Hash::ZERO);
         let deal =
             Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
-        Self { context: Context::new(Parameters::production(), 1), upload: Upload::new(deal, false) }
+        let mut context = Context::new(Parameters::production(), 1);
+        context.router.set_operator_ids((0..10).map(|index| OperatorId([index; 32])).collect());
+        Self { context, upload: Upload::new(deal, false) }
+    }
+
+    /// Makes each operator the entry holder of the volume with its index. Four are active, and the last is a bulk volume.
+    fn with_order(size: u64) -> Self {
+        let volumes = (0..10).map(|index| UploadVolume {
+            volume_id: index.into(),
+            entry_holder_id: OperatorId([index; 32]),
+            is_bulk: index == 9,
+            role: if (4..9).contains(&index) { VolumeRole::Spare } else { VolumeRole::Active },
+        });
+        let mut fixture = Self::new(size);
+        fixture.context.set_upload_order(UploadOrder { volumes: volumes.collect(), ..UploadOrder::default() });
+        fixture
+    }
+
+    /// Runs the first pass of a further upload of the same account, and returns the index of its first operator.
+    fn run_next_upload(&mut self, size: u64) -> u8 {
+        self.upload = Self::new(size).upload;
+        self.run_pass([]).1[0]
     }
 
     /// Advances the chain by `block_count` blocks of one tick each.
@@ -33,11 +55,9 @@ impl Fixture {
         self.upload.handle_lookup(&mut self.context, result)
     }
 
-    /// Starts a pass over ten operators, of which only the first four are healthy.
     fn start_pass(&mut self) -> SendPass {
         assert!(matches!(self.look_up(LookupResult::default()), Step::Send { .. }));
-        let build_candidate = |index| Candidate { operator_id: OperatorId([index; 32]), is_backing_off: index >= 4 };
-        self.upload.start_pass(&self.context, &Vec::from_iter((0..10).map(build_candidate)))
+        self.upload.start_pass(&mut self.context)
     }
 
     fn take_actions(&mut self, pass: &mut SendPass) -> Vec<PassAction> {
@@ -47,10 +67,12 @@ impl Fixture {
     /// Runs a pass whose transfers end with `errors`, and then succeed. Returns the step and the operators' indices.
     fn run_pass(&mut self, errors: impl IntoIterator<Item = TransferError>) -> (Step, Vec<u8>) {
         let (mut pass, mut errors, mut indices) = (self.start_pass(), errors.into_iter(), Vec::new());
-        while let Some(PassAction::StartTransfer(operator_id)) = pass.poll_action(&mut self.context) {
-            indices.push(operator_id.0[0]);
+        while let Some(PassAction::StartTransfer(target) | PassAction::RequestAdmission(target)) =
+            pass.poll_action(&mut self.context)
+        {
+            indices.push(target.operator_id.0[0]);
             let failure = errors.next().map(|error| TransferFailure { error, description: String::new() });
-            pass.handle_result(&mut self.context, &operator_id, failure.map_or(Ok(()), Err));
+            pass.handle_result(&mut self.context, &target, failure.map_or(Ok(()), Err));
         }
         (self.upload.finish_pass(&mut self.context, pass).0, indices)
     }
@@ -60,53 +82,105 @@ fn repeat_refusal(code: ErrorCode) -> impl Iterator<Item = TransferError> {
     std::iter::repeat(TransferError::Refused(WireError::new(code, "refused")))
 }
 
+fn build_busy_error(scope: RetryScope) -> TransferError {
+    TransferError::Refused(WireError::new_busy(scope, 1_000, "busy"))
+}
+
 #[test]
-fn each_operator_is_tried_once_and_healthy_ones_first() {
-    let (step, mut indices) = Fixture::new(1).run_pass(std::iter::repeat(TransferError::NotSent));
-    assert!(matches!(step, Step::BackOff { .. }) && indices[..4].iter().all(|&index| index < 4));
+fn without_an_order_each_operator_is_tried_once_and_healthy_ones_first() {
+    let mut fixture = Fixture::new(1);
+    let (_, first_indices) = fixture.run_pass(vec![TransferError::NotSent; 6]);
+    fixture.upload = Fixture::new(1).upload;
+    let (step, mut indices) = fixture.run_pass(std::iter::repeat(TransferError::NotSent));
+    assert!(matches!(step, Step::BackOff { .. }) && indices[4..].iter().all(|it| first_indices[..6].contains(it)));
     indices.sort_unstable();
     assert!(indices.into_iter().eq(0..10));
 }
 
 #[test]
-fn overload_ends_a_pass_after_three_operators() {
-    let (step, indices) = Fixture::new(1).run_pass(repeat_refusal(ErrorCode::Busy));
-    assert!(matches!(step, Step::BackOff { .. }) && indices.len() == 3);
+fn without_an_order_overload_makes_a_pass_wait_after_three_operators() {
+    assert_eq!(Fixture::new(1).run_pass(repeat_refusal(ErrorCode::Busy)).1.len(), 3);
 }
 
 #[test]
-fn a_slow_small_file_goes_to_three_operators_at_most() {
-    let mut fixture = Fixture::new(MAX_SMALL_FILE_SIZE);
-    let (mut pass, mut start_times_ms) = (fixture.start_pass(), Vec::new());
-    while fixture.context.now_ms < 30_000 {
-        let starts =
-            fixture.take_actions(&mut pass).into_iter().filter(|it| matches!(it, PassAction::StartTransfer(_)));
-        start_times_ms.extend(starts.map(|_| fixture.context.now_ms));
-        fixture.context.now_ms = pass.poll_timeout();
+fn an_account_keeps_to_one_active_volume_up_to_its_rate_limit() {
+    let mut fixture = Fixture::with_order(1);
+    let mut indices = Vec::from_iter((0..30).map(|_| fixture.run_next_upload(1 << 20)));
+    assert!(indices[..24].iter().all(|&index| index < 4));
+    indices.dedup();
+    assert_eq!(indices.len(), 5);
+    assert_eq!(fixture.run_next_upload(5 << 20), 9);
+}
+
+/// A repeated index stands for a request for admission and the transfer that follows it.
+#[test]
+fn the_kind_of_refusal_selects_the_next_volume() {
+    let run_pass = |error| Fixture::with_order(1).run_pass([error]).1;
+    assert!(matches!(run_pass(TransferError::NotSent)[..], [0..4, 4..8]));
+    assert!(matches!(run_pass(TransferError::Interrupted)[..], [0..4, 4..8, 4..8]));
+    assert!(
+        matches!(run_pass(build_busy_error(RetryScope::Volume))[..], [first, second @ 0..4, 0..4] if first != second)
+    );
+    assert!(matches!(run_pass(build_busy_error(RetryScope::Network))[..], [0..4]));
+}
+
+#[test]
+fn entry_holders_that_claim_a_busy_network_only_delay_an_upload() {
+    let mut fixture = Fixture::with_order(1);
+    let mut pass = fixture.start_pass();
+    while !pass.is_finished() {
+        match pass.poll_action(&mut fixture.context) {
+            Some(PassAction::StartTransfer(target) | PassAction::RequestAdmission(target)) => {
+                let failure = TransferFailure { error: build_busy_error(RetryScope::Network), description: "".into() };
+                pass.handle_result(&mut fixture.context, &target, target.volume_id.map_or(Ok(()), |_| Err(failure)));
+            }
+            _ => fixture.context.now_ms = pass.poll_timeout(),
+        }
     }
-    assert_eq!(start_times_ms, [0, 5_000, 10_000]);
+    assert!(fixture.context.now_ms <= 6_000 && fixture.upload.finish_pass(&mut fixture.context, pass).1);
 }
 
 #[test]
-fn a_large_file_moves_to_another_operator_only_when_it_stops_advancing() {
+fn an_entry_holder_that_loses_an_upload_is_avoided() {
+    for is_released in [false, true] {
+        let mut fixture = Fixture::with_order(1);
+        let loser_index = fixture.run_next_upload(1);
+        is_released.then(|| fixture.upload.handle_release(&mut fixture.context));
+        assert!(!fixture.run_pass([]).1.contains(&loser_index) && fixture.run_next_upload(1) != loser_index);
+        fixture.context.now_ms = 120_000;
+        assert_eq!(fixture.run_next_upload(1), loser_index);
+    }
+}
+
+#[test]
+fn a_silent_entry_holder_costs_a_small_file_two_seconds() {
+    let mut fixture = Fixture::with_order(0);
+    let mut pass = fixture.start_pass();
+    assert!(matches!(fixture.take_actions(&mut pass)[..], [PassAction::StartTransfer(_)]));
+    fixture.context.now_ms = pass.poll_timeout();
+    assert!(matches!(fixture.take_actions(&mut pass)[..], [PassAction::RequestAdmission(_)]));
+    assert_eq!(fixture.context.now_ms, 2_000);
+}
+
+#[test]
+fn a_large_file_is_announced_and_moves_to_another_operator_only_when_it_stops_advancing() {
     let mut fixture = Fixture::new(1 << 30);
     let mut pass = fixture.start_pass();
-    let [PassAction::StartTransfer(operator_id)] = fixture.take_actions(&mut pass)[..] else { panic!() };
+    let [PassAction::RequestAdmission(target)] = fixture.take_actions(&mut pass)[..] else { panic!() };
+    pass.handle_result(&mut fixture.context, &target, Ok(()));
+    assert_eq!(fixture.take_actions(&mut pass), [PassAction::StartTransfer(target)]);
     for sent_bytes in 1..100 {
         fixture.context.now_ms = pass.poll_timeout();
-        pass.handle_progress(&operator_id, sent_bytes);
+        pass.handle_progress(&target, sent_bytes);
         assert_eq!(fixture.take_actions(&mut pass), []);
     }
     fixture.context.now_ms = pass.poll_timeout();
-    assert!(matches!(
-        fixture.take_actions(&mut pass)[..],
-        [PassAction::CancelTransfer(_), PassAction::StartTransfer(_)]
-    ));
+    assert!(matches!(fixture.take_actions(&mut pass)[..], [PassAction::RequestAdmission(other)] if other != target));
 }
 
 #[test]
 fn a_resend_needs_both_blocks_and_time() {
-    for (block_count, now_ms, expected) in [(1_000, 14_999, WAIT), (1, 1 << 30, WAIT), (2, 15_000, Step::LookUp)] {
+    for (block_count, now_ms, expected) in [(1_000, 4_999, WAIT), (3, 1 << 30, WAIT), (4, 5_000, Step::LookUp)] {
         let mut fixture = Fixture::new(1);
         assert_eq!(fixture.run_pass([]).0, WAIT);
         fixture.add_blocks(block_count);

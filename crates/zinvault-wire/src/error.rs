@@ -64,6 +64,37 @@ impl ErrorCode {
     }
 }
 
+/// What is too busy for an upload, and therefore where the sender may try meanwhile.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetryScope {
+    /// The volume is at its rate limit. The next one may have room.
+    Volume,
+    /// The account has its share of this operator. Other accounts and other operators are not affected.
+    Account,
+    /// The ledger does not accept this deal yet, in any volume. Other deals are not affected.
+    Deal,
+    /// Nodes are behind with blocks, which uploads to further volumes would make worse.
+    Network,
+    /// One of the volume's holders has no capacity left. Scopes of later releases decode to this.
+    #[serde(other)]
+    Holder,
+}
+
+/// When to repeat a request that was refused with [`ErrorCode::Busy`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    pub scope: RetryScope,
+    pub after_ms: u64,
+}
+
+impl Default for Retry {
+    /// Stands for a refusal that states no time.
+    fn default() -> Self {
+        Self { scope: RetryScope::Holder, after_ms: 500 }
+    }
+}
+
 /// A failed request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -71,12 +102,19 @@ pub struct WireError {
     pub code: ErrorCode,
     /// Names the parameters and values that caused the failure.
     pub message: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry: Option<Retry>,
 }
 
 impl WireError {
     /// Creates an error.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), retry: None }
+    }
+
+    /// Creates the refusal of an upload for which `scope` may have room after `after_ms`.
+    pub fn new_busy(scope: RetryScope, after_ms: u64, message: impl ToString) -> Self {
+        Self { retry: Some(Retry { scope, after_ms }), ..Self::new(ErrorCode::Busy, message) }
     }
 }
 

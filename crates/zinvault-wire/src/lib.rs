@@ -77,5 +77,7 @@ define_routes! {
     "/rpc/v1/parameters": ParametersRequest => (StateAnchor, zinvault_ledger::state::ParametersProof), 4;
     "/rpc/v1/transfers": TransfersRequest => TransfersResponse, 4;
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
+    "/rpc/v1/upload-order": UploadOrderRequest => UploadOrder, 1;
+    "/rpc/v1/admission": AdmissionRequest => (), 1;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

@@ -4,12 +4,17 @@
 //! The operator answers `200` with an encoded [`UploadResponse`] once all three holders have the bytes on disk and
 //! have acknowledged the deal. Sending a deal again, to any operator and under any expiry tick, is harmless. An
 //! operator that refuses a small file reads the body first, so that the client sees the error and keeps its connection.
+//!
+//! Any operator takes any upload, and relays it if it is not the entry holder. A client saves that hop by following the
+//! [`UploadOrder`], and saves the bytes of a refused upload by sending an [`AdmissionRequest`] first.
 
 use axum::http::HeaderMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_ledger::state::State;
+use zinvault_ledger::upload_order::{DEAL_OVERHEAD_BYTES, TARGET_VOLUME_RATE, UploadVolume};
 
 use crate::{ErrorCode, WireError};
 
@@ -17,8 +22,75 @@ use crate::{ErrorCode, WireError};
 pub const UPLOAD_PATH: &str = "/rpc/v1/upload";
 /// The request header that holds the encoded [`SignedDeal`] in hexadecimal.
 pub const DEAL_HEADER: &str = "zinvault-deal";
+/// The optional request header with the id of the volume whose entry holder the client expects the operator to be.
+pub const VOLUME_HEADER: &str = "zinvault-volume";
+/// A file up to this size is held in memory on its way. A larger one is streamed.
+pub const MAX_BUFFERED_FILE_SIZE: u64 = 4 << 20;
 
 const MAX_SIGNED_DEAL_LENGTH: usize = 1024;
+
+/// Asks any node where uploads go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UploadOrderRequest;
+
+/// The order of the open volumes at a node's tip. A hint.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UploadOrder {
+    pub tip_height: Height,
+    pub block_interval_ms: u64,
+    /// See [`State::list_upload_volumes`].
+    pub volumes: Vec<UploadVolume>,
+}
+
+impl From<&State> for UploadOrder {
+    fn from(state: &State) -> Self {
+        let block_interval_ms = state.pace().block_interval_ms();
+        Self { tip_height: state.height(), block_interval_ms, volumes: state.list_upload_volumes() }
+    }
+}
+
+/// Asks an operator whether it would take an upload. If so, it reserves the capacity for a few seconds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AdmissionRequest {
+    pub deal: SignedDeal,
+    /// See [`VOLUME_HEADER`].
+    pub volume_id: Option<VolumeId>,
+}
+
+/// The limit on one volume's small files, by the generic cell rate algorithm. Times are those of any monotonic clock.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct VolumeRateLimiter {
+    /// The time, in microseconds, at which the files so far would have passed at [`Self::MAX_RATE`].
+    drained_us: u64,
+}
+
+impl VolumeRateLimiter {
+    /// In bytes a second. The margin above the mean lets the active volumes absorb each other's peaks.
+    const MAX_RATE: u64 = TARGET_VOLUME_RATE * 3 / 2;
+    const BURST_MS: u64 = 1_500;
+    const SENDER_BURST_MS: u64 = 500;
+
+    /// Counts a file of `size` bytes.
+    pub fn add_file(&mut self, now_ms: u64, size: u64) {
+        let duration_us = size.saturating_add(DEAL_OVERHEAD_BYTES).saturating_mul(1_000_000) / Self::MAX_RATE;
+        self.drained_us = self.drained_us.max(now_ms.saturating_mul(1_000)).saturating_add(duration_us);
+    }
+
+    /// Returns whether the files so far no longer limit any further one.
+    pub fn is_idle(&self, now_ms: u64) -> bool {
+        self.drained_us <= now_ms.saturating_mul(1_000)
+    }
+
+    /// Returns the time from which the entry holder takes another file.
+    pub fn get_ready_ms(&self) -> u64 {
+        (self.drained_us / 1_000).saturating_sub(Self::BURST_MS)
+    }
+
+    /// Returns the time from which a sender sends another file. It is later, so that a lone sender is never refused.
+    pub fn get_sender_ready_ms(&self) -> u64 {
+        (self.drained_us / 1_000).saturating_sub(Self::SENDER_BURST_MS)
+    }
+}
 
 /// States that three holders have acknowledged the deal. A hint: only a receipt shows that the file is saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,4 +111,14 @@ pub fn decode_deal_header(headers: &HeaderMap) -> Result<SignedDeal, WireError> 
     let value = headers.get(DEAL_HEADER).ok_or_else(|| to_error(&"it is missing"))?;
     let bytes = hex::decode(value.as_bytes()).map_err(|error| to_error(&error))?;
     codec::decode(&bytes, MAX_SIGNED_DEAL_LENGTH).map_err(|error| to_error(&error))
+}
+
+/// Decodes [`VOLUME_HEADER`], if it is present.
+pub fn decode_volume_header(headers: &HeaderMap) -> Result<Option<VolumeId>, WireError> {
+    let parse_id = |value: &axum::http::HeaderValue| {
+        let message = || format!("the {VOLUME_HEADER} header is {value:?}, expected a volume id");
+        let volume_id = value.to_str().ok().and_then(|text| text.parse().ok());
+        volume_id.ok_or_else(|| WireError::new(ErrorCode::BadRequest, message()))
+    };
+    headers.get(VOLUME_HEADER).map(parse_id).transpose()
 }

@@ -9,7 +9,7 @@ use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, timeout};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
-use zinvault_ledger::ids::{NetworkId, OperatorId};
+use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::version::UnsupportedVersion;
 use zinvault_upload::NodeHealth;
 
@@ -109,8 +109,26 @@ impl Node {
 
     /// Like [`Node::send_request`], for a request that the node may hold for `wait`.
     pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
-        let _permit = self.pools.queries.permits.acquire().await;
-        let request = self.build_request(&self.pools.queries, Method::POST, R::PATH).body(codec::encode(request));
+        self.send_pooled_request(&self.pools.queries, request, wait).await
+    }
+
+    /// Asks whether the node would take an upload, on a connection that the upload can then use.
+    pub async fn request_admission(&self, request: &wire::AdmissionRequest) -> Result<(), CallError> {
+        match self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await {
+            // Earlier releases lack the route.
+            Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn send_pooled_request<R: Request>(
+        &self,
+        pool: &Pool,
+        request: &R,
+        wait: Duration,
+    ) -> Result<R::Response, CallError> {
+        let _permit = pool.permits.acquire().await;
+        let request = self.build_request(pool, Method::POST, R::PATH).body(codec::encode(request));
         decode_response(timeout(wait + READ_TIMEOUT, self.send_http_request(request)).await??, R::MAX_RESPONSE_LENGTH)
             .await
     }
@@ -127,12 +145,18 @@ impl Node {
     }
 
     /// Uploads `body` under `deal`. The caller applies the timeout, which depends on the file's size.
-    pub async fn send_upload(&self, deal: &SignedDeal, body: reqwest::Body) -> Result<UploadResponse, CallError> {
+    pub async fn send_upload(
+        &self,
+        deal: &SignedDeal,
+        volume_id: Option<VolumeId>,
+        body: reqwest::Body,
+    ) -> Result<UploadResponse, CallError> {
         let _permit = self.pools.uploads.permits.acquire().await;
         let request = self
             .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
             .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length());
+        let request = volume_id.into_iter().fold(request, |request, id| request.header(wire::VOLUME_HEADER, id));
         decode_response(self.send_http_request(request.body(body)).await?, MAX_SHORT_RESPONSE_LENGTH).await
     }
 

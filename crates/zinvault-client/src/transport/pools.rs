@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use zinvault_config::address::{AddressPolicy, parse_operator_url, to_host_and_port};
 use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::upload_order::MAX_OPEN_VOLUMES;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -119,9 +120,9 @@ impl ConnectionPools {
         Ok(Arc::new(Self { network_id, uploads, queries, resolver, proxies }))
     }
 
-    /// Divides the idle connections among `node_count` nodes.
+    /// Divides the idle connections among `node_count` nodes, and those for uploads among the entry holders.
     pub fn set_node_count(&self, node_count: usize) {
-        self.uploads.set_node_count(node_count);
+        self.uploads.set_node_count(node_count.min(MAX_OPEN_VOLUMES));
         self.queries.set_node_count(node_count);
     }
 

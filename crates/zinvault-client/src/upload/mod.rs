@@ -7,6 +7,7 @@ mod sender;
 pub(crate) mod stages;
 mod table;
 mod tracker;
+mod transfer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use zinvault_upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadE
 pub use content::{Content, FileDigest, FileHasher};
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
+use sender::WindowPermit;
 use table::{DealPosition, SavedEvent, TrackedDeal, Wakeup};
 use tracker::Registration;
 pub(crate) use tracker::Tracker;
@@ -68,14 +70,21 @@ impl Client {
         let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
         let (upload, registration) = (Upload::new(deal, request.is_resumed), self.tracker.register_deal(tracked));
-        let mut driver =
-            Driver { client: self, request, upload, registration, found_deals: Vec::new(), has_checked_funds: false };
+        let mut driver = Driver {
+            client: self,
+            request,
+            upload,
+            registration,
+            found_deals: Vec::new(),
+            has_checked_funds: false,
+            permit: None,
+        };
         // The steps are boxed so that an upload occupies little memory while it waits for blocks.
         let mut step = Step::LookUp;
         loop {
             step = match step {
                 Step::LookUp => Box::pin(driver.look_up_deals()).await,
-                Step::Send { deal_id } => Box::pin(driver.send_deal(deal_id)).await,
+                Step::Send { deal_id } => driver.send_deal(deal_id).await,
                 Step::Wait { deal_index } => driver.wait_for_blocks(deal_index).await,
                 Step::Verify { deal_index, timeout_ms } => {
                     match Box::pin(driver.verify_receipt(deal_index, Duration::from_millis(timeout_ms))).await {
@@ -104,6 +113,8 @@ struct Driver<'a> {
     /// The deals to which the next step's `deal_index` refers.
     found_deals: Vec<FoundDeal>,
     has_checked_funds: bool,
+    /// Kept during a look-up that is repeated after a long wait for it.
+    permit: Option<WindowPermit<'a>>,
 }
 
 impl Driver<'_> {
@@ -111,10 +122,13 @@ impl Driver<'_> {
         let (client, request) = (self.client, self.request);
         client.light_client.wait_for_status(|_| true).await;
         self.upload.start_lookup(&client.sender.lock_context());
-        let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id).await;
+        let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id);
+        let (search, ()) = tokio::join!(search, client.sender.refresh_order());
         let [index_error, holder_error] = [search.index_error, search.holder_error].map(|it| Some(it?.to_string()));
         let result = LookupResult { deals: self.store_deals(search.deals), index_error, holder_error };
-        self.upload.handle_lookup(&mut client.sender.lock_context(), result)
+        let step = self.upload.handle_lookup(&mut client.sender.lock_context(), result);
+        self.permit.take_if(|_| !matches!(step, Step::Send { .. }));
+        step
     }
 
     async fn send_deal(&mut self, deal_id: DealId) -> Step {
@@ -126,13 +140,27 @@ impl Driver<'_> {
             }
         });
         let funds = match std::mem::replace(&mut self.has_checked_funds, true) {
-            false => self.client.check_funds(&self.request.account, self.request.digest.size).await,
+            false => Box::pin(self.client.check_funds(&self.request.account, self.request.digest.size)).await,
             true => Ok(()),
         };
         let pass = match funds {
-            Ok(()) => self.client.sender.run_pass(self.request, &self.upload).await,
+            Ok(()) => {
+                let sender = &self.client.sender;
+                let permit = match self.permit.take() {
+                    Some(permit) => permit,
+                    None => {
+                        let permit = sender.acquire_permit(&self.upload).await;
+                        if self.upload.is_lookup_stale(&sender.lock_context()) {
+                            self.permit = Some(permit);
+                            return Step::LookUp;
+                        }
+                        permit
+                    }
+                };
+                Box::pin(sender.run_pass(self.request, &self.upload, permit)).await
+            }
             Err(refusal) => {
-                let mut pass = self.upload.start_pass(&self.client.sender.lock_context(), &[]);
+                let mut pass = self.upload.start_pass(&mut self.client.sender.lock_context());
                 pass.abort_with(UploadError::Refused(refusal));
                 pass
             }

@@ -3,58 +3,62 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::records::OperatorAction;
 
 use crate::context::Context;
+use crate::outbox::Outbox;
 
 /// A co-holder is avoided for a time unit after a failure. Consecutive failures double that up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 3;
 /// The consecutive failures before a co-holder can count as silent.
 const MIN_FAILURE_COUNT: u32 = 3;
-/// The time units of silence that suffice if the co-holder has stalled before, or blocks all of the operator's volumes.
-const SHORT_SILENCE_UNITS: u64 = 3;
+/// The time units without an acknowledgement after which a co-holder that always says it is busy counts as silent.
+const BUSY_SILENCE_UNITS: u64 = 3;
+/// Lower bounds for profiles with a short time unit, since a loaded machine is no faster in those.
+const MIN_BUSY_SILENCE_MS: u64 = 30_000;
+const MIN_SILENCE_MS: u64 = 5_000;
 
 /// A co-holder's failures since its last acknowledgement.
 struct Silence {
     start_ms: u64,
     failure_count: u32,
     backoff_count: u32,
+    has_failed_request: bool,
 }
 
 #[derive(Default)]
 pub(super) struct CoHolders {
-    disconnected_ids: BTreeSet<OperatorId>,
     /// The time until which a co-holder is not asked to acknowledge bulk (`true`) or other files.
     backoff_ends_ms: BTreeMap<(OperatorId, bool), u64>,
     silences: BTreeMap<OperatorId, Silence>,
-    /// The co-holders that have failed since the last call of [`Self::take_silent_ids`].
-    failed_ids: BTreeSet<OperatorId>,
+    /// The co-holders whose latest failure has made them silent.
+    unreported_ids: BTreeSet<OperatorId>,
 }
 
 impl CoHolders {
-    pub fn is_available(&self, now_ms: u64, id: &OperatorId, is_bulk: bool) -> bool {
-        !self.disconnected_ids.contains(id) && self.backoff_ends_ms.get(&(*id, is_bulk)) <= Some(&now_ms)
-    }
-
-    pub fn set_disconnected_ids(&mut self, context: &Context, ids: BTreeSet<OperatorId>) {
-        // A reboot is forgotten. Failed requests are not, or reconnecting would hide them.
-        for reconnected_id in self.disconnected_ids.difference(&ids) {
-            self.silences.retain(|id, silence| id != reconnected_id || silence.backoff_count > 0);
+    /// Returns whether the co-holder may be asked now.
+    pub fn check_availability(&mut self, context: &Context, id: OperatorId, is_bulk: bool, is_connected: bool) -> bool {
+        if is_connected {
+            // A reboot is forgotten. Failed requests are not, or reconnecting would hide them.
+            self.silences.extract_if(id..=id, |_, silence| !silence.has_failed_request).for_each(drop);
+        } else {
+            self.count_failure(context, id, context.now_ms, false);
         }
-        for &id in &ids {
-            self.count_failure(context, id);
-        }
-        self.disconnected_ids = ids;
+        is_connected && !self.is_backing_off(context, id, is_bulk)
     }
 
     pub fn record_acknowledgement(&mut self, id: &OperatorId) {
         self.silences.remove(id);
     }
 
+    /// Takes the failure of a request that was sent at `start_ms`.
+    ///
     /// A busy co-holder may have refused only one account, whose uploads must not exclude those of the others.
-    pub fn record_refusal(&mut self, context: &Context, id: OperatorId, is_bulk: bool, is_busy: bool) {
-        let was_available = self.is_available(context.now_ms, &id, is_bulk);
-        let silence = self.count_failure(context, id);
-        if was_available && !is_busy {
+    pub fn record_refusal(&mut self, context: &Context, id: OperatorId, start_ms: u64, is_bulk: bool, is_busy: bool) {
+        let starts_backoff = !is_busy && !self.is_backing_off(context, id, is_bulk);
+        let silence = self.count_failure(context, id, start_ms, is_busy);
+        silence.has_failed_request = true;
+        if starts_backoff {
             let factor = 2u64.pow(silence.backoff_count.min(MAX_BACKOFF_DOUBLINGS));
             silence.backoff_count = silence.backoff_count.saturating_add(1);
             self.backoff_ends_ms
@@ -62,31 +66,45 @@ impl CoHolders {
         }
     }
 
-    fn count_failure(&mut self, context: &Context, id: OperatorId) -> &mut Silence {
-        self.failed_ids.insert(id);
-        let silence =
-            self.silences.entry(id).or_insert(Silence { start_ms: context.now_ms, failure_count: 0, backoff_count: 0 });
+    /// Asks the ledger to close the open volumes that this operator shares with a co-holder that has become silent.
+    pub fn report_silent_holders(&mut self, context: &Context, outbox: &mut Outbox) {
+        for holder_id in std::mem::take(&mut self.unreported_ids) {
+            for volume in context.tip().list_open_volumes() {
+                if [context.operator_id, holder_id].iter().all(|id| volume.holder_ids().contains(id))
+                    && !volume.silence_reports.contains(&(context.operator_id, holder_id))
+                {
+                    outbox.push_record(OperatorAction::ReportSilentHolder { volume_id: volume.id, holder_id });
+                }
+            }
+        }
+    }
+
+    fn is_backing_off(&self, context: &Context, id: OperatorId, is_bulk: bool) -> bool {
+        self.backoff_ends_ms.get(&(id, is_bulk)) > Some(&context.now_ms)
+    }
+
+    fn count_failure(&mut self, context: &Context, id: OperatorId, start_ms: u64, is_busy: bool) -> &mut Silence {
+        let first_failure = Silence { start_ms, failure_count: 0, backoff_count: 0, has_failed_request: false };
+        let silence = self.silences.entry(id).or_insert(first_failure);
         silence.failure_count = silence.failure_count.saturating_add(1);
         // While the chain is paused, this operator may be the one that is cut off.
         if context.view.pause_reason.is_some() {
             silence.start_ms = context.now_ms;
         }
+        if silence.failure_count >= MIN_FAILURE_COUNT
+            && context.now_ms.saturating_sub(silence.start_ms) >= get_silence_timeout_ms(context, is_busy)
+        {
+            self.unreported_ids.insert(id);
+        }
         silence
     }
+}
 
-    /// Returns the co-holders whose latest failure makes them silent. That normally takes as long as a suspension, so
-    /// that a reboot closes no volume.
-    pub fn take_silent_ids(&mut self, context: &Context, is_blocked: impl Fn(&Self) -> bool) -> BTreeSet<OperatorId> {
-        let mut ids = std::mem::take(&mut self.failed_ids);
-        ids.retain(|id| {
-            let is_urgent = context.tip().count_recent_stalls(id) > 0 || is_blocked(self);
-            let short_ms = context.time_unit_ms().saturating_mul(SHORT_SILENCE_UNITS);
-            let duration_ms = if is_urgent { short_ms } else { context.parameters().deadline_ms };
-            self.silences.get(id).is_some_and(|silence| {
-                silence.failure_count >= MIN_FAILURE_COUNT
-                    && silence.start_ms.saturating_add(duration_ms) <= context.now_ms
-            })
-        });
-        ids
+/// With an upload order, a silent holder blocks a large part of all uploads, so it is reported sooner.
+fn get_silence_timeout_ms(context: &Context, is_busy: bool) -> u64 {
+    if is_busy || !context.tip().rules().has_upload_order {
+        context.time_unit_ms().saturating_mul(BUSY_SILENCE_UNITS).max(MIN_BUSY_SILENCE_MS)
+    } else {
+        (context.time_unit_ms() / 2).max(MIN_SILENCE_MS)
     }
 }

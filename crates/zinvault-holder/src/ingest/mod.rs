@@ -1,14 +1,16 @@
 //! The decisions between an upload's request and a deal batch with three acknowledgements.
 //!
-//! The operator that the client contacts is the *entry holder*. It reserves sealing capacity, groups small uploads
-//! into batches, selects one of its open volumes and collects its co-holders' acknowledgements. The driver moves the
-//! bytes and verifies digests and signatures.
+//! Each open volume has one *entry holder*. It reserves sealing capacity, groups small uploads into batches and collects
+//! its co-holders' acknowledgements. Any other operator relays an upload to an entry holder. The driver moves the bytes
+//! and verifies digests and signatures.
 
 mod co_holders;
+mod relay;
 mod replication;
 mod reservations;
 mod volume_selection;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_consensus::PauseReason;
@@ -19,16 +21,21 @@ use zinvault_ledger::error::DealError;
 use zinvault_ledger::ids::{DealId, Height, OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
+use zinvault_ledger::state::State;
+use zinvault_ledger::upload_order::UploadVolume;
 use zinvault_ledger::volume::Volume;
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_seal::Hash;
+use zinvault_upload::Router;
+use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
+use self::co_holders::CoHolders;
+pub use self::relay::Relay;
 use self::replication::Replications;
 use self::reservations::{Reservations, convert_deal_error};
-pub use self::volume_selection::CoHolder;
-use self::volume_selection::VolumeSelector;
+pub use self::volume_selection::{CoHolder, Destination};
 use crate::context::Context;
 
-/// A file up to this size travels inside its request to a co-holder. A larger one is staged first and then fetched.
+/// The least result of [`get_max_inline_size`].
 pub const MAX_SMALL_FILE_SIZE: u64 = zinvault_seal::content::SEGMENT_LENGTH as u64;
 /// The most deals in one [`DealOffer`].
 pub const MAX_OFFERED_DEALS: usize = 1024;
@@ -39,6 +46,13 @@ pub type UploadId = u64;
 /// Returns the time allowed for one round trip to a co-holder, with its signature checks and its `fdatasync`.
 pub fn get_request_timeout_ms(parameters: &Parameters) -> u64 {
     parameters.delay_bound_ms.saturating_mul(3).saturating_add(2_000)
+}
+
+/// Returns the size up to which a file travels inside a request between operators. A larger one is *streamed*: it is
+/// staged first and then fetched, and has a batch of its own.
+pub fn get_max_inline_size(state: &State) -> u64 {
+    let ordered_size = state.parameters().get_bulk_threshold().min(MAX_BUFFERED_FILE_SIZE);
+    if state.rules().has_upload_order { ordered_size } else { MAX_SMALL_FILE_SIZE }
 }
 
 /// The deals that an entry holder asks a co-holder to store and acknowledge.
@@ -68,7 +82,6 @@ impl From<WireError> for OfferRefusal {
 #[derive(Debug, Clone, Copy)]
 pub struct OfferId {
     group_id: u64,
-    volume_id: VolumeId,
     co_holder_id: OperatorId,
 }
 
@@ -101,10 +114,12 @@ pub enum IngestAction {
 /// See [`crate::Event`].
 #[derive(Debug)]
 pub enum IngestEvent {
-    /// The bytes of a reserved deal have arrived and match it. A large file is already staged.
+    /// The bytes of a reserved deal have arrived and match it. A streamed file is already staged.
     UploadReceived {
         upload_id: UploadId,
         deal: KeyedDeal,
+        volume_id: VolumeId,
+        is_streamed: bool,
     },
     UploadsStaged {
         group_id: u64,
@@ -117,10 +132,22 @@ pub enum IngestEvent {
     },
 }
 
+/// An admission whose bytes have yet to arrive. It holds one reservation of its deal.
+struct Grant {
+    deal: Deal,
+    destination: Destination,
+    end_ms: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct IngestState {
+    /// The tip that `order` is from.
+    tip_hash: Hash,
+    order: Vec<UploadVolume>,
+    router: Router,
     reservations: Reservations,
-    selector: VolumeSelector,
+    grants: BTreeMap<DealId, Grant>,
+    co_holders: CoHolders,
     replications: Replications,
 }
 
@@ -133,6 +160,7 @@ pub struct Ingest<'a> {
 impl Ingest<'_> {
     /// Checks a client's `deal` against the ledger, and reserves its price, its sealing time and its disk space.
     pub fn reserve_upload(&mut self, deal: &Deal) -> Result<DealId, WireError> {
+        self.update_for_tip();
         self.state.reservations.reserve_deal(self.context, deal, true)
     }
 
@@ -141,21 +169,46 @@ impl Ingest<'_> {
         self.state.reservations.table.finish_transfer(deal_id);
     }
 
-    /// Checks, before the body of `deal` is read, that this operator should be its entry holder.
+    /// Decides, before the body of the reserved and authenticated `deal` is read, where it goes.
     ///
-    /// `is_connected` takes a transport key. Volumes are selected by its latest answers.
-    pub fn check_entry_holder(
+    /// `requested_id` is the volume that the sender named. `is_connected` takes a transport key.
+    pub fn admit_upload(
         &mut self,
         deal: &Deal,
+        requested_id: Option<VolumeId>,
         is_connected: impl Fn(&PublicKey) -> bool,
-    ) -> Result<(), WireError> {
+    ) -> Result<Destination, WireError> {
+        let deal_id = deal.compute_id();
+        if let Some(grant) = self.state.grants.remove(&deal_id) {
+            self.release_reservation(&deal_id);
+            if grant.deal == *deal && requested_id.is_none_or(|id| grant.destination == Destination::Volume(id)) {
+                return Ok(grant.destination);
+            }
+        }
         // Clients resend deals that are not recorded. New batches for them would only add to what delays the blocks.
         if let Some(reason @ PauseReason::NoBlocks { .. }) = self.context.view.pause_reason {
-            return Err(WireError::new(ErrorCode::Busy, reason));
+            return Err(WireError::new_busy(RetryScope::Network, self.context.time_unit_ms() / 5, reason));
         }
         self.update_for_tip();
-        self.state.selector.update_connections(self.context, is_connected);
-        self.state.selector.check_entry_holder(self.context, deal)
+        self.select_destination(deal, requested_id, is_connected)
+    }
+
+    /// Does [`Self::admit_upload`] for a sender that asks first. The answer and the reservation hold for a few seconds.
+    pub fn grant_admission(
+        &mut self,
+        deal: &Deal,
+        requested_id: Option<VolumeId>,
+        is_connected: impl Fn(&PublicKey) -> bool,
+    ) -> Result<(), WireError> {
+        let destination = self.admit_upload(deal, requested_id, is_connected)?;
+        if let (Some(volume_id), Destination::Relay) = (requested_id, destination) {
+            return Err(Destination::build_wrong_holder_error(volume_id));
+        }
+        let (deal_id, timeout_ms) = (self.reserve_upload(deal)?, get_request_timeout_ms(self.context.parameters()));
+        self.state
+            .grants
+            .insert(deal_id, Grant { deal: *deal, destination, end_ms: self.context.add_delay(timeout_ms) });
+        Ok(())
     }
 
     /// Reserves the deals that this co-holder accepts from the peer `sender`. At least one result is `Some`.
@@ -210,14 +263,19 @@ impl Ingest<'_> {
         if state.get_account(&keyed.deal.account_id).is_some_and(|account| account.key != keyed.signer.key) {
             return Err(convert_deal_error(DealError::WrongKey { key: keyed.signer.key }));
         }
-        let deal_id = self.state.reservations.reserve_deal(self.context, &keyed.deal, false)?;
-        self.state.selector.register_transfer(self.context, volume.id, &keyed.deal);
-        Ok(deal_id)
+        self.state.reservations.reserve_deal(self.context, &keyed.deal, false)
     }
 
     /// Runs only when an upload needs it, so that an idle holder does no work for a block.
     fn update_for_tip(&mut self) {
         self.state.reservations.update_for_tip(self.context);
-        self.state.selector.update_for_tip(self.context, &self.state.reservations.table);
+        let (state, now_ms) = (self.context.tip(), self.context.now_ms);
+        if std::mem::replace(&mut self.state.tip_hash, state.tip_hash()) != state.tip_hash() {
+            self.state.order = state.list_upload_volumes();
+            self.state.router.set_volumes(self.state.order.clone());
+            for (deal_id, _) in self.state.grants.extract_if(.., |_, grant| grant.end_ms <= now_ms) {
+                self.state.reservations.table.finish_transfer(&deal_id);
+            }
+        }
     }
 }

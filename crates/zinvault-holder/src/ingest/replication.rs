@@ -1,7 +1,7 @@
 //! The entry holder's side of an acknowledgement.
 //!
-//! Small uploads form groups, which share requests, `fdatasync` calls, signatures and one gossip message. A group is
-//! offered to the co-holders of one volume after another, while the entry holder stages its own files.
+//! A volume's small uploads form groups, which share requests, `fdatasync` calls, signatures and one gossip message. A
+//! group is offered to both co-holders while the entry holder stages its own files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,183 +9,216 @@ use std::sync::Arc;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, RetryScope, VolumeRateLimiter, WireError};
 
-use super::volume_selection::{build_no_volume_error, is_bulk};
+use super::volume_selection::{get_writable_volume, list_co_holders};
 use super::{
-    CoHolder, DealOffer, Ingest, IngestAction, IngestEvent, MAX_OFFERED_DEALS, MAX_SMALL_FILE_SIZE, OfferId,
-    OfferRefusal, UploadId,
+    CoHolder, DealOffer, Ingest, IngestAction, IngestEvent, MAX_OFFERED_DEALS, OfferId, OfferRefusal, UploadId,
 };
 use crate::Action;
 use crate::batching::compute_batch_interval_ms;
+use crate::context::Context;
 use crate::outbox::Outbox;
 
-/// A group is sent early at this size.
-const TARGET_GROUP_BYTES: u64 = 3 << 20;
-/// After this many volumes the client tries another operator.
-const MAX_VOLUME_ATTEMPTS: usize = 3;
+/// The most file bytes in one request to a co-holder.
+const MAX_GROUP_BYTES: u64 = 7 << 20;
+/// A volume takes no uploads while an offer has been unanswered for this long plus two block intervals.
+const MAX_ANSWER_DELAY_MS: u64 = 1_000;
+/// A node whose inputs wait lengthens its batch interval by this multiple of their delay, so that it causes less work.
+const QUEUE_DELAY_FACTOR: u64 = 2;
+/// At this delay it takes no uploads.
+const MAX_QUEUE_DELAY_MS: u64 = 500;
 
-/// The offer of a group to the co-holders of one volume.
-struct Attempt {
+/// Uploads that have been offered to the co-holders of one volume.
+struct Group {
+    upload_ids: Vec<UploadId>,
     offer: Arc<DealOffer>,
+    start_ms: u64,
+    is_streamed: bool,
+    is_staged: bool,
     unanswered: Vec<CoHolder>,
     acknowledgements: Vec<Acknowledgement>,
 }
 
-struct Group {
-    id: u64,
+/// The uploads that wait for one volume's next group.
+#[derive(Default)]
+struct VolumeQueue {
     uploads: Vec<(UploadId, KeyedDeal)>,
-    is_staged: bool,
-    tried_volume_ids: Vec<VolumeId>,
-}
-
-impl Group {
-    fn list_upload_ids(&self) -> Vec<UploadId> {
-        self.uploads.iter().map(|(upload_id, _)| *upload_id).collect()
-    }
+    byte_count: u64,
+    /// When the next group that is not full may start. An upload that finds the volume idle does not wait.
+    next_group_ms: u64,
+    rate_limiter: VolumeRateLimiter,
 }
 
 #[derive(Default)]
 pub(super) struct Replications {
-    queued_uploads: Vec<(UploadId, KeyedDeal)>,
-    queued_bytes: u64,
-    /// When the next group that is not full may start. An upload that finds the holder idle does not wait.
-    next_group_ms: u64,
+    queues: BTreeMap<VolumeId, VolumeQueue>,
     group_count: u64,
-    groups: BTreeMap<u64, (Group, Attempt)>,
+    groups: BTreeMap<u64, Group>,
+}
+
+impl Replications {
+    /// Counts a small file against the volume's rate limit, unless that is reached or a holder is behind.
+    pub fn admit_file(&mut self, context: &Context, volume_id: VolumeId, size: u64) -> Result<(), WireError> {
+        let (now_ms, interval_ms) = (context.now_ms, context.tip().pace().block_interval_ms());
+        if let queue_delay_ms @ MAX_QUEUE_DELAY_MS.. = context.view.queue_delay_ms {
+            let message = format!("the node is {queue_delay_ms} ms behind with blocks and batches");
+            return Err(WireError::new_busy(RetryScope::Network, queue_delay_ms, message));
+        }
+        let oldest = self.groups.values().find(|group| group.offer.volume_id == volume_id && !group.is_streamed);
+        let delay_ms = oldest.map_or(0, |group| now_ms.saturating_sub(group.start_ms));
+        if delay_ms > interval_ms.saturating_mul(2).saturating_add(MAX_ANSWER_DELAY_MS) {
+            let message = format!("a batch of volume {volume_id} has waited {delay_ms} ms for its acknowledgements");
+            return Err(WireError::new_busy(RetryScope::Volume, interval_ms, message));
+        }
+        let rate_limiter = &mut self.queues.entry(volume_id).or_default().rate_limiter;
+        if let wait_ms @ 1.. = rate_limiter.get_ready_ms().saturating_sub(now_ms) {
+            let message = format!("volume {volume_id} is at its rate limit");
+            return Err(WireError::new_busy(RetryScope::Volume, wait_ms.max(interval_ms), message));
+        }
+        rate_limiter.add_file(now_ms, size);
+        Ok(())
+    }
 }
 
 impl Ingest<'_> {
     pub(crate) fn handle_event(&mut self, event: IngestEvent) {
-        let replications = &mut self.state.replications;
         match event {
-            IngestEvent::UploadReceived { upload_id, deal } if deal.deal.size > MAX_SMALL_FILE_SIZE => {
-                self.start_group(vec![(upload_id, deal)], true);
+            IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed: true } => {
+                self.start_group(volume_id, vec![(upload_id, deal)], true);
             }
-            IngestEvent::UploadReceived { upload_id, deal } => {
-                replications.queued_uploads.push((upload_id, deal));
-                replications.queued_bytes = replications.queued_bytes.saturating_add(deal.deal.size);
-                if replications.queued_uploads.len() >= MAX_OFFERED_DEALS
-                    || replications.queued_bytes >= TARGET_GROUP_BYTES
+            IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed: false } => {
+                let queue = self.state.replications.queues.entry(volume_id).or_default();
+                if queue.uploads.len() >= MAX_OFFERED_DEALS
+                    || queue.byte_count.saturating_add(deal.deal.body_length()) > MAX_GROUP_BYTES
                 {
-                    self.start_queued_group();
+                    self.start_queued_group(volume_id);
+                }
+                let queue = self.state.replications.queues.entry(volume_id).or_default();
+                queue.uploads.push((upload_id, deal));
+                queue.byte_count = queue.byte_count.saturating_add(deal.deal.body_length());
+            }
+            IngestEvent::UploadsStaged { group_id, result } => {
+                let Some(group) = self.state.replications.groups.remove(&group_id) else { return };
+                match result {
+                    Ok(()) => self.continue_group(group_id, Group { is_staged: true, ..group }),
+                    Err(error) => self.refuse_uploads(group.upload_ids, error),
                 }
             }
-            IngestEvent::UploadsStaged { group_id, result } => match (replications.groups.remove(&group_id), result) {
-                (Some((group, attempt)), Ok(())) => self.continue_attempt(Group { is_staged: true, ..group }, attempt),
-                (Some((group, _)), Err(error)) => self.refuse_group(&group, error),
-                (None, _) => {}
-            },
             IngestEvent::OfferAnswered { offer_id, result } => self.handle_answer(offer_id, result),
         }
     }
 
     pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
-        self.state.selector.report_silent_co_holders(self.context, outbox);
-        let Replications { queued_uploads, next_group_ms, .. } = &self.state.replications;
-        if !queued_uploads.is_empty() && self.context.is_due(*next_group_ms) {
-            self.start_queued_group();
-        }
+        self.state.co_holders.report_silent_holders(self.context, outbox);
+        let (now_ms, mut due_ids) = (self.context.now_ms, Vec::new());
+        self.state.replications.queues.retain(|&volume_id, queue| {
+            let has_uploads = !queue.uploads.is_empty();
+            due_ids.extend((has_uploads && self.context.is_due(queue.next_group_ms)).then_some(volume_id));
+            has_uploads || now_ms < queue.next_group_ms || !queue.rate_limiter.is_idle(now_ms)
+        });
+        due_ids.into_iter().for_each(|volume_id| self.start_queued_group(volume_id));
     }
 
     fn push_action(&mut self, action: IngestAction) {
         self.context.push_action(Action::Ingest(action));
     }
 
-    fn start_queued_group(&mut self) {
-        let replications = &mut self.state.replications;
-        replications.queued_bytes = 0;
-        replications.next_group_ms = self.context.add_delay(compute_batch_interval_ms(self.context.tip()));
-        let uploads = std::mem::take(&mut replications.queued_uploads);
-        self.start_group(uploads, false);
+    fn start_queued_group(&mut self, volume_id: VolumeId) {
+        let queue = self.state.replications.queues.entry(volume_id).or_default();
+        queue.byte_count = 0;
+        let lag_ms = self.context.view.queue_delay_ms.min(MAX_QUEUE_DELAY_MS).saturating_mul(QUEUE_DELAY_FACTOR);
+        queue.next_group_ms =
+            self.context.add_delay(compute_batch_interval_ms(self.context.tip()).saturating_add(lag_ms));
+        let uploads = std::mem::take(&mut queue.uploads);
+        self.start_group(volume_id, uploads, false);
     }
 
-    fn start_group(&mut self, uploads: Vec<(UploadId, KeyedDeal)>, is_staged: bool) {
-        let id = self.state.replications.group_count;
-        self.state.replications.group_count = id.wrapping_add(1);
-        let group = Group { id, uploads, is_staged, tried_volume_ids: Vec::new() };
-        if !is_staged {
-            self.push_action(IngestAction::StageUploads { group_id: id, upload_ids: group.list_upload_ids() });
-        }
-        self.start_attempt(group, build_no_volume_error());
-    }
-
-    /// Offers `group` to the holders of another volume, or refuses it with `last_error` if there is none.
-    fn start_attempt(&mut self, mut group: Group, last_error: WireError) {
-        let Some(&(_, KeyedDeal { deal: first_deal, .. })) = group.uploads.first() else { return };
-        self.update_for_tip();
-        let volume = self.state.selector.select_volume(self.context, &first_deal, &group.tried_volume_ids);
-        let Some(volume) = volume.filter(|_| group.tried_volume_ids.len() < MAX_VOLUME_ATTEMPTS) else {
-            return self.refuse_group(&group, last_error);
+    fn start_group(&mut self, volume_id: VolumeId, uploads: Vec<(UploadId, KeyedDeal)>, is_streamed: bool) {
+        let (upload_ids, deals): (Vec<_>, Vec<_>) = uploads.into_iter().unzip();
+        let min_size = deals.iter().map(|keyed| keyed.deal.size).min().unwrap_or(0);
+        let co_holders = match get_writable_volume(self.context, volume_id, min_size) {
+            Ok(volume) => list_co_holders(self.context, volume),
+            Err(error) => return self.refuse_uploads(upload_ids, error),
         };
-        let (volume_id, co_holders) = (volume.id, volume.co_holders.clone());
-        self.state.selector.register_transfer(self.context, volume_id, &first_deal);
-        group.tried_volume_ids.push(volume_id);
-        let deals = group.uploads.iter().map(|(_, deal)| *deal).collect();
+        let group_id = self.state.replications.group_count;
+        self.state.replications.group_count = group_id.wrapping_add(1);
         let offer = Arc::new(DealOffer { volume_id, tip_height: self.context.tip().height(), deals });
-        let build_request = |it: &CoHolder| (OfferId { group_id: group.id, volume_id, co_holder_id: it.id }, *it);
-        let (upload_ids, requests) = (group.list_upload_ids(), co_holders.iter().map(build_request).collect());
-        self.push_action(IngestAction::SendOffer { offer: offer.clone(), upload_ids, requests });
-        self.continue_attempt(group, Attempt { offer, unanswered: co_holders, acknowledgements: Vec::new() });
+        let requests = co_holders.iter().map(|it| (OfferId { group_id, co_holder_id: it.id }, *it)).collect();
+        if !is_streamed {
+            self.push_action(IngestAction::StageUploads { group_id, upload_ids: upload_ids.clone() });
+        }
+        self.push_action(IngestAction::SendOffer { offer: offer.clone(), upload_ids: upload_ids.clone(), requests });
+        let group = Group {
+            upload_ids,
+            offer,
+            start_ms: self.context.now_ms,
+            is_streamed,
+            is_staged: is_streamed,
+            unanswered: co_holders,
+            acknowledgements: Vec::new(),
+        };
+        self.continue_group(group_id, group);
     }
 
     fn handle_answer(&mut self, offer_id: OfferId, result: Result<Acknowledgement, OfferRefusal>) {
-        let OfferId { group_id, volume_id, co_holder_id } = offer_id;
-        let is_current = |_: &u64, (_, attempt): &mut (Group, Attempt)| attempt.offer.volume_id == volume_id;
-        let current = self.state.replications.groups.extract_if(group_id..=group_id, is_current).next();
-        let Some((_, (group, mut attempt))) = current else { return };
-        let Some(co_holder) = attempt.unanswered.extract_if(.., |it| it.id == co_holder_id).next() else {
-            return self.continue_attempt(group, attempt);
+        let OfferId { group_id, co_holder_id } = offer_id;
+        let Some(mut group) = self.state.replications.groups.remove(&group_id) else { return };
+        let Some(co_holder) = group.unanswered.extract_if(.., |it| it.id == co_holder_id).next() else {
+            return self.continue_group(group_id, group);
         };
+        let DealOffer { volume_id, deals, .. } = &*group.offer;
         let OfferRefusal { is_busy, reason } = match result {
-            Ok(acknowledgement) if is_answer_of(&acknowledgement, &co_holder, &attempt.offer) => {
-                if (0..attempt.offer.deals.len()).any(|index| acknowledgement.is_accepted(index)) {
-                    self.state.selector.co_holders.record_acknowledgement(&co_holder_id);
-                } else {
-                    self.state.selector.co_holders.record_refusal(self.context, co_holder_id, false, true);
-                }
-                attempt.acknowledgements.push(acknowledgement);
-                return self.continue_attempt(group, attempt);
+            Ok(acknowledgement) if !is_answer_of(&acknowledgement, &co_holder, &group.offer) => {
+                OfferRefusal { is_busy: false, reason: "its acknowledgement is invalid".to_owned() }
             }
-            Ok(_) => OfferRefusal { is_busy: false, reason: "its acknowledgement is invalid".to_owned() },
+            Ok(acknowledgement) if (0..deals.len()).any(|index| acknowledgement.is_accepted(index)) => {
+                self.state.co_holders.record_acknowledgement(&co_holder_id);
+                group.acknowledgements.push(acknowledgement);
+                return self.continue_group(group_id, group);
+            }
+            Ok(_) => OfferRefusal { is_busy: true, reason: "it accepts none of the deals".to_owned() },
             Err(refusal) => refusal,
         };
-        let is_bulk = attempt.offer.deals.first().is_some_and(|keyed| is_bulk(self.context, &keyed.deal));
-        self.state.selector.co_holders.record_refusal(self.context, co_holder_id, is_bulk, is_busy);
+        let is_bulk = deals.iter().any(|keyed| self.context.parameters().is_bulk_file(keyed.deal.size));
+        self.state.co_holders.record_refusal(self.context, co_holder_id, group.start_ms, is_bulk, is_busy);
         let message = format!("holder {co_holder_id} of volume {volume_id} did not acknowledge: {reason}");
         tracing::debug!("{message}");
         let code = if is_busy { ErrorCode::Busy } else { ErrorCode::NoWritableVolume };
-        self.start_attempt(group, WireError::new(code, message));
+        self.refuse_uploads(group.upload_ids, WireError::new(code, message));
     }
 
     /// Once the files are staged and all co-holders have answered, accepts the uploads that they all acknowledge.
-    fn continue_attempt(&mut self, mut group: Group, attempt: Attempt) {
-        if !group.is_staged || !attempt.unanswered.is_empty() {
-            self.state.replications.groups.insert(group.id, (group, attempt));
+    fn continue_group(&mut self, group_id: u64, group: Group) {
+        if !group.is_staged || !group.unanswered.is_empty() {
+            self.state.replications.groups.insert(group_id, group);
             return;
         }
-        let Attempt { offer, mut acknowledgements, .. } = attempt;
-        let (volume_id, mut deal_ids, mut upload_ids) = (offer.volume_id, Vec::new(), Vec::new());
-        for (index, (upload_id, keyed)) in std::mem::take(&mut group.uploads).into_iter().enumerate() {
+        let Group { upload_ids, offer, mut acknowledgements, .. } = group;
+        let (mut deal_ids, mut accepted_ids, mut refused_ids) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (upload_id, keyed)) in upload_ids.into_iter().zip(&offer.deals).enumerate() {
             let is_accepted = acknowledgements.iter().all(|acknowledgement| acknowledgement.is_accepted(index));
             deal_ids.push(is_accepted.then(|| keyed.deal.compute_id()));
-            if is_accepted { upload_ids.push(upload_id) } else { group.uploads.push((upload_id, keyed)) }
+            if is_accepted { accepted_ids.push(upload_id) } else { refused_ids.push(upload_id) }
         }
-        if !upload_ids.is_empty() {
-            acknowledgements.insert(0, self.acknowledge_offer(&offer, &deal_ids));
-            self.push_action(match acknowledgements.try_into() {
-                Ok(acknowledgements) => {
-                    let batch = Batch::Deals(DealBatch { volume_id, deals: offer.deals.clone(), acknowledgements });
-                    IngestAction::AcceptUploads { batch: self.context.signer.trust_batch(batch), volume_id, upload_ids }
-                }
-                Err(_) => IngestAction::RefuseUploads { error: build_no_volume_error(), upload_ids },
-            });
+        let volume_id = offer.volume_id;
+        acknowledgements.insert(0, self.acknowledge_offer(&offer, &deal_ids));
+        match acknowledgements.try_into() {
+            Ok(acknowledgements) if !accepted_ids.is_empty() => {
+                let batch = Batch::Deals(DealBatch { volume_id, deals: offer.deals.clone(), acknowledgements });
+                let batch = self.context.signer.trust_batch(batch);
+                self.push_action(IngestAction::AcceptUploads { batch, volume_id, upload_ids: accepted_ids });
+            }
+            _ => refused_ids.append(&mut accepted_ids),
         }
-        self.start_attempt(group, WireError::new(ErrorCode::Busy, format!("a holder of volume {volume_id} is busy")));
+        if !refused_ids.is_empty() {
+            let message = format!("a holder of volume {volume_id} is busy");
+            self.refuse_uploads(refused_ids, WireError::new(ErrorCode::Busy, message));
+        }
     }
 
-    fn refuse_group(&mut self, group: &Group, error: WireError) {
-        self.push_action(IngestAction::RefuseUploads { error, upload_ids: group.list_upload_ids() });
+    fn refuse_uploads(&mut self, upload_ids: Vec<UploadId>, error: WireError) {
+        self.push_action(IngestAction::RefuseUploads { error, upload_ids });
     }
 }
 

@@ -4,7 +4,7 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::error::DealError;
 use zinvault_ledger::ids::DealId;
 use zinvault_seal::Hash;
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, Retry, RetryScope, WireError};
 
 use crate::admission::{AdmissionError, Capacity, ReservationTable};
 use crate::context::Context;
@@ -47,7 +47,7 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
         DealError::TooLarge { .. } => ErrorCode::FileTooLarge,
         DealError::Expired { .. } | DealError::ExpiryTooFar { .. } => ErrorCode::BadExpiry,
         DealError::InvalidCatalogEntry => ErrorCode::BadRequest,
-        DealError::CatalogLogFull { .. } => ErrorCode::Busy,
+        DealError::CatalogLogFull { .. } => return build_refusal(RetryScope::Deal, error),
         DealError::Replay => ErrorCode::AlreadyRecorded,
         DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
         DealError::WrongKey { .. } => ErrorCode::BadSignature,
@@ -56,10 +56,15 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
     WireError::new(code, error)
 }
 
+fn build_refusal(scope: RetryScope, cause: impl ToString) -> WireError {
+    WireError::new_busy(scope, Retry::default().after_ms, cause)
+}
+
 fn convert_admission_error(error: AdmissionError) -> WireError {
     let code = match error {
         AdmissionError::PendingCharges { .. } => ErrorCode::InsufficientBalance,
-        AdmissionError::SealingBacklog { .. } | AdmissionError::AccountShare { .. } => ErrorCode::Busy,
+        AdmissionError::SealingBacklog { .. } => return build_refusal(RetryScope::Holder, error),
+        AdmissionError::AccountShare { .. } => return build_refusal(RetryScope::Account, error),
         AdmissionError::DiskFull { .. } => ErrorCode::NoWritableVolume,
     };
     WireError::new(code, error)

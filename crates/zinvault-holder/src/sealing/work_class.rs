@@ -4,7 +4,6 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 
 use super::{TaskKind, get_sealing_window_ms};
-use crate::admission::get_bulk_threshold;
 
 /// A queue of the sealing threads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,7 +24,7 @@ impl WorkClass {
 
     /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
     pub fn select(parameters: &Parameters, kind: TaskKind, needs_peers: bool, max_file_bytes: u64) -> Self {
-        match (needs_peers && kind != TaskKind::Standby, max_file_bytes > get_bulk_threshold(parameters)) {
+        match (needs_peers && kind != TaskKind::Standby, parameters.is_bulk_file(max_file_bytes)) {
             _ if kind.is_background() => Self::Bulk,
             (true, _) => Self::Repair,
             (false, true) => Self::Bulk,

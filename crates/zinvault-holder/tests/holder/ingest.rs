@@ -1,48 +1,67 @@
-//! An entry holder's batches and retries, against real co-holders.
+//! An entry holder's admission and batches, against real co-holders.
 
 use std::collections::BTreeMap;
 
 use zinvault_holder::batching::compute_batch_interval_ms;
-use zinvault_holder::ingest::{IngestAction, IngestEvent, OfferRefusal, UploadId};
+use zinvault_holder::ingest::{Destination, IngestAction, IngestEvent, OfferRefusal, UploadId};
 use zinvault_holder::{Action, Event};
-use zinvault_ledger::batch::{Batch, VerifiedBatch};
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::KeyedDeal;
 use zinvault_ledger::test_utils::derive_account_id;
-use zinvault_wire::{ErrorCode, WireError};
+use zinvault_ledger::upload_order::UploadVolume;
+use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
 use crate::support::{TestHolder, ViewedChain};
 
 struct Fixture {
     viewed: ViewedChain,
+    volume_id: VolumeId,
     entry_id: OperatorId,
     entry: TestHolder,
     co_holders: BTreeMap<OperatorId, TestHolder>,
     staging_result: Result<(), WireError>,
-    offer_count: usize,
     batches: Vec<VerifiedBatch>,
     refusals: Vec<(Vec<UploadId>, ErrorCode)>,
 }
 
 impl Fixture {
-    /// The entry holder is the operator with the most open volumes.
     fn start() -> Self {
-        let viewed = ViewedChain::start(Parameters::dev(), 10);
-        let (state, mut co_holders) = (&viewed.chain.state, viewed.start_holders());
-        let count_open_volumes = |id: &OperatorId| state.list_operator_volumes(id).filter(|it| it.is_open()).count();
-        let entry_id = co_holders.keys().copied().max_by_key(count_open_volumes).unwrap();
+        Self::start_with(Parameters::dev())
+    }
+
+    /// The entry holder is that of the first volume.
+    fn start_with(parameters: Parameters) -> Self {
+        let viewed = ViewedChain::start(parameters, 10);
+        let UploadVolume { volume_id, entry_holder_id: entry_id, .. } = viewed.chain.state.list_upload_volumes()[0];
+        let mut co_holders = viewed.start_holders();
         let (entry, batches, refusals) = (co_holders.remove(&entry_id).unwrap(), Vec::new(), Vec::new());
-        Self { viewed, entry_id, entry, co_holders, staging_result: Ok(()), offer_count: 0, batches, refusals }
+        Self { viewed, volume_id, entry_id, entry, co_holders, staging_result: Ok(()), batches, refusals }
+    }
+
+    fn build_deal(&mut self, seed: u64, size: u64) -> KeyedDeal {
+        let deal = self.viewed.chain.build_deal(derive_account_id(0), &seed.to_le_bytes());
+        self.viewed.chain.sign_deal(Deal { size, ..deal })
+    }
+
+    fn admit_deal(&mut self, deal: &Deal, is_connected: bool) -> Result<Destination, WireError> {
+        let mut ingest = self.entry.holder.access_ingest(self.entry.now_ms);
+        ingest.reserve_upload(deal)?;
+        ingest.admit_upload(deal, Some(self.volume_id), |_| is_connected)
+    }
+
+    fn admit_new_deal(&mut self, seed: u64, size: u64) -> Result<Destination, Option<RetryScope>> {
+        let deal = self.build_deal(seed, size).deal;
+        self.admit_deal(&deal, true).map_err(|error| error.retry.map(|retry| retry.scope))
     }
 
     fn send_upload(&mut self, upload_id: UploadId, is_connected: bool) -> Result<Vec<Action>, WireError> {
-        let volume_id = self.viewed.chain.find_writable_volume().unwrap();
-        let batch = self.viewed.chain.build_upload(derive_account_id(0), volume_id, &upload_id.to_le_bytes());
-        let Batch::Deals(batch) = batch.batch() else { panic!("expected a deal batch") };
-        let (deal, mut ingest) = (batch.deals[0], self.entry.holder.access_ingest(self.entry.now_ms));
-        ingest.reserve_upload(&deal.deal)?;
-        ingest.check_entry_holder(&deal.deal, |_| is_connected)?;
-        Ok(self.entry.give_events([Event::Ingest(IngestEvent::UploadReceived { upload_id, deal })]))
+        let (deal, volume_id) = (self.build_deal(upload_id, 8), self.volume_id);
+        assert_eq!(self.admit_deal(&deal.deal, is_connected)?, Destination::Volume(volume_id));
+        let event = IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed: false };
+        Ok(self.entry.give_events([Event::Ingest(event)]))
     }
 
     /// Performs `actions` and all that follow from them. An operator that is not in `co_holders` times out.
@@ -55,7 +74,6 @@ impl Fixture {
                     events.push(IngestEvent::UploadsStaged { group_id, result: self.staging_result.clone() });
                 }
                 Action::Ingest(IngestAction::SendOffer { offer, requests, .. }) => {
-                    self.offer_count += 1;
                     for (offer_id, co_holder) in requests {
                         let acknowledgement = self.co_holders.get_mut(&co_holder.id).map(|co_holder| {
                             let mut ingest = co_holder.holder.access_ingest(co_holder.now_ms);
@@ -67,7 +85,9 @@ impl Fixture {
                         events.insert(0, IngestEvent::OfferAnswered { offer_id, result });
                     }
                 }
-                Action::Ingest(IngestAction::AcceptUploads { batch, .. }) => self.batches.push(batch),
+                Action::Ingest(IngestAction::AcceptUploads { batch, .. }) | Action::SubmitBatch(batch) => {
+                    self.batches.push(batch)
+                }
                 Action::Ingest(IngestAction::RefuseUploads { error, upload_ids }) => {
                     self.refusals.push((upload_ids, error.code));
                 }
@@ -103,27 +123,56 @@ fn a_first_upload_does_not_wait_and_those_behind_it_share_a_batch() {
 }
 
 #[test]
-fn an_upload_moves_to_a_volume_without_the_silent_co_holder() {
+fn a_volume_with_a_silent_co_holder_takes_no_uploads_and_is_closed() {
     let mut fixture = Fixture::start();
-    let actions = fixture.send_upload(0, true).unwrap();
-    for action in &actions {
-        if let Action::Ingest(IngestAction::SendOffer { requests, .. }) = action {
-            fixture.co_holders.remove(&requests[0].1.id);
-        }
+    assert_eq!(fixture.send_upload(0, false).unwrap_err().code, ErrorCode::NoWritableVolume);
+    fixture.co_holders.remove(&fixture.viewed.chain.state.get_volume(fixture.volume_id).unwrap().holder_ids()[1]);
+    let mut actions = Vec::new();
+    for upload_id in 1..=3 {
+        actions.extend(fixture.send_upload(upload_id, true).unwrap());
+        fixture.entry.advance_time(200);
     }
+    fixture.entry.advance_time(5_000);
+    assert_eq!(fixture.admit_new_deal(4, 8), Err(Some(RetryScope::Volume)));
     fixture.perform_actions(actions);
-    assert_eq!((fixture.offer_count, fixture.count_recorded_deals()), (2, 1));
+    assert_eq!(fixture.refusals, [3, 2, 1].map(|upload_id| (vec![upload_id], ErrorCode::NoWritableVolume)));
+    assert_eq!(fixture.count_recorded_deals(), 0);
+    assert!(fixture.viewed.chain.state.get_volume(fixture.volume_id).is_none());
 }
 
 #[test]
-fn an_upload_is_refused_without_co_holders() {
+fn a_granted_upload_passes_the_rate_limit_that_later_ones_reach() {
     let mut fixture = Fixture::start();
-    assert_eq!(fixture.send_upload(0, false).unwrap_err().code, ErrorCode::NoWritableVolume);
-    fixture.co_holders.clear();
-    let actions = fixture.send_upload(1, true).unwrap();
-    fixture.perform_actions(actions);
-    assert_eq!(fixture.refusals, [(vec![1], ErrorCode::NoWritableVolume)]);
-    assert!(fixture.batches.is_empty() && fixture.offer_count <= 3);
+    let granted = fixture.build_deal(0, 1 << 20).deal;
+    let mut ingest = fixture.entry.holder.access_ingest(fixture.entry.now_ms);
+    ingest.grant_admission(&granted, Some(fixture.volume_id), |_| true).unwrap();
+    assert_eq!((1..100).take_while(|&seed| fixture.admit_new_deal(seed, 1 << 20).is_ok()).count(), 17);
+    assert_eq!(fixture.admit_new_deal(100, 8), Err(Some(RetryScope::Volume)));
+    assert!(fixture.admit_deal(&granted, true).is_ok());
+    fixture.entry.advance_time(100);
+    assert!(fixture.admit_new_deal(100, 8).is_ok());
+}
+
+#[test]
+fn a_full_volume_takes_uploads_for_a_few_blocks_and_then_relays_them() {
+    let mut fixture = Fixture::start_with(Parameters { volume_bytes: 1 << 10, ..Parameters::dev() });
+    assert_eq!(fixture.viewed.record_upload(1 << 10).0, fixture.volume_id);
+    for (block_count, expected) in [(1, Destination::Volume(fixture.volume_id)), (8, Destination::Relay)] {
+        (0..block_count).for_each(|_| fixture.viewed.run_block(Vec::new()));
+        fixture.entry.give_view(fixture.viewed.build_view());
+        assert_eq!(fixture.admit_new_deal(block_count, 8), Ok(expected));
+    }
+}
+
+#[test]
+fn admission_is_closed_only_while_the_node_is_behind() {
+    let mut fixture = Fixture::start();
+    for (queue_delay_ms, expected) in [(500, Some(Some(RetryScope::Network))), (100, None)] {
+        let mut view = fixture.viewed.build_view();
+        std::sync::Arc::make_mut(&mut view).queue_delay_ms = queue_delay_ms;
+        fixture.entry.give_view(view);
+        assert_eq!(fixture.admit_new_deal(0, 8).err(), expected);
+    }
 }
 
 #[test]

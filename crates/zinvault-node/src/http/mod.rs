@@ -18,7 +18,9 @@ use tokio::time::sleep;
 use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
 use zinvault_wire::server::{HttpServer, RouterExt, check_body_fields};
-use zinvault_wire::{ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, WireError};
+use zinvault_wire::{
+    ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, UploadOrder, UploadOrderRequest, WireError,
+};
 
 use crate::{NodeContext, run_blocking};
 
@@ -58,6 +60,7 @@ pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
         .route("/v1/blocks/{height}", get(blocks::get_block))
         .route("/metrics", get(move |context| status::get_metrics(context, network_metrics)))
         .route_request(submit_record)
+        .route_request(get_upload_order)
         .fallback(reject_unknown_route)
         .with_state(context.clone())
 }
@@ -71,6 +74,10 @@ async fn submit_record(context: Arc<NodeContext>, request: SubmitRequest) -> Res
     };
     let batch = run_blocking(check_batch).await.map_err(|cause| WireError::new(ErrorCode::InvalidRecord, cause))?;
     Ok(context.chain.submit_batch(batch).await?)
+}
+
+async fn get_upload_order(context: Arc<NodeContext>, _: UploadOrderRequest) -> Result<UploadOrder, WireError> {
+    Ok(UploadOrder::from(&context.require_synced()?.tip.state))
 }
 
 async fn reject_unknown_route(State(context): State<Arc<NodeContext>>, uri: Uri) -> WireError {

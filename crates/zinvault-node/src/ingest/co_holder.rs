@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use zinvault_holder::ingest::{MAX_OFFERED_DEALS, OfferRefusal};
+use zinvault_holder::ingest::OfferRefusal;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
 use zinvault_ledger::ids::{DealId, NetworkId};
 use zinvault_ledger::records::Acknowledgement;
 use zinvault_net::{InboundRequest, MAX_BODY_LENGTH, Protocol};
-use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
+use zinvault_store::staging::VerifiedSmallFile;
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::errors::convert_content_mismatch;
-use super::messages::{AcknowledgeRequest, AcknowledgeResponse, list_inline_deals};
+use super::messages::{AcknowledgeRequest, AcknowledgeResponse, is_streamed_request, list_inline_deals};
 use super::range_transfer::fetch_large_file;
 use super::reservation::Reservation;
 use crate::run_blocking;
@@ -35,9 +35,7 @@ pub(super) async fn serve_requests(ingest: Arc<Ingest>) -> anyhow::Result<()> {
             let response = match acknowledge_deals(&ingest, peer, body, permit).await {
                 Ok(acknowledgement) => AcknowledgeResponse::Acknowledged(acknowledgement),
                 Err(error) => {
-                    if matches!(error.code, ErrorCode::BadRequest | ErrorCode::DigestMismatch) {
-                        ingest.context.network.report_misbehavior(peer);
-                    }
+                    ingest.blame_sender(peer, &error);
                     let OfferRefusal { is_busy, reason } = error.into();
                     AcknowledgeResponse::Refused { is_busy, reason }
                 }
@@ -53,47 +51,38 @@ async fn acknowledge_deals(
     body: Bytes,
     byte_permit: OwnedSemaphorePermit,
 ) -> Result<Acknowledgement, WireError> {
-    let request = decode_request(body)?;
+    let request: AcknowledgeRequest =
+        codec::decode(&body, MAX_BODY_LENGTH).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
+    drop(body);
     let offer = request.offer.clone();
+    let deals = Vec::from_iter(offer.deals.iter().map(|keyed| keyed.deal));
+    let is_streamed = is_streamed_request(&deals, request.contents.len())?;
     let deal_ids = ingest.holder.call_ingest(|mut holder| holder.reserve_offer(&peer, &offer))?;
     let _reservations: Vec<_> =
         deal_ids.iter().flatten().map(|&deal_id| Reservation { holder: ingest.holder.clone(), deal_id }).collect();
     let (network_id, reserved_ids) = (ingest.context.network_id, deal_ids.clone());
-    let small_files = run_blocking(move || verify_deals(&network_id, &request, &reserved_ids)).await?;
+    let small_files = run_blocking(move || verify_deals(&network_id, &request, is_streamed, &reserved_ids)).await?;
     ingest.stage_small_files(small_files).await?;
-    if let Some(keyed) = offer.deals.first().filter(|keyed| keyed.deal.size > MAX_SMALL_FILE_SIZE) {
+    if is_streamed {
         drop(byte_permit);
-        fetch_large_file(ingest, peer, keyed.deal).await?;
+        fetch_large_file(ingest, peer, deals[0]).await?;
     }
     Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids)))
-}
-
-fn decode_request(body: Bytes) -> Result<AcknowledgeRequest, WireError> {
-    let request: AcknowledgeRequest =
-        codec::decode(&body, MAX_BODY_LENGTH).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
-    let (deal_count, content_count) = (request.offer.deals.len(), request.contents.len());
-    let small_count = request.offer.deals.iter().filter(|keyed| keyed.deal.size <= MAX_SMALL_FILE_SIZE).count();
-    let inline_count = request.offer.deals.iter().flat_map(|keyed| list_inline_deals(keyed.deal)).count();
-    if content_count != inline_count || deal_count != small_count.max(1) || deal_count > MAX_OFFERED_DEALS {
-        let message = format!(
-            "the request has {deal_count} deals, {small_count} of them small, and {content_count} contents; \
-             expected one large deal, or up to {MAX_OFFERED_DEALS} small ones with their contents"
-        );
-        return Err(WireError::new(ErrorCode::BadRequest, message));
-    }
-    Ok(request)
 }
 
 /// Verifies the signatures and the small files of the deals that are `Some` in `reserved_ids`.
 fn verify_deals(
     network_id: &NetworkId,
     request: &AcknowledgeRequest,
+    is_streamed: bool,
     reserved_ids: &[Option<DealId>],
 ) -> Result<Vec<VerifiedSmallFile>, WireError> {
     let (mut signature_checks, mut small_files, mut contents) = (Vec::new(), Vec::new(), request.contents.iter());
     for (keyed, reserved_id) in request.offer.deals.iter().zip(reserved_ids) {
         signature_checks.extend(reserved_id.map(|_| keyed.to_check(network_id)));
-        for (deal, content) in list_inline_deals(keyed.deal).zip(&mut contents).filter(|_| reserved_id.is_some()) {
+        for (deal, content) in
+            list_inline_deals(keyed.deal, is_streamed).zip(&mut contents).filter(|_| reserved_id.is_some())
+        {
             small_files.push(VerifiedSmallFile::new(deal, content.clone()).map_err(convert_content_mismatch)?);
         }
     }

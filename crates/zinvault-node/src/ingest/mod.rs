@@ -1,15 +1,18 @@
 //! The path of an upload from its HTTP request to a deal batch with three acknowledgements.
 //!
-//! The decisions are in [`zinvault_holder::ingest`]. This module receives the bytes from the client ([`route`]), and
-//! moves them between the entry holder ([`replication`]) and its co-holders ([`co_holder`]).
+//! The decisions are in [`zinvault_holder::ingest`]. This module receives the bytes from the client ([`route`]),
+//! takes them to the entry holder ([`relay`]), and from there ([`replication`]) to its co-holders ([`co_holder`]).
 
+mod body_reader;
 mod co_holder;
 mod errors;
 mod messages;
 mod range_transfer;
+mod relay;
 mod replication;
 mod reservation;
 mod route;
+mod upload;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +20,11 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
-use zinvault_holder::ingest::get_request_timeout_ms;
+use zinvault_holder::ingest::{Destination, get_request_timeout_ms};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::VolumeId;
+use zinvault_wire::server::RouterExt;
 use zinvault_wire::server::quota::Quota;
 use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
@@ -44,12 +51,26 @@ pub(crate) struct Ingest {
     pending_uploads: Mutex<PendingUploads>,
     accepted_count: Counter,
     refused_count: Counter,
+    deferred_count: Counter,
+    relayed_count: Counter,
     acknowledgement_seconds: Histogram,
 }
 
 impl Ingest {
     fn get_request_timeout(&self) -> Duration {
         Duration::from_millis(get_request_timeout_ms(self.context.parameters()))
+    }
+
+    fn admit_upload(&self, deal: &Deal, requested_id: Option<VolumeId>) -> Result<Destination, WireError> {
+        let is_connected = |peer: &_| self.context.network.is_connected(peer);
+        self.holder.call_ingest(|mut holder| holder.admit_upload(deal, requested_id, is_connected))
+    }
+
+    /// Counts `error` against `peer` if no honest operator's request causes it.
+    fn blame_sender(&self, peer: PublicKey, error: &WireError) {
+        if matches!(error.code, ErrorCode::BadRequest | ErrorCode::DigestMismatch) {
+            self.context.network.report_misbehavior(peer);
+        }
     }
 }
 
@@ -71,10 +92,14 @@ pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (A
         pending_uploads: Mutex::default(),
         accepted_count: metrics.register_counter("uploads_accepted", "Uploads that three holders acknowledged"),
         refused_count: metrics.register_counter("uploads_refused", "Uploads that were answered with an error"),
+        deferred_count: metrics.register_counter("admissions_refused", "Uploads refused before any byte was sent"),
+        relayed_count: metrics.register_counter("uploads_relayed", "Accepted uploads whose volume this node selected"),
         acknowledgement_seconds: metrics
             .register_histogram("upload_acknowledgement_seconds", "Time from an upload's request to its acceptance"),
     });
     context.spawn_service("upload acknowledgements", co_holder::serve_requests(ingest.clone()));
     context.spawn_service("upload ranges", range_transfer::serve_requests(ingest.clone()));
-    (ingest.clone(), Router::new().route(UPLOAD_PATH, post(route::handle_upload)).with_state(ingest))
+    context.spawn_service("relayed uploads", relay::serve_requests(ingest.clone()));
+    let router = Router::new().route(UPLOAD_PATH, post(route::handle_upload)).route_request(route::handle_admission);
+    (ingest.clone(), router.with_state(ingest))
 }

@@ -1,4 +1,4 @@
-//! Streams a large file into staging, from a client or from the entry holder, in bounded memory.
+//! Streams a large file into staging, from a client or from another operator, in bounded memory.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -52,20 +52,24 @@ impl RangeActivity {
     }
 }
 
-/// Sends `body`, the request to acknowledge the large file of `deal`, and waits while `peer` keeps fetching it.
-pub(super) async fn request_large_acknowledgement(
+/// Sends the request `body` about the staged file of `deal`, and waits while `peer` keeps fetching that file.
+///
+/// `extra_timeout` is the further time that `peer` may need after the last segment.
+pub(super) async fn send_streamed_request(
     ingest: &Ingest,
     peer: PublicKey,
+    protocol: Protocol,
     deal: &Deal,
     body: Bytes,
+    extra_timeout: Duration,
 ) -> Result<Bytes, RequestError> {
     let request_signal = ingest.range_activity.offer_file(peer, deal.compute_id());
-    let stall_timeout = get_stall_timeout(ingest);
+    let stall_timeout = get_stall_timeout(ingest) + extra_timeout;
     let wait_for_stall =
         async { while tokio::time::timeout(stall_timeout, request_signal.notified()).await.is_ok() {} };
     let total_timeout = stall_timeout + Duration::from_secs(deal.size / MIN_TRANSFER_BYTES_PER_SECOND);
     tokio::select! {
-        response = ingest.context.network.request(peer, Protocol::Ingest, body, total_timeout) => response,
+        response = ingest.context.network.request(peer, protocol, body, total_timeout) => response,
         () = wait_for_stall => Err(RequestError::Timeout),
     }
 }

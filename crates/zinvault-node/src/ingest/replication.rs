@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -11,42 +12,35 @@ use zinvault_holder::Event;
 use zinvault_holder::ingest::{CoHolder, DealOffer, IngestAction, IngestEvent, OfferRefusal, UploadId};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::verify_signatures;
+use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
+use zinvault_ledger::records::{Acknowledgement, DealBatch};
 use zinvault_net::Protocol;
 use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
-use zinvault_wire::server::quota;
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
 use super::errors::convert_store_error;
 use super::messages::{AcknowledgeRequest, AcknowledgeResponse, MAX_CONTROL_LENGTH};
-use super::range_transfer::request_large_acknowledgement;
-use super::reservation::Reservation;
+use super::range_transfer::send_streamed_request;
+use super::upload::Upload;
 use crate::run_blocking;
 
 const _: () = assert!(MAX_SMALL_FILE_SIZE == zinvault_holder::ingest::MAX_SMALL_FILE_SIZE);
 
-type UploadResult = Result<VolumeId, WireError>;
-
-/// An upload that has passed all of the entry holder's checks.
-pub(super) struct Upload {
-    /// The contents of [`list_inline_deals`](super::messages::list_inline_deals). A large upload is already staged.
-    pub small_files: Vec<VerifiedSmallFile>,
-    pub _buffer_permit: quota::Reservation,
-    pub _reservation: Reservation,
-}
+pub(super) type UploadResult = Result<VolumeId, WireError>;
 
 /// The uploads that the holder has neither accepted nor refused.
 #[derive(Default)]
 pub(super) struct PendingUploads {
-    uploads: HashMap<UploadId, (Upload, oneshot::Sender<UploadResult>)>,
+    uploads: HashMap<UploadId, (Arc<Upload>, oneshot::Sender<UploadResult>)>,
     last_id: UploadId,
 }
 
 impl Ingest {
     /// Hands `upload` to the holder, and waits for its decision. Dropping the future does not withdraw the upload.
-    pub(super) async fn replicate_upload(&self, deal: KeyedDeal, upload: Upload) -> UploadResult {
+    pub(super) async fn replicate_upload(&self, upload: Arc<Upload>, volume_id: VolumeId) -> UploadResult {
+        let (deal, is_streamed) = (upload.deal, upload.is_streamed);
         let (result_sender, result_receiver) = oneshot::channel();
         let upload_id = {
             let PendingUploads { uploads, last_id } = &mut *self.pending_uploads.lock();
@@ -54,7 +48,7 @@ impl Ingest {
             uploads.insert(*last_id, (upload, result_sender));
             *last_id
         };
-        self.holder.send_event(Event::Ingest(IngestEvent::UploadReceived { upload_id, deal }));
+        self.holder.send_event(Event::Ingest(IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed }));
         result_receiver.await.map_err(|_| WireError::new(ErrorCode::Unavailable, "the node is shutting down"))?
     }
 
@@ -69,8 +63,12 @@ impl Ingest {
             IngestAction::SendOffer { offer, upload_ids, requests } => {
                 let contents = self.list_small_files(&upload_ids).iter().map(|file| file.content().clone()).collect();
                 let body = Bytes::from(codec::encode(&AcknowledgeRequest { offer: offer.clone(), contents }));
+                let is_streamed = (upload_ids.first())
+                    .and_then(|id| Some(self.pending_uploads.lock().uploads.get(id)?.0.is_streamed));
+                let streamed_deal = offer.deals.first().map(|keyed| keyed.deal).filter(|_| is_streamed == Some(true));
                 let start_request = |(offer_id, co_holder)| {
-                    let request = self.clone().request_acknowledgement(co_holder, offer.clone(), body.clone());
+                    let request =
+                        self.clone().request_acknowledgement(co_holder, offer.clone(), streamed_deal, body.clone());
                     request.map(move |result| Some(IngestEvent::OfferAnswered { offer_id, result })).boxed()
                 };
                 requests.into_iter().map(start_request).collect()
@@ -91,18 +89,21 @@ impl Ingest {
         }
     }
 
-    /// Durably stages `files`.
-    pub(super) async fn stage_small_files(&self, files: Vec<VerifiedSmallFile>) -> Result<(), WireError> {
-        if files.is_empty() {
-            return Ok(());
-        }
-        let context = self.context.clone();
-        run_blocking(move || context.staging.add_small_files(&files)).await.map_err(convert_store_error)
+    /// Durably stages `files`. Those that are too large for the log have syncs of their own, which run in parallel.
+    pub(super) async fn stage_small_files(&self, mut files: Vec<VerifiedSmallFile>) -> Result<(), WireError> {
+        let larger_files = files.extract_if(.., |file| file.content().len() as u64 > MAX_SMALL_FILE_SIZE);
+        let mut groups = Vec::from_iter(larger_files.map(|file| vec![file]));
+        groups.extend((!files.is_empty()).then_some(files));
+        let stage_group = |files: Vec<_>| {
+            let context = self.context.clone();
+            run_blocking(move || context.staging.add_small_files(&files))
+        };
+        futures::future::try_join_all(groups.into_iter().map(stage_group)).await.map(drop).map_err(convert_store_error)
     }
 
     fn list_small_files(&self, upload_ids: &[UploadId]) -> Vec<VerifiedSmallFile> {
         let pending = self.pending_uploads.lock();
-        upload_ids.iter().filter_map(|id| pending.uploads.get(id)).flat_map(|it| it.0.small_files.clone()).collect()
+        upload_ids.iter().filter_map(|id| pending.uploads.get(id)).flat_map(|it| it.0.inline_files.clone()).collect()
     }
 
     fn finish_uploads(&self, upload_ids: &[UploadId], result: &UploadResult) {
@@ -117,11 +118,12 @@ impl Ingest {
         self: Arc<Self>,
         co_holder: CoHolder,
         offer: Arc<DealOffer>,
+        streamed_deal: Option<Deal>,
         body: Bytes,
     ) -> Result<Acknowledgement, OfferRefusal> {
         let peer = co_holder.keys.transport_key;
-        let response = match offer.deals.first().filter(|keyed| keyed.deal.size > MAX_SMALL_FILE_SIZE) {
-            Some(keyed) => request_large_acknowledgement(&self, peer, &keyed.deal, body).await,
+        let response = match streamed_deal {
+            Some(deal) => send_streamed_request(&self, peer, Protocol::Ingest, &deal, body, Duration::ZERO).await,
             None => self.context.network.request(peer, Protocol::Ingest, body, self.get_request_timeout()).await,
         };
         let is_signed = |acknowledgement: &Acknowledgement| {

@@ -16,6 +16,7 @@ pub(super) fn run_dishonest_holders(seed: u64, options: &ScenarioOptions) -> Met
     if options.overrides.iter().all(|(name, _)| name != "volume_bytes") {
         config.parameters.volume_bytes = 256 << 20;
     }
+    config.has_one_shot_clients = true;
     let duration_ms = options.compute_duration_ms(&config, 120);
     let load = build_filing_load(&config, [(duration_ms, true)]);
     let coalition = Coalition::with_weight(config.operator_count, options.attacker_weight.unwrap_or(0.25));

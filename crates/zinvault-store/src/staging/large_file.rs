@@ -17,7 +17,7 @@ use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentHasher, Subtree, get_outboard_length, verify_outboard};
 
 use super::recovery::RecoveredDeals;
-use super::{ContentMismatch, Location, StagedFile};
+use super::{ContentMismatch, Location, StagedFile, VerifiedSmallFile};
 use crate::background_sync::BackgroundSync;
 use crate::log_file::encode_record;
 use crate::replica::VerifiedContent;
@@ -77,6 +77,12 @@ pub struct VerifiedLargeFile {
 }
 
 impl VerifiedLargeFile {
+    pub(super) fn write(directory: &Path, verified: &VerifiedSmallFile) -> StoreResult<Self> {
+        let LargeFileWriter { deal, file, background_sync, .. } = LargeFileWriter::create(directory, verified.deal)?;
+        file.as_file().write_all(&verified.content).with_path("write", file.path())?;
+        Ok(Self { deal, file, outboard: verified.outboard.to_vec(), background_sync })
+    }
+
     pub(super) fn persist(mut self) -> StoreResult<StagedFile> {
         self.background_sync.join_sync().with_path("sync", self.file.path())?;
         let (mut partial_file, path) = (self.file.as_file(), self.file.path().with_extension(EXTENSION));

@@ -32,7 +32,7 @@ use self::log::{CompactionSelection, Log, LogRecord};
 use crate::replica::VerifiedContent;
 use crate::{IoContext, StoreResult, durable};
 
-/// The largest file that is handled in memory and stored in the log.
+/// The largest file that is stored in the log.
 pub const MAX_SMALL_FILE_SIZE: u64 = SEGMENT_LENGTH as u64;
 
 /// A file's name is random, because it keys the checksums that tell records from clients' bytes.
@@ -72,7 +72,7 @@ pub struct VerifiedSmallFile {
 }
 
 impl VerifiedSmallFile {
-    /// Hashes `content`, which has at most [`MAX_SMALL_FILE_SIZE`] bytes, and compares it with `deal`.
+    /// Hashes `content` and compares it with `deal`.
     pub fn new(deal: Deal, content: Bytes) -> Result<Self, ContentMismatch> {
         let digest = hash_content(&content);
         check_digest(&digest, &deal)?;
@@ -211,10 +211,14 @@ impl StagingStore {
         Ok(store)
     }
 
-    /// Durably adds `files`. Concurrent calls share their `fdatasync`.
+    /// Durably adds `files`. Concurrent calls share the `fdatasync` for those up to [`MAX_SMALL_FILE_SIZE`].
     pub fn add_small_files(&self, files: &[VerifiedSmallFile]) -> StoreResult<()> {
-        self.insert_files(self.log.append_files(&self.directory, files)?);
-        Ok(())
+        let (small_files, large_files): (Vec<_>, Vec<_>) =
+            files.iter().cloned().partition(|file| file.deal.size <= MAX_SMALL_FILE_SIZE);
+        if !small_files.is_empty() {
+            self.insert_files(self.log.append_files(&self.directory, &small_files)?);
+        }
+        large_files.iter().try_for_each(|file| self.add_large_file(VerifiedLargeFile::write(&self.directory, file)?))
     }
 
     /// Starts to receive the file of `deal`. Dropping the writer deletes what it has written.

@@ -75,7 +75,7 @@ fn build_valid_body(channel: Channel, sequence: u64) -> Vec<u8> {
         // The header at height 1.
         Channel::Request(Protocol::Sync) => encode(&(0u8, 1u64, 1u64)),
         // The first segment of an unknown deal.
-        Channel::Request(Protocol::Ingest | Protocol::IngestRange) => encode(&(hash, 0u64)),
+        Channel::Request(Protocol::Ingest | Protocol::IngestRange | Protocol::Relay) => encode(&(hash, 0u64)),
         // All receipt proofs of volume 0.
         Channel::Request(Protocol::Replica) => encode(&(0u32, 1u8, 0u64)),
         Channel::Request(Protocol::Audit) => {

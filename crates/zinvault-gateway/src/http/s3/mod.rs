@@ -89,7 +89,7 @@ async fn handle_request(service: S3Service, request: Request) -> Response {
 }
 
 fn to_s3_error(error: impl Into<WireError>) -> S3Error {
-    let WireError { code, message } = error.into();
+    let WireError { code, message, .. } = error.into();
     let s3_code = match code {
         ErrorCode::BadRequest => S3ErrorCode::InvalidRequest,
         ErrorCode::FileTooLarge => S3ErrorCode::EntityTooLarge,

@@ -23,6 +23,8 @@ pub struct Load {
 pub(super) struct Arrival {
     pub time_ms: u64,
     pub account_key: PublicKey,
+    /// Each account has a client of its own, or else each upload.
+    pub gateway_index: usize,
     pub size: u64,
     pub is_last_filer: bool,
 }
@@ -53,6 +55,7 @@ impl Load {
                 arrivals.push(Arrival {
                     time_ms: time_ms as u64,
                     account_key: *account_keys.entry(account_index).or_insert_with(derive_key),
+                    gateway_index: if world.config.has_one_shot_clients { arrivals.len() } else { account_index },
                     // Two sizes per octave keep the number of distinct files small.
                     size: ((sizes.sample(&mut world.random).log2() * 2.0).round() / 2.0).exp2() as u64,
                     is_last_filer: is_before_quiet && time_ms as u64 + LAST_FILER_WINDOW_MS >= end_ms,

@@ -2,6 +2,7 @@
 
 mod deals;
 mod follower;
+mod gateways;
 mod load;
 mod transfers;
 
@@ -13,10 +14,11 @@ use zinvault_consensus::{ChainBlock, ChainView};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, DealId, Height};
-use zinvault_upload::{Context, NodeHealth, SendPass, Step, Upload, compute_quorum};
+use zinvault_upload::{ORDER_REFRESH_AGE_MS, SendPass, Slot, Step, Upload, compute_quorum};
 
 use self::deals::FinalDeals;
 use self::follower::Follower;
+use self::gateways::Gateways;
 use self::load::Arrival;
 pub(crate) use self::load::LAST_FILER_WINDOW_MS;
 pub use self::load::Load;
@@ -50,6 +52,11 @@ enum Phase {
 
 struct ActiveUpload {
     machine: Upload,
+    gateway_index: usize,
+    /// Its position in the client's window, from [`Step::Send`] to the end of the pass.
+    slot: Option<Slot>,
+    /// The time of the latest [`Task::PassTimeout`] of this phase.
+    pass_timeout_ms: Option<u64>,
     deal_id: DealId,
     phase: Phase,
     /// Tasks with a lower token belong to an earlier phase.
@@ -62,12 +69,13 @@ enum Task {
     FinishLookup,
     FinishHolderQuery,
     WaitTimeout,
+    StartPass,
     PassTimeout,
     Transfer(Transfer, TransferStage),
     FinishReceipt,
 }
 
-/// Offers a [`Load`] through one client, which reaches every running operator.
+/// Offers a [`Load`] through independent clients, which reach every running operator.
 pub struct Clients {
     arrivals: Vec<Arrival>,
     arrived_count: usize,
@@ -75,9 +83,7 @@ pub struct Clients {
     /// By timer token.
     tasks: BTreeMap<u64, (UploadIndex, Task)>,
     next_token: u64,
-    context: Context,
-    /// By node index.
-    health: Vec<NodeHealth>,
+    gateways: Gateways,
     follower: Follower,
     final_deals: FinalDeals,
 }
@@ -105,14 +111,14 @@ impl Clients {
     pub fn new(world: &mut World, load: &Load) -> Self {
         let arrivals = load.draw_arrivals(world);
         world.metrics.pending_upload_count += arrivals.len();
+        let operator_ids = world.nodes.iter().filter_map(|node| node.operator_id).collect();
         Self {
             arrivals,
             arrived_count: 0,
             uploads: BTreeMap::new(),
             tasks: BTreeMap::new(),
             next_token: 0,
-            context: Context::new(world.config.parameters.clone(), world.random.random()),
-            health: vec![NodeHealth::default(); world.config.list_joiners().end],
+            gateways: Gateways::new(world.config.parameters.clone(), operator_ids, world.random.random()),
             follower: Follower::default(),
             final_deals: FinalDeals::default(),
         }
@@ -130,12 +136,14 @@ impl Clients {
 
     fn enter_phase(&mut self, index: UploadIndex, phase: Phase) -> &mut ActiveUpload {
         let upload = self.uploads.get_mut(&index).expect("only unfinished uploads take steps");
-        (upload.phase, upload.first_token) = (phase, self.next_token);
+        (upload.phase, upload.first_token, upload.pass_timeout_ms) = (phase, self.next_token, None);
         upload
     }
 
     fn start_due_uploads(&mut self, world: &mut World) {
-        while let Some(&Arrival { time_ms, account_key, size, .. }) = self.arrivals.get(self.arrived_count) {
+        while let Some(&Arrival { time_ms, account_key, gateway_index, size, .. }) =
+            self.arrivals.get(self.arrived_count)
+        {
             if time_ms > world.now_ms() {
                 return world.set_timer(time_ms - world.now_ms(), ARRIVAL_TOKEN);
             }
@@ -144,7 +152,18 @@ impl Clients {
             world.metrics.started_upload_count += 1;
             let deal = build_deal(world, &account_key, size, index * SEQUENCES_PER_UPLOAD);
             let (machine, deal_id) = (Upload::new(deal, false), deal.compute_id());
-            self.uploads.insert(index, ActiveUpload { machine, deal_id, phase: Phase::Querying, first_token: 0 });
+            self.uploads.insert(
+                index,
+                ActiveUpload {
+                    machine,
+                    gateway_index,
+                    slot: None,
+                    pass_timeout_ms: None,
+                    deal_id,
+                    phase: Phase::Querying,
+                    first_token: 0,
+                },
+            );
             self.perform_step(world, index, Step::LookUp);
         }
     }
@@ -152,16 +171,28 @@ impl Clients {
     fn perform_step(&mut self, world: &mut World, index: UploadIndex, step: Step) {
         self.enter_phase(index, Phase::Querying);
         let upload = self.uploads.get_mut(&index).expect("it has entered a phase");
+        let gateway_index = upload.gateway_index;
+        if let Some(slot) = upload.slot.take_if(|_| !matches!(step, Step::LookUp | Step::Send { .. })) {
+            self.gateways.get_context(gateway_index).window.release_slot(slot);
+            self.start_waiting_passes(world, gateway_index);
+            return self.perform_step(world, index, step);
+        }
         match step {
             Step::LookUp => {
-                upload.machine.start_lookup(&self.context);
+                self.gateways.refresh_order(gateway_index, ORDER_REFRESH_AGE_MS);
+                upload.machine.start_lookup(self.gateways.get_context(gateway_index));
                 let delays_ms = (0..compute_quorum(world.config.operator_count)).map(|_| draw_client_delay_ms(world));
                 let round_trip_ms = 2 * delays_ms.max().unwrap_or(0);
                 self.schedule_task(world, round_trip_ms, index, Task::FinishLookup);
             }
             Step::Send { deal_id } => {
                 upload.deal_id = deal_id;
-                self.start_pass(world, index);
+                if upload.slot.is_some() {
+                    return self.start_pass(world, index);
+                }
+                let slot = upload.slot.insert(upload.machine.enqueue_pass(self.gateways.get_context(gateway_index)));
+                self.gateways.add_waiting_upload(gateway_index, *slot, index);
+                self.start_waiting_passes(world, gateway_index);
             }
             Step::Wait { deal_index } => {
                 upload.phase = Phase::Waiting { is_recorded: deal_index.is_some() };
@@ -183,20 +214,23 @@ impl Clients {
     }
 
     fn perform_task(&mut self, world: &mut World, index: UploadIndex, task: Task) {
-        let machine = &mut self.uploads.get_mut(&index).expect("only unfinished uploads have tasks").machine;
+        let upload = self.uploads.get_mut(&index).expect("only unfinished uploads have tasks");
+        let (machine, context) = (&mut upload.machine, self.gateways.get_context(upload.gateway_index));
         let step = match task {
             Task::Step(step) => step,
-            Task::FinishLookup => machine.handle_lookup(&mut self.context, self.final_deals.look_up(world, index)),
+            Task::FinishLookup => machine.handle_lookup(context, self.final_deals.look_up(world, index)),
             Task::FinishHolderQuery => {
-                machine.handle_saved_deals(&mut self.context, &self.final_deals.look_up(world, index).deals)
+                machine.handle_saved_deals(context, &self.final_deals.look_up(world, index).deals)
             }
-            Task::WaitTimeout => match machine.handle_timeout(&self.context) {
+            Task::WaitTimeout => match machine.handle_timeout(context) {
                 Step::Wait { .. } => {
                     let delay_ms = machine.poll_timeout() - world.now_ms();
                     return self.schedule_task(world, delay_ms, index, Task::WaitTimeout);
                 }
                 step => step,
             },
+            Task::StartPass if machine.is_lookup_stale(context) => Step::LookUp,
+            Task::StartPass => return self.start_pass(world, index),
             Task::PassTimeout => return self.advance_pass(world, index),
             Task::Transfer(transfer, stage) => return self.advance_transfer(world, index, transfer, stage),
             Task::FinishReceipt => {
@@ -218,19 +252,19 @@ impl Clients {
     /// Tells an upload that waits for blocks what the followed view has for it.
     fn follow_chain(&mut self, world: &mut World, index: UploadIndex) {
         let (Some(upload), Some(view)) = (self.uploads.get_mut(&index), &self.follower.view) else { return };
-        let chain = self.context.chain;
+        let chain = self.gateways.chain;
         match &mut upload.phase {
             Phase::Waiting { is_recorded } => {
                 let depth_count = if *is_recorded { usize::MAX } else { 1 };
                 let mut blocks = view.recent_blocks.iter().rev().take(depth_count);
                 let last_depth = blocks.position(|block| block.state().has_recent_deal(&upload.deal_id));
                 if last_depth > Some(1) {
-                    let step = upload.machine.handle_release(&mut self.context);
+                    let step = upload.machine.handle_release(self.gateways.get_context(upload.gateway_index));
                     return self.request_after_block(world, index, Task::Step(step));
                 }
                 let is_on_chain = last_depth.is_some();
                 if std::mem::replace(is_recorded, is_on_chain) != is_on_chain {
-                    upload.machine.handle_recording(&self.context, is_on_chain);
+                    upload.machine.handle_recording(self.gateways.get_context(upload.gateway_index), is_on_chain);
                 }
                 let saved_heights = self.final_deals.list_deals(index).find_map(|(_, deal)| deal.saved_heights);
                 if saved_heights.is_some_and(|(_, outcome_height)| outcome_height <= chain.finalized_height) {
@@ -255,9 +289,10 @@ impl Clients {
     }
 
     fn update_view(&mut self, world: &mut World) {
-        self.context.now_ms = world.now_ms();
+        self.gateways.now_ms = world.now_ms();
         if self.follower.update_view(world) {
-            self.context.chain = self.follower.get_position();
+            self.gateways.chain = self.follower.get_position();
+            self.gateways.order = self.follower.view.as_ref().map(|view| (&view.tip.state).into()).unwrap_or_default();
             Vec::from_iter(self.uploads.keys().copied()).into_iter().for_each(|index| self.follow_chain(world, index));
         }
     }
@@ -265,7 +300,7 @@ impl Clients {
 
 impl Actor for Clients {
     fn handle_timer(&mut self, world: &mut World, token: u64) {
-        self.context.now_ms = world.now_ms();
+        self.gateways.now_ms = world.now_ms();
         if self.next_token == 0 || token == ARRIVAL_TOKEN {
             self.next_token = self.next_token.max(ARRIVAL_TOKEN + 1);
             self.start_due_uploads(world);

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use zinvault_holder::Event;
 use zinvault_holder::ingest::{
-    DealOffer, IngestAction, IngestEvent, MAX_SMALL_FILE_SIZE, OfferId, OfferRefusal, UploadId, get_request_timeout_ms,
+    DealOffer, Destination, Ingest, IngestAction, IngestEvent, OfferId, OfferRefusal, UploadId, get_max_inline_size,
+    get_request_timeout_ms,
 };
-use zinvault_ledger::ids::DealId;
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::ids::{DealId, VolumeId};
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_wire::{ErrorCode, WireError};
 
@@ -35,27 +37,61 @@ pub(in crate::world) struct OfferRequest {
 }
 
 impl World {
+    /// Gives an `AdmissionRequest` to node `index`.
+    pub fn ask_admission(
+        &mut self,
+        index: NodeIndex,
+        deal: &KeyedDeal,
+        volume_id: Option<VolumeId>,
+    ) -> Result<(), WireError> {
+        self.call_ingest(index, |ingest, is_connected| {
+            let deal_id = ingest.reserve_upload(&deal.deal)?;
+            let result = ingest.grant_admission(&deal.deal, volume_id, is_connected);
+            ingest.release_reservation(&deal_id);
+            result
+        })
+    }
+
     /// Gives a client's request with all its bytes to node `index`. `token` must be new for each request.
     ///
-    /// Unless the node refuses it at once or stops, the current actor later gets a timer with `token`, and finds the
-    /// answer in [`World::upload_results`].
-    pub fn receive_upload(&mut self, index: NodeIndex, deal: KeyedDeal, token: UploadId) -> Result<(), WireError> {
-        let (now_ms, actor) = (self.now_ms(), self.current_actor);
+    /// If the node is the entry holder and keeps running, the current actor later gets a timer with `token`, and finds
+    /// the answer in [`World::upload_results`].
+    pub fn receive_upload(
+        &mut self,
+        index: NodeIndex,
+        deal: KeyedDeal,
+        volume_id: Option<VolumeId>,
+        token: UploadId,
+    ) -> Result<Destination, WireError> {
+        let destination = self.call_ingest(index, |ingest, is_connected| {
+            let deal_id = ingest.reserve_upload(&deal.deal)?;
+            let result = ingest.admit_upload(&deal.deal, volume_id, is_connected);
+            if !matches!(result, Ok(Destination::Volume(_))) {
+                ingest.release_reservation(&deal_id);
+            }
+            result
+        })?;
+        let (actor, is_streamed) = (self.current_actor, deal.deal.size > get_max_inline_size(&self.final_state));
+        if let (Destination::Volume(volume_id), Some(process)) = (destination, self.get_holder_process(index)) {
+            let (deal_id, sequence) = (deal.deal.compute_id(), deal.deal.sequence);
+            process.uploads.insert(token, PendingUpload { deal_id, sequence, actor });
+            let event = IngestEvent::UploadReceived { upload_id: token, deal, volume_id, is_streamed };
+            self.deliver_holder_event(index, Event::Ingest(event));
+        }
+        Ok(destination)
+    }
+
+    fn call_ingest<T>(
+        &mut self,
+        index: NodeIndex,
+        call: impl FnOnce(&mut Ingest<'_>, &dyn Fn(&PublicKey) -> bool) -> Result<T, WireError>,
+    ) -> Result<T, WireError> {
         let process = self.nodes[index].process.as_mut().and_then(|process| process.holder.take());
         let mut process = process.ok_or_else(|| WireError::new(ErrorCode::Syncing, "the node is starting"))?;
-        let mut ingest = process.holder.access_ingest(now_ms);
-        let result = ingest.reserve_upload(&deal.deal).and_then(|deal_id| {
-            let result = ingest
-                .check_entry_holder(&deal.deal, |peer| self.network.is_connected(index, self.get_peer_index(peer)));
-            result.map(|()| deal_id).inspect_err(|_| ingest.release_reservation(&deal_id))
-        });
-        if let Ok(deal_id) = result {
-            process.uploads.insert(token, PendingUpload { deal_id, sequence: deal.deal.sequence, actor });
-            process.holder.handle_event(now_ms, Event::Ingest(IngestEvent::UploadReceived { upload_id: token, deal }));
-        }
+        let is_connected = |peer: &_| self.network.is_connected(index, self.get_peer_index(peer));
+        let result = call(&mut process.holder.access_ingest(self.now_ms()), &is_connected);
         self.nodes[index].process.as_mut().expect("the holder was taken from it").holder = Some(process);
-        self.mark_active(index);
-        result.map(drop)
+        result
     }
 
     pub(super) fn perform_ingest_action(&mut self, index: NodeIndex, action: IngestAction) {
@@ -102,7 +138,7 @@ impl World {
         let mut timeout_ms = get_request_timeout_ms(&self.config.parameters);
         if let Some(mut delay_ms) = self.send_bytes(sender, receiver, byte_count) {
             // The receiver fetches a large file, which takes another round trip and times out only without progress.
-            if request.offer.deals[0].deal.size > MAX_SMALL_FILE_SIZE {
+            if request.offer.deals[0].deal.size > get_max_inline_size(&self.final_state) {
                 delay_ms += 2 * self.network.get_delay_ms(sender, receiver);
                 timeout_ms += delay_ms;
             }

@@ -1,0 +1,260 @@
+//! Selects the entry holder for an upload, from the ledger's order and from what each one has answered recently.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+
+use zinvault_ledger::deal::Deal;
+use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, MIN_ACTIVE_VOLUMES, UploadVolume, VolumeRole};
+use zinvault_wire::{Retry, RetryScope, VolumeRateLimiter};
+
+use crate::NodeHealth;
+
+/// The bounds on the pause that a refusal can ask for.
+const MIN_PAUSE_MS: u64 = 100;
+const MAX_PAUSE_MS: u64 = 3_000;
+/// After a refusal, even small files are announced before they are sent, for this long after the pause.
+const ASKING_DURATION_MS: u64 = 2_000;
+/// The same after an overload, for all targets. An overload returns after short breaks.
+const OVERLOAD_ASKING_DURATION_MS: u64 = 15_000;
+/// The time units for which a target is avoided after it has acknowledged an upload that was then lost.
+const LOSS_AVOIDANCE_UNITS: u64 = 12;
+/// After this many refusals an upload prefers spare volumes, and asks no further operator to relay it.
+const MAX_REFUSAL_COUNT: usize = 3;
+/// After this many failures the order may be false, so every second attempt lets an operator select the volume.
+const MAX_FAILURE_COUNT: usize = 3;
+/// After this many waits an upload no longer believes that the whole network is behind, nor in earlier failures.
+const MAX_WAIT_COUNT: u32 = 3;
+
+/// An operator that is sent an upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Target {
+    pub operator_id: OperatorId,
+    /// The volume whose entry holder it is. With `None` the operator selects one, and relays the upload if it must.
+    pub volume_id: Option<VolumeId>,
+}
+
+impl From<&UploadVolume> for Target {
+    fn from(volume: &UploadVolume) -> Self {
+        Self { operator_id: volume.entry_holder_id, volume_id: Some(volume.volume_id) }
+    }
+}
+
+/// What one upload has tried.
+#[derive(Debug, Clone, Default)]
+pub struct Attempts {
+    /// The targets that failed or have not answered in time.
+    pub failed_targets: Vec<Target>,
+    /// The targets that were busy since the last wait.
+    pub busy_targets: Vec<Target>,
+    pub wait_count: u32,
+    /// Selects the operators that are asked to relay the upload.
+    pub seed: u64,
+}
+
+/// The result of [`Router::select_target`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Selection {
+    /// With `may_refuse`, the target should be asked before it is sent any bytes.
+    Send {
+        target: Target,
+        may_refuse: bool,
+    },
+    /// The usable targets are busy until then.
+    Wait {
+        end_ms: u64,
+    },
+    Exhausted,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct TargetRecord {
+    health: NodeHealth,
+    /// Whether a request has started since the last failure.
+    has_new_attempt: bool,
+    loss_end_ms: u64,
+    pause_end_ms: u64,
+    is_network_pause: bool,
+    asking_end_ms: u64,
+    /// Keeps this sender alone below the entry holder's limit.
+    rate_limiter: VolumeRateLimiter,
+}
+
+/// Shared by all uploads of a client, or of an operator that relays.
+#[derive(Debug, Default)]
+pub struct Router {
+    operator_ids: Arc<[OperatorId]>,
+    volumes: Vec<UploadVolume>,
+    records: BTreeMap<Target, TargetRecord>,
+    account_pause_ends_ms: BTreeMap<(Target, AccountId), u64>,
+    asking_end_ms: u64,
+}
+
+impl Router {
+    /// Replaces the operators that may be asked to select a volume.
+    pub fn set_operator_ids(&mut self, operator_ids: Arc<[OperatorId]>) {
+        self.operator_ids = operator_ids;
+    }
+
+    pub(crate) fn count_operators(&self) -> usize {
+        self.operator_ids.len()
+    }
+
+    /// Replaces the order, which is empty on a network whose operators all have open volumes.
+    pub fn set_volumes(&mut self, mut volumes: Vec<UploadVolume>) {
+        volumes.truncate(MAX_OPEN_VOLUMES);
+        // One false order must not erase the records of the real targets.
+        if self.records.len() > self.operator_ids.len().saturating_add(4 * MAX_OPEN_VOLUMES) {
+            let is_listed = |target: &Target| volumes.iter().any(|volume| Target::from(volume) == *target);
+            self.records.retain(|target, _| target.volume_id.is_none() || is_listed(target));
+        }
+        self.volumes = volumes;
+    }
+
+    /// Selects where to send `deal` next.
+    ///
+    /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
+    /// a spare one, which shows the ledger that it is bypassed.
+    pub fn select_target(
+        &mut self,
+        now_ms: u64,
+        parameters: &Parameters,
+        deal: &Deal,
+        attempts: &Attempts,
+    ) -> Selection {
+        let Attempts { failed_targets, busy_targets, wait_count, seed } = attempts;
+        let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
+        let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
+        let is_failing = |target: &Target| {
+            let record = self.get_record(target);
+            failed_targets.contains(target) || record.health.is_backing_off(now_ms) || now_ms < record.loss_end_ms
+        };
+        let is_bulk = parameters.is_bulk_file(deal.size);
+        let mut volumes = self.rank_volumes(deal, is_bulk);
+        if volumes.first().is_some_and(|&first| is_failing(&first.into())) || busy_targets.len() >= MAX_REFUSAL_COUNT {
+            volumes.sort_by_key(|volume| volume.role != VolumeRole::Spare);
+        }
+        let count_relays = |targets: &[Target]| targets.iter().filter(|target| target.volume_id.is_none()).count();
+        let has_relays = count_relays(busy_targets) < MAX_REFUSAL_COUNT
+            && (self.volumes.is_empty() || count_relays(failed_targets) < MAX_FAILURE_COUNT);
+        let list_relays = |is_listed: bool| {
+            let relay_count = if is_listed && has_relays { self.operator_ids.len() } else { 0 };
+            let operator_ids = self.operator_ids.iter().cycle().skip(relay_index).take(relay_count);
+            operator_ids.map(|&operator_id| Target { operator_id, volume_id: None })
+        };
+        let doubts_order = failed_targets.len() >= MAX_FAILURE_COUNT && failed_targets.len() % 2 == 1;
+        let list_volumes = || volumes.iter().map(|&volume| Target::from(volume));
+
+        let mut wait_end_ms = busy_targets.iter().map(|target| self.get_ready_ms(target, deal)).min();
+        for target in list_relays(doubts_order || self.volumes.is_empty()).chain(list_volumes()) {
+            let ready_ms = self.get_ready_ms(&target, deal);
+            if is_failing(&target) {
+                continue;
+            } else if ready_ms <= now_ms && !busy_targets.contains(&target) {
+                return self.start_transfer(now_ms, target, deal, is_bulk);
+            } else if self.get_record(&target).is_network_pause && *wait_count < MAX_WAIT_COUNT {
+                return Selection::Wait { end_ms: ready_ms };
+            }
+            wait_end_ms = Some(wait_end_ms.map_or(ready_ms, |end_ms| end_ms.min(ready_ms)));
+        }
+
+        // A file enters a volume of the other class only if none of its own class works.
+        let other_class = self.volumes.iter().rev().filter(|it| it.is_bulk != is_bulk && wait_end_ms.is_none());
+        let mut fallbacks = list_volumes().chain(other_class.map(Target::from)).chain(list_relays(true));
+        let is_untried = |target: &Target| !failed_targets.contains(target) && !busy_targets.contains(target);
+        let fallback = fallbacks.find(|target| is_untried(target) && self.get_ready_ms(target, deal) <= now_ms);
+        match (fallback.filter(|_| wait_end_ms.is_none() || *wait_count >= MAX_WAIT_COUNT), wait_end_ms) {
+            (Some(target), _) => self.start_transfer(now_ms, target, deal, is_bulk),
+            (None, Some(end_ms)) => Selection::Wait { end_ms },
+            (None, None) => Selection::Exhausted,
+        }
+    }
+
+    /// Notes that `target` has reported three acknowledgements.
+    pub fn record_success(&mut self, target: Target) {
+        self.records.entry(target).or_default().health.record_success();
+    }
+
+    /// Notes that `target` is unreachable, slow, or unable to take uploads.
+    pub fn record_failure(&mut self, now_ms: u64, target: Target) {
+        let record = self.records.entry(target).or_default();
+        // The requests that were under way together count as one failure.
+        if std::mem::replace(&mut record.has_new_attempt, false) {
+            record.health.record_failure(now_ms);
+        } else {
+            record.health.record_attempt(now_ms);
+        }
+    }
+
+    /// Notes that an upload which `target` had acknowledged was released or never recorded.
+    pub(crate) fn record_loss(&mut self, now_ms: u64, time_unit_ms: u64, target: Target) {
+        let duration_ms = time_unit_ms.saturating_mul(LOSS_AVOIDANCE_UNITS);
+        self.records.entry(target).or_default().loss_end_ms = now_ms.saturating_add(duration_ms);
+    }
+
+    /// Notes that `target` is too busy for a deal of `account_id`.
+    pub fn record_refusal(&mut self, now_ms: u64, target: Target, account_id: AccountId, retry: Retry) {
+        let end_ms = now_ms.saturating_add(retry.after_ms.clamp(MIN_PAUSE_MS, MAX_PAUSE_MS));
+        let record = self.records.entry(target).or_default();
+        record.health.record_success();
+        record.asking_end_ms = end_ms.saturating_add(ASKING_DURATION_MS);
+        if retry.scope == RetryScope::Account {
+            self.account_pause_ends_ms.retain(|_, end_ms| now_ms < *end_ms);
+            self.account_pause_ends_ms.insert((target, account_id), end_ms);
+        } else {
+            record.pause_end_ms = end_ms;
+        }
+        record.is_network_pause = retry.scope == RetryScope::Network;
+        if retry.scope != RetryScope::Volume {
+            self.asking_end_ms = end_ms.saturating_add(OVERLOAD_ASKING_DURATION_MS);
+        }
+    }
+
+    fn get_record(&self, target: &Target) -> TargetRecord {
+        self.records.get(target).copied().unwrap_or_default()
+    }
+
+    /// Returns the time from which `target` may have room for `deal`.
+    fn get_ready_ms(&self, target: &Target, deal: &Deal) -> u64 {
+        let record = self.get_record(target);
+        let account_end_ms = self.account_pause_ends_ms.get(&(*target, deal.account_id)).copied().unwrap_or(0);
+        record.pause_end_ms.max(account_end_ms).max(record.rate_limiter.get_sender_ready_ms())
+    }
+
+    fn start_transfer(&mut self, now_ms: u64, target: Target, deal: &Deal, is_bulk: bool) -> Selection {
+        let record = self.records.entry(target).or_default();
+        record.health.record_attempt(now_ms);
+        (record.has_new_attempt, record.is_network_pause) = (true, false);
+        if target.volume_id.is_some() && !is_bulk {
+            record.rate_limiter.add_file(now_ms, deal.size);
+        }
+        let is_skipped = self.volumes.iter().any(|it| it.role == VolumeRole::Skipped && Target::from(it) == target);
+        let has_refused = now_ms < record.asking_end_ms.max(self.asking_end_ms);
+        Selection::Send { target, may_refuse: is_skipped || has_refused || record.health.is_backing_off(now_ms) }
+    }
+
+    /// Orders the volumes of one class: the active ones, the spare ones in groups that double in size, and the rest.
+    ///
+    /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
+    fn rank_volumes(&self, deal: &Deal, is_bulk: bool) -> Vec<&UploadVolume> {
+        let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
+        let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
+        for volume in self.volumes.iter().filter(|volume| volume.is_bulk == is_bulk) {
+            let group = match volume.role {
+                VolumeRole::Active => None,
+                VolumeRole::Spare => Some((spare_index / MIN_ACTIVE_VOLUMES).saturating_add(1).ilog2()),
+                VolumeRole::Skipped => Some(u32::MAX),
+            };
+            spare_index = spare_index.saturating_add(usize::from(volume.role == VolumeRole::Spare));
+            ranked.push(((group, compute_hash((key, volume.volume_id))), volume));
+        }
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, volume)| volume).collect()
+    }
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}

@@ -1,0 +1,231 @@
+//! Limits the bytes that a client has in transfer to what it has recently delivered in a few seconds.
+//!
+//! The limit follows acknowledgements alone, so one rule serves a slow uplink and a busy network. Bulk files have a lane
+//! of their own. Within a lane, accounts get equal bytes, and each account's files start in order.
+
+use std::collections::BTreeMap;
+
+use zinvault_ledger::ids::AccountId;
+
+use crate::LatencyEstimate;
+
+/// A link of 1 Mbit/s carries this within the time that a node allows for a request body.
+const INITIAL_LIMIT_BYTES: u64 = 1 << 20;
+const MIN_LIMIT_BYTES: u64 = 256 << 10;
+/// Bounds the memory, since small files are held during their transfer.
+const MAX_LIMIT_BYTES: u64 = 192 << 20;
+/// The rate that is assumed before any acknowledgement, in bytes a second.
+const INITIAL_RATE: u64 = 100_000;
+/// The length of a request without its body.
+const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
+/// The limit is what is delivered in twice the lowest latency, within these bounds.
+const MIN_TARGET_LATENCY_MS: u64 = 3_000;
+const MAX_TARGET_LATENCY_MS: u64 = 8_000;
+/// The bulk lane's multiple of the limit. The link is idle while a bulk file's holders copy it.
+const BULK_LIMIT_FACTOR: u64 = 4;
+/// The most that one file counts for, so that several of the largest share a fast link.
+const MAX_COUNTED_BYTES: u64 = 128 << 20;
+/// The longest gap between two paced starts, which covers an ordinary acknowledgement.
+const MAX_PACING_GAP_US: u64 = 300_000;
+/// Each transfer has a connection.
+const MAX_TRANSFER_COUNT: u64 = 4_096;
+const MAX_BULK_TRANSFER_COUNT: u64 = 16;
+
+/// One upload's position in the window, from [`Window::enqueue_upload`] to [`Window::release_slot`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot {
+    /// The position in start-time fair queuing.
+    start_bytes: u64,
+    number: u64,
+    is_bulk: bool,
+    counted_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+struct Lane {
+    waiting_slots: BTreeMap<Slot, AccountId>,
+    /// The position after each account's last waiting slot.
+    account_end_bytes: BTreeMap<AccountId, u64>,
+    /// The position of the slot that started last.
+    current_bytes: u64,
+    running_bytes: u64,
+    running_count: u64,
+    next_start_us: u64,
+}
+
+impl Lane {
+    fn start_next_slot(&mut self, limit_bytes: u64, max_count: u64) -> Option<Slot> {
+        let has_room = self.running_bytes < limit_bytes && self.running_count < max_count;
+        let slot = *self.waiting_slots.keys().next().filter(|_| has_room)?;
+        self.remove_waiting_slot(&slot);
+        self.current_bytes = slot.start_bytes;
+        self.running_bytes = self.running_bytes.saturating_add(slot.counted_bytes);
+        self.running_count = self.running_count.saturating_add(1);
+        Some(slot)
+    }
+
+    fn remove_waiting_slot(&mut self, slot: &Slot) -> bool {
+        let Some(account_id) = self.waiting_slots.remove(slot) else { return false };
+        if self.account_end_bytes.get(&account_id) == Some(&slot.start_bytes.saturating_add(slot.counted_bytes)) {
+            self.account_end_bytes.remove(&account_id);
+        }
+        true
+    }
+}
+
+/// The time and the client's delivered bytes at the start of a pass.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct DeliveryMark {
+    pub time_ms: u64,
+    delivered_bytes: u64,
+}
+
+/// The flow control of all uploads of one client.
+#[derive(Debug)]
+pub struct Window {
+    lane: Lane,
+    bulk_lane: Lane,
+    slot_count: u64,
+    limit_bytes: u64,
+    delivered_bytes: u64,
+    /// In bytes a second. The link is at least this fast.
+    delivery_rate: u64,
+    /// From sending a small file to its acknowledgement.
+    latency: LatencyEstimate,
+    min_latency_ms: u64,
+    /// Grows with the delays between the holders.
+    pub(crate) block_interval_ms: u64,
+    /// The latest start of a transfer that has been acknowledged.
+    acknowledged_start_ms: u64,
+    next_hedge_ms: u64,
+    /// While passes take most of the target latency, the bytes a second at which new ones start.
+    pacing_rate: Option<u64>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            lane: Lane::default(),
+            bulk_lane: Lane::default(),
+            slot_count: 0,
+            limit_bytes: INITIAL_LIMIT_BYTES,
+            delivered_bytes: 0,
+            delivery_rate: INITIAL_RATE,
+            latency: LatencyEstimate::default(),
+            min_latency_ms: u64::MAX,
+            block_interval_ms: 0,
+            acknowledged_start_ms: 0,
+            next_hedge_ms: 0,
+            pacing_rate: None,
+        }
+    }
+}
+
+impl Window {
+    /// Queues an upload. It may start its pass once [`Self::poll_slot`] has returned the result.
+    pub(crate) fn enqueue_upload(&mut self, account_id: AccountId, size: u64, is_bulk: bool) -> Slot {
+        self.slot_count = self.slot_count.wrapping_add(1);
+        let (number, counted_bytes) = (self.slot_count, count_request_bytes(size).min(MAX_COUNTED_BYTES));
+        let lane = self.get_lane(is_bulk);
+        let end_bytes = lane.account_end_bytes.entry(account_id).or_default();
+        let slot = Slot { start_bytes: lane.current_bytes.max(*end_bytes), number, is_bulk, counted_bytes };
+        *end_bytes = slot.start_bytes.saturating_add(counted_bytes);
+        lane.waiting_slots.insert(slot, account_id);
+        slot
+    }
+
+    /// Returns the next slot that may start. Call it until it returns `None` after each queued or released slot.
+    pub fn poll_slot(&mut self) -> Option<Slot> {
+        let bulk_limit_bytes = self.limit_bytes.saturating_mul(BULK_LIMIT_FACTOR);
+        (self.lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
+            .or_else(|| self.bulk_lane.start_next_slot(bulk_limit_bytes, MAX_BULK_TRANSFER_COUNT))
+    }
+
+    /// Ends `slot`, whether or not it has started.
+    pub fn release_slot(&mut self, slot: Slot) {
+        let lane = self.get_lane(slot.is_bulk);
+        if !lane.remove_waiting_slot(&slot) {
+            lane.running_bytes = lane.running_bytes.saturating_sub(slot.counted_bytes);
+            lane.running_count = lane.running_count.saturating_sub(1);
+        }
+    }
+
+    pub(crate) fn mark_delivery(&self, now_ms: u64) -> DeliveryMark {
+        DeliveryMark { time_ms: now_ms, delivered_bytes: self.delivered_bytes }
+    }
+
+    /// Takes the acknowledgement of a pass that began at `mark`, and whose last transfer began at `start_ms`.
+    pub(crate) fn record_delivery(&mut self, now_ms: u64, mark: DeliveryMark, start_ms: u64, size: u64, is_bulk: bool) {
+        let latency_ms = now_ms.saturating_sub(start_ms);
+        if !is_bulk {
+            self.latency.record_latency(latency_ms);
+        }
+        self.min_latency_ms = self.min_latency_ms.min(latency_ms);
+        self.acknowledged_start_ms = self.acknowledged_start_ms.max(start_ms);
+        self.delivered_bytes = self.delivered_bytes.saturating_add(count_request_bytes(size));
+
+        let target_ms = (self.min_latency_ms.saturating_mul(2).clamp(MIN_TARGET_LATENCY_MS, MAX_TARGET_LATENCY_MS))
+            .max(self.block_interval_ms.saturating_mul(2));
+        let duration_ms = now_ms.saturating_sub(mark.time_ms);
+        let rate = compute_rate(self.delivered_bytes.saturating_sub(mark.delivered_bytes), duration_ms);
+        let sampled_bytes = (rate.saturating_mul(target_ms) / 1_000).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+        // A quick pass at a low rate shows only that there was little to send. A round of slow ones halves the limit.
+        let is_slow = duration_ms > target_ms;
+        let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
+        self.limit_bytes = self.limit_bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
+        self.delivery_rate = if is_slow { rate } else { self.delivery_rate.max(rate) };
+        let paced_bytes = self.limit_bytes.saturating_add(self.limit_bytes / 2);
+        self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
+    }
+
+    /// Returns the time at which a pass should begin.
+    ///
+    /// Transfers that start together on a full link also end together, and leave it idle until they are acknowledged.
+    pub(crate) fn reserve_start_time(&mut self, now_ms: u64, size: u64, is_bulk: bool) -> u64 {
+        let (rate, lane) = (self.pacing_rate, self.get_lane(is_bulk));
+        let Some(rate) = rate.filter(|_| !lane.waiting_slots.is_empty()) else { return now_ms };
+        let gap_us = count_request_bytes(size).saturating_mul(1_000_000).div_ceil(rate).min(MAX_PACING_GAP_US);
+        let start_us = lane.next_start_us.max(now_ms.saturating_mul(1_000));
+        lane.next_start_us = start_us.saturating_add(gap_us);
+        start_us / 1_000
+    }
+
+    /// Returns the time that an acknowledgement should not exceed, apart from the transmission of the file.
+    pub(crate) fn get_response_timeout_ms(&self) -> u64 {
+        self.latency.get_hedge_delay_ms().max(self.block_interval_ms.saturating_mul(2))
+    }
+
+    /// Returns one transfer's equal share of the delivery rate, in bytes a second.
+    pub(crate) fn get_transfer_rate(&self) -> u64 {
+        let transfer_count = self.lane.running_count.saturating_add(self.bulk_lane.running_count);
+        self.delivery_rate.checked_div(transfer_count).unwrap_or(self.delivery_rate)
+    }
+
+    /// Returns whether the overdue transfer that began at `start_ms` may be repeated elsewhere.
+    ///
+    /// Unless a later transfer has succeeded, the client's own link may be the cause. One transfer in `interval_ms` is
+    /// then repeated, to find out.
+    pub(crate) fn permit_hedge(&mut self, now_ms: u64, start_ms: u64, interval_ms: u64) -> bool {
+        if self.acknowledged_start_ms > start_ms {
+            return true;
+        }
+        let is_permitted = self.next_hedge_ms <= now_ms;
+        if is_permitted {
+            self.next_hedge_ms = now_ms.saturating_add(interval_ms);
+        }
+        is_permitted
+    }
+
+    fn get_lane(&mut self, is_bulk: bool) -> &mut Lane {
+        if is_bulk { &mut self.bulk_lane } else { &mut self.lane }
+    }
+}
+
+fn count_request_bytes(size: u64) -> u64 {
+    size.saturating_add(REQUEST_OVERHEAD_BYTES)
+}
+
+/// Computes bytes a second.
+pub(crate) fn compute_rate(byte_count: u64, duration_ms: u64) -> u64 {
+    byte_count.saturating_mul(1_000).div_ceil(duration_ms.max(1))
+}
