@@ -11,7 +11,7 @@ use crate::wire::{ErrorCode, WireError};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
     /// Several up-to-date operators agree that the ledger has no such file.
-    #[error("file {file_id} is not in the archive")]
+    #[error("file {file_id} is not in the archive: it was never stored, or has expired")]
     NotFound { file_id: FileId },
     /// Too few operators gave a usable answer. A later attempt may succeed.
     #[error("{0}")]

@@ -20,7 +20,8 @@ use crate::{Client, ClientError};
 
 /// Selects the last segment of a file whose size is not known yet.
 const LAST_SEGMENT_INDEX: u64 = u64::MAX;
-/// Of the nodes that refer to holders, these are asked to recover the segment. The holders have been tried by then.
+/// Of the nodes that refer to holders, these are asked to recover the segment at once, since the holders have been tried
+/// by then. The earlier ones are asked if all else fails.
 const RECOVERING_REFERRALS: Range<usize> = 2..6;
 
 #[derive(Clone)]
@@ -142,11 +143,15 @@ impl SegmentSource {
         let (file_id, directory) = (self.file_id, &self.client.light_client.directory);
         let is_recovering = self.is_recovering.load(Ordering::Relaxed);
         let referral_count = &AtomicUsize::new(if is_recovering { RECOVERING_REFERRALS.start } else { 0 });
+        let early_referrers = &Mutex::new(Vec::new());
         let call_node = |node: Arc<Node>| async move {
             match node.send_request(&SegmentRequest { file_id, segment_index }).await? {
+                SegmentResponse::NotHeld { volumes, .. } if volumes.is_empty() => Ok(SegmentAnswer::NotHeld(volumes)),
                 SegmentResponse::NotHeld { volumes, .. } => {
-                    if !volumes.is_empty()
-                        && RECOVERING_REFERRALS.contains(&referral_count.fetch_add(1, Ordering::Relaxed))
+                    let referral_index = referral_count.fetch_add(1, Ordering::Relaxed);
+                    if referral_index < RECOVERING_REFERRALS.start {
+                        early_referrers.lock().push(node);
+                    } else if RECOVERING_REFERRALS.contains(&referral_index)
                         && let Some(segment) = self.recover_segment(&node, segment_index).await
                     {
                         return Ok(SegmentAnswer::Segment(segment));
@@ -178,6 +183,12 @@ impl SegmentSource {
             self.add_holders(&holders);
             self.holders.lock().retain(|holder| !Arc::ptr_eq(holder, &node));
             hedge.prioritize_nodes(holders);
+        }
+        let early_referrers = std::mem::take(&mut *early_referrers.lock());
+        for node in early_referrers {
+            if let Some(segment) = self.recover_segment(&node, segment_index).await {
+                return Ok(segment);
+            }
         }
         if has_index_answer && !has_looked_up {
             self.check_not_absent().await?;

@@ -61,6 +61,16 @@ async fn files_of_boundary_sizes_read_back_whole_and_by_range() {
 }
 
 #[tokio::test]
+async fn last_reachable_node_is_asked_to_decode_from_parity() {
+    let (network, bytes) = (MockNetwork::start().await, generate_bytes(1, 2 * MIB + 1));
+    let client = network.start_client();
+    let file_id = store_bytes(&client, &bytes).await;
+    network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
+    network.set_behavior([OPERATOR_COUNT - 1], Behavior::DecodesParity);
+    assert!(read_file(&client, file_id).await.unwrap() == bytes);
+}
+
+#[tokio::test]
 async fn uploads_end_with_one_charge_whatever_one_holder_does() {
     use Behavior::*;
     let check_behavior = async |behavior| {

@@ -6,6 +6,7 @@
 mod accounts;
 mod activity;
 mod http;
+mod renewal;
 mod server;
 mod spool;
 mod tls;

@@ -9,6 +9,7 @@ use axum::Router;
 use futures::future::OptionFuture;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 use zinvault_client::config::GatewayConfig;
 use zinvault_client::wire::server::{HttpServer, bind_listener};
 use zinvault_client::{Client, Network, SetupError};
@@ -17,6 +18,7 @@ use zinvault_fs::lock_directory;
 
 use crate::accounts::Accounts;
 use crate::http::{Services, build_router, s3};
+use crate::renewal::RenewalService;
 use crate::tls::build_acceptor;
 use crate::uploads::Uploads;
 
@@ -66,7 +68,8 @@ impl Gateway {
         let client = Client::start(network, &config.nodes, Some(config.data_dir.clone()))?;
         let uploads =
             Uploads::resume(client.clone(), &accounts, &config.data_dir, config.limits).map_err(to_directory_error)?;
-        let services = Services::new(client, accounts, uploads);
+        let renewal = RenewalService::new(&client, &accounts, &config.data_dir, config.auto_renew);
+        let services = Services::new(client, accounts, uploads, renewal);
         let s3_backend = config.s3_listen.map(|_| s3::Backend::open(services.clone(), s3_domains, &config.data_dir));
         let s3_api = s3_listener.zip(s3_backend.transpose().map_err(to_directory_error)?);
         Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
@@ -99,6 +102,9 @@ impl Gateway {
                 backend.run_upload_cleanup(),
             )
         });
+        // A task of its own, so that the scan of a catalog delays no new connection.
+        let services = self.services.clone();
+        let _renewal_task = AbortOnDropHandle::new(tokio::spawn(async move { services.renewal.run_checks().await }));
         tokio::select! {
             _ = futures::future::join(http_api, OptionFuture::from(s3_api)) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}

@@ -1,18 +1,22 @@
 //! An account's files as a whole: storing directories, restoring and renewing them, and what they cost.
 
 mod download;
+mod expiry;
 mod group_writer;
 mod naming;
+mod output_path;
 mod put;
 mod put_progress;
 mod quote;
 mod receipt_store;
 mod renew;
+mod renewal_run;
 mod restore;
 mod restore_plan;
 mod scan;
 mod stable_file;
 mod statement;
+pub mod term;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -21,11 +25,13 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub use expiry::{Expiries, OwnedFile};
 pub use put::{FileReport, PutOptions, PutSummary, StoredFile};
 pub use put_progress::{PutCounts, PutProgress};
 pub use quote::Quote;
 pub use receipt_store::{ReceiptStore, read_receipt_file, write_standalone_receipt};
-pub use renew::{OwnedFile, Renewal};
+pub use renew::Renewal;
+pub use renewal_run::{RenewalOptions, RenewalQuote, RenewedFile};
 pub use statement::{LineKind, StatementLine};
 
 pub use crate::catalog::ArchivePath;

@@ -1,14 +1,16 @@
 //! Receipts on the local disk. A compact receipt's chain proof lies in the `proofs` directory beside it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 use zinvault_ledger::Hash;
-use zinvault_ledger::ids::{AccountId, FileId};
+use zinvault_ledger::ids::{AccountId, FileId, NetworkId};
 
 use super::group_writer::{GroupWriter, MAX_GROUP_LENGTH};
+use super::term::has_most_of_term_left;
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
 use zinvault_fs::{DEFAULT_MODE, FileWrite, get_parent_directory, replace_file};
@@ -40,6 +42,21 @@ pub fn read_receipt_file(path: &Path, verifier: &ReceiptVerifier) -> Result<Rece
 pub fn write_standalone_receipt(path: &Path, receipt: &Receipt) -> Result<(), ArchiveError> {
     let content = encode_document(receipt, ReceiptForm::Standalone).with_path("write", path)?;
     replace_file(path, &content, DEFAULT_MODE).with_path("write", path)
+}
+
+/// The fields that say whose file a receipt, or a gateway's response for a pending upload, is about.
+#[derive(Deserialize)]
+struct ReceiptSubject {
+    file_id: FileId,
+    account_id: Option<AccountId>,
+    network_id: Option<NetworkId>,
+}
+
+/// Reads one or more concatenated receipts without verifying them.
+fn read_subjects(path: &Path) -> io::Result<Vec<ReceiptSubject>> {
+    let text = read_bounded_text(path)?;
+    let subjects: Vec<_> = serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?;
+    if subjects.is_empty() { Err(io::Error::other("it is empty")) } else { Ok(subjects) }
 }
 
 /// One account's receipts in a directory, which other accounts may share.
@@ -92,25 +109,49 @@ impl ReceiptStore {
         if path.is_dir() { Err(io::ErrorKind::IsADirectory).with_path("write", &path) } else { Ok(()) }
     }
 
-    /// Returns the stored receipt for `file_id` if it verifies and has not expired. Blocks the thread.
+    /// Returns the stored receipt for `file_id` if it verifies and has most of its term left. Blocks the thread.
     pub fn find_valid_receipt(&self, file_id: &FileId) -> Option<Receipt> {
         read_receipt_file(&self.get_receipt_path(file_id), &self.verifier).ok().filter(|receipt| {
             let entry = receipt.entry();
             (entry.file_id, entry.account_id) == (*file_id, self.account_id)
-                && entry.expires_at_ms > get_current_time_ms()
+                && has_most_of_term_left(entry, get_current_time_ms())
         })
     }
 
-    /// Lists the files that have a receipt here, by name only. Blocks the thread.
-    pub fn list_file_ids(&self) -> Result<Vec<FileId>, ArchiveError> {
-        let entries = match std::fs::read_dir(&self.directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.with_path("list", &self.directory)?,
-        };
-        let (infix, mut file_ids) = (self.get_name_infix(), Vec::new());
-        for entry in entries {
-            let name = entry.with_path("list", &self.directory)?.file_name();
-            file_ids.extend(name.to_str().and_then(|name| name.split_once(&infix)?.0.parse::<FileId>().ok()));
+    /// Lists the account's files that have a receipt in or below the directory, under any name. Blocks the thread.
+    ///
+    /// It warns of each file that it does not use.
+    pub fn list_file_ids(&self, network_id: NetworkId) -> Result<BTreeSet<FileId>, ArchiveError> {
+        let (infix, mut file_ids, mut foreign_count) = (self.get_name_infix(), BTreeSet::new(), 0);
+        if !self.directory.try_exists().with_path("list", &self.directory)? {
+            return Ok(file_ids);
+        }
+        for entry in walkdir::WalkDir::new(&self.directory).follow_links(true) {
+            let entry = match entry {
+                Err(error) if error.depth() > 0 => {
+                    tracing::warn!("skipping a part of the receipt directory: {error}");
+                    continue;
+                }
+                result => result.with_path("list", &self.directory)?,
+            };
+            let name = entry.file_name().to_string_lossy();
+            if let Some(file_id) = name.split_once(&infix).and_then(|(text, _)| text.parse().ok()) {
+                file_ids.insert(file_id);
+            } else if entry.file_type().is_file()
+                && name.strip_suffix(".proof").is_none_or(|it| it.parse::<Hash>().is_err())
+            {
+                let warn =
+                    |error: &io::Error| tracing::warn!("skipping {:?}, which is no receipt: {error}", entry.path());
+                for subject in read_subjects(entry.path()).inspect_err(warn).unwrap_or_default() {
+                    let is_own = subject.account_id.is_none_or(|id| id == self.account_id)
+                        && subject.network_id.is_none_or(|id| id == network_id);
+                    file_ids.extend(is_own.then_some(subject.file_id));
+                    foreign_count += u64::from(!is_own);
+                }
+            }
+        }
+        if foreign_count > 0 {
+            tracing::warn!("skipping {foreign_count} receipts of other accounts or networks in {:?}", self.directory);
         }
         Ok(file_ids)
     }

@@ -1,37 +1,24 @@
-//! Expiry dates and renewals. A renewal is a new deal for the same bytes, under the next sequence number.
+//! Renews one file. A renewal is a new deal for the same bytes, under the next sequence number.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use futures::StreamExt;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
 use super::download::download_to_temporary_file;
+use super::expiry::is_listed_until;
 use super::put::{apply_timeout, scale_timeout};
-use super::{Archive, ArchiveError, MAX_CONCURRENT_LOOKUPS, StoredFile};
-use crate::catalog::{Change, Naming, View, compute_next_time};
-use crate::receipt::{Receipt, ReceiptForm};
+use super::term::has_most_of_term_left;
+use super::{Archive, ArchiveError};
+use crate::catalog::{Change, Naming, View, compute_next_time, is_at_or_below};
+use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
-use crate::{ClientError, Content, UploadRequest};
-
-/// One of the account's files.
-#[derive(Debug, Clone)]
-pub struct OwnedFile {
-    pub file_id: FileId,
-    pub size: u64,
-    /// The path that got this content last.
-    pub path: Option<PathBuf>,
-    pub expires_at_ms: u64,
-    /// Unset after [`Archive::add_renewal_rule`] stopped its renewal.
-    pub is_renewed: bool,
-}
+use crate::{Content, UploadRequest};
 
 /// A file's first and last deal.
 #[derive(Debug, Clone)]
 pub struct Renewal {
-    first_receipt: Receipt,
+    pub(super) first_receipt: Receipt,
     last_receipt: Receipt,
     /// Unset if the file needs no new deal.
     pub is_due: bool,
@@ -46,51 +33,11 @@ impl Renewal {
     /// Returns whether the last deal is a renewal with over half of its term left, as after a repeated command.
     pub fn is_recently_renewed(&self) -> bool {
         let deal = self.last_deal();
-        deal != self.first_receipt.entry() && get_current_time_ms() < deal.recorded_at_ms.midpoint(deal.expires_at_ms)
+        deal != self.first_receipt.entry() && has_most_of_term_left(deal, get_current_time_ms())
     }
 }
 
 impl Archive {
-    /// Lists the files in `view` or in the receipt directory whose term ends by `end_ms`, earliest first.
-    ///
-    /// Files that the network has dropped are left out. Those whose term is unknown go to `report_failure`.
-    pub async fn list_expiring_files(
-        &self,
-        view: &View,
-        end_ms: u64,
-        report_failure: impl Fn(FileId, ClientError),
-    ) -> Result<Vec<OwnedFile>, ArchiveError> {
-        let (rules, mut cursor, mut files) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
-        let mut unlisted_ids = BTreeSet::from_iter(self.receipts.list_file_ids()?);
-        while let Some(file) = cursor.read_file().await.or_else(|| unlisted_ids.first().map(|&id| id.into())) {
-            unlisted_ids.remove(&file.file_id);
-            let expires_at_ms = file.get_latest_deal().map_or(0, |deal| deal.expires_at_ms);
-            if expires_at_ms <= end_ms {
-                let (path, is_renewed) = (file.get_latest_path().map(Path::to_owned), rules.is_renewed(&file));
-                files.push(OwnedFile { file_id: file.file_id, size: file.size, path, expires_at_ms, is_renewed });
-            }
-        }
-        let now_ms = get_current_time_ms();
-        let uncertain_files: Vec<_> = files.extract_if(.., |file| file.expires_at_ms <= now_ms).collect();
-        let mut results = futures::stream::iter(uncertain_files)
-            .map(|file| async move { (self.client.find_deal(file.file_id, Some(self.account.id)).await, file) })
-            .buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        let mut dropped_count = 0;
-        while let Some((result, file)) = results.next().await {
-            match result.map(|deal| deal.entry) {
-                Ok(deal) if deal.expires_at_ms > end_ms => {}
-                Ok(DealEntry { size, expires_at_ms, .. }) => files.push(OwnedFile { size, expires_at_ms, ..file }),
-                Err(ClientError::NotFound { .. }) => dropped_count += u64::from(file.is_renewed),
-                Err(error) => report_failure(file.file_id, error),
-            }
-        }
-        if dropped_count > 0 {
-            tracing::warn!("{dropped_count} files have expired and are no longer stored; see `ls --versions`");
-        }
-        files.sort_by_key(|file| (file.expires_at_ms, file.file_id));
-        Ok(files)
-    }
-
     /// Fetches the account's receipts for `file_id`. The result is due unless the file was renewed recently.
     pub async fn plan_renewal(&self, file_id: FileId) -> Result<Renewal, ArchiveError> {
         let receipts = self.client.list_receipts(file_id, Some(self.account.id)).await?;
@@ -99,29 +46,40 @@ impl Archive {
         Ok(Renewal { is_due: !renewal.is_recently_renewed(), ..renewal })
     }
 
+    /// Returns the file's last deal, after a renewal unless most of its term is left. A new path for it needs that.
+    pub async fn ensure_most_of_term(&self, file_id: FileId, timeout: Duration) -> Result<DealEntry, ArchiveError> {
+        let renewal = self.plan_renewal(file_id).await?;
+        if has_most_of_term_left(renewal.last_deal(), get_current_time_ms()) {
+            return Ok(*renewal.last_deal());
+        }
+        Ok(*self.renew_file(&Renewal { is_due: true, ..renewal }, timeout).await?.entry())
+    }
+
     /// Builds a change of the size that [`Archive::renew_file`] would apply.
     pub async fn predict_renewal(&self, renewal: &Renewal) -> Result<Change, ArchiveError> {
         let deal = if renewal.is_due { self.predict_deal(&renewal.last_deal().into()) } else { *renewal.last_deal() };
         self.describe_last_deal(renewal, &deal).await
     }
 
-    /// Stores the file for a new term if `renewal` is due. In any case it lists the last deal and saves the receipts.
-    pub async fn renew_file(&self, renewal: &Renewal, timeout: Duration) -> Result<StoredFile, ArchiveError> {
-        self.keep_receipt(renewal.first_receipt.clone(), ReceiptForm::Compact).await?;
+    /// Stores the file for a new term if `renewal` is due. In any case it lists the last deal and returns its receipt.
+    pub async fn renew_file(&self, renewal: &Renewal, timeout: Duration) -> Result<Receipt, ArchiveError> {
         let receipt = match renewal.is_due {
             true => self.renew_deal(renewal.last_deal(), timeout).await?,
             false => renewal.last_receipt.clone(),
         };
         self.catalog()?.apply_change(self.describe_last_deal(renewal, receipt.entry()).await?).await?;
-        self.keep_receipt(receipt, ReceiptForm::Compact).await
+        Ok(receipt)
     }
 
     async fn describe_last_deal(&self, renewal: &Renewal, deal: &DealEntry) -> Result<Change, ArchiveError> {
         let view = self.catalog()?.get_local_view();
-        if deal == renewal.first_receipt.entry() || view.has_deal(deal).await {
+        if deal == renewal.first_receipt.entry() {
             return Ok(Change::default());
         }
         let mut change = match view.find_file(&deal.file_id).await {
+            Some(file) if view.has_deal(deal).await && is_listed_until(&view, &file, deal.expires_at_ms).await => {
+                return Ok(Change::default());
+            }
             Some(_) => view.describe_renewal(deal).await,
             None => view.describe_upload(deal, Naming::default()).await,
         };
@@ -156,9 +114,8 @@ impl Archive {
         let file_id = str::from_utf8(name).ok().and_then(|text| text.parse::<FileId>().ok());
         let name = file_id.map_or(name.strip_suffix(b"/").unwrap_or(name).to_vec(), |id| id.to_string().into());
         let is_known = match file_id {
-            Some(id) => view.find_file(&id).await.is_some() || self.receipts.get_receipt_path(&id).exists(),
-            None if view.find_entry(&name).await.is_some() => true,
-            None => view.list_entries(&[&name[..], b"/"].concat()).read_entry().await.is_some(),
+            Some(id) => view.find_file(&id).await.is_some() || self.list_receipt_file_ids().await?.contains(&id),
+            None => !name.is_empty() && has_version_at_or_below(view, &name).await,
         };
         if !is_known {
             view.check_complete()?;
@@ -168,4 +125,17 @@ impl Archive {
         change.set_renewal(&name, is_renewed, compute_next_time(last_time_ms));
         Ok(())
     }
+}
+
+async fn has_version_at_or_below(view: &View, path: &[u8]) -> bool {
+    if view.list_tree(path).read_entry().await.is_some() {
+        return true;
+    }
+    let mut files = view.list_files();
+    while let Some(file) = files.read_file().await {
+        if file.versions.iter().any(|version| is_at_or_below(&version.path, path)) {
+            return true;
+        }
+    }
+    false
 }

@@ -8,9 +8,10 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::download::download_to_temporary_file;
 use super::group_writer::GroupWriter;
-use super::restore_plan::RestorePlan;
+use super::output_path::PathLimits;
+use super::restore_plan::{PlannedEntry, RestorePlan};
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, StoredFile, run_blocking};
-use crate::catalog::{Entry, ManifestEntry, View};
+use crate::catalog::{ManifestEntry, View};
 use crate::receipt::ReceiptForm;
 use crate::time::get_current_time_ms;
 use crate::{ClientError, FileDigest};
@@ -36,22 +37,29 @@ impl Archive {
     ) -> Result<(), ArchiveError> {
         zinvault_fs::create_directory(output_directory).with_path("create", output_directory)?;
         let (report_file, writer) = (&report_file, &GroupWriter::default());
-        let restore_entry = |entry: Entry| async move {
-            let result = self.restore_file(&entry, output_directory, writer).await;
+        let restore_entry = |PlannedEntry { entry, output_path, is_directory_marker }| async move {
+            let path = output_directory.join(output_path.as_path());
+            if is_directory_marker {
+                let directory = output_directory.to_owned();
+                if let Err(error) = run_blocking(move || create_parent_directories(&directory, &output_path)).await {
+                    report_file(FileReport { path, result: Err(error).with_path("restore", entry.as_path()) });
+                }
+                return;
+            }
+            let file = ManifestEntry { path: output_path, digest: entry.digest };
+            let result = self.restore_file(&file, output_directory, writer).await;
             let is_dropped = matches!(result, Err(ArchiveError::Client(ClientError::NotFound { .. })));
             if is_dropped && entry.expires_at_ms.is_none_or(|expiry_ms| expiry_ms <= get_current_time_ms()) {
                 tracing::warn!("skipping {:?}, which has expired and is no longer stored", entry.as_path());
             } else {
-                report_file(FileReport { path: output_directory.join(entry.as_path()), result });
+                report_file(FileReport { path, result });
             }
         };
         let mut directories = BTreeSet::new();
-        let plan = RestorePlan::new(view, tree_path).await;
+        let limits = PathLimits::inspect_directory(output_directory).with_path("inspect", output_directory)?;
+        let plan = RestorePlan::new(view, tree_path, limits).await;
         futures::stream::unfold(plan, |mut plan| async { Some((plan.read_entry().await?, plan)) })
-            // S3 clients mark a directory with an empty object.
-            .filter(|entry| std::future::ready(entry.digest.size > 0 || !entry.path.ends_with(b"/")))
-            .inspect(|entry| {
-                let Ok(path) = ArchivePath::new(entry.path.clone()) else { return };
+            .inspect(|PlannedEntry { output_path: path, .. }| {
                 directories.extend(path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
             })
             .for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry)
@@ -62,12 +70,11 @@ impl Archive {
     /// Saves every receipt of the file, and returns the earliest.
     async fn restore_file(
         &self,
-        entry: &Entry,
+        entry: &ManifestEntry,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
-        let path = ArchivePath::new(entry.path.clone()).with_path("restore", entry.as_path())?;
-        self.restore_content(&ManifestEntry { path, digest: entry.digest }, output_directory, writer).await?;
+        self.restore_content(entry, output_directory, writer).await?;
         let mut receipts = match self.client.list_receipts(entry.digest.file_id, Some(self.account.id)).await {
             // Another account's published manifest lists that account's files.
             Err(ClientError::NotFound { file_id }) => vec![self.client.get_receipt(file_id, None).await?],
@@ -119,7 +126,9 @@ fn prepare_destination(output_directory: &Path, entry: &ManifestEntry) -> io::Re
     match path.symlink_metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
         Err(error) => Err(error),
-        Ok(metadata) if metadata.is_file() && FileDigest::from_file(&path)? == entry.digest => Ok(false),
+        Ok(metadata) if metadata.is_file() && FileDigest::from_file(&path)?.file_id == entry.digest.file_id => {
+            Ok(false)
+        }
         Ok(_) => Err(io::Error::new(io::ErrorKind::AlreadyExists, "it exists with other content")),
     }
 }

@@ -28,6 +28,8 @@ pub enum Behavior {
     Unavailable,
     /// Serves only the bytes that it holds.
     Syncing,
+    /// Decodes any file from parity.
+    DecodesParity,
     /// Flips a bit in every segment.
     WrongBytes,
     /// Flips a bit in the segment with this index.
@@ -85,6 +87,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route_request(look_up_files)
         .route_request(get_deals)
         .route_request(get_segment)
+        .route_request(recover_segment)
         .fallback(async || WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
         .layer(from_fn_with_state(operator.clone(), filter_request))
         .with_state(operator)
@@ -208,4 +211,12 @@ async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<Segm
         _ => {}
     }
     Ok(SegmentResponse::Segment(segment))
+}
+
+async fn recover_segment(operator: Operator, request: RecoverSegmentRequest) -> Result<Segment, WireError> {
+    let can_decode = operator.get_behavior() == Behavior::DecodesParity;
+    match get_segment(Operator { index: HOLDERS.start, ..operator }, request.0).await? {
+        SegmentResponse::Segment(segment) if can_decode => Ok(segment),
+        _ => Err(WireError::new(ErrorCode::Unavailable, "the mock has no parity")),
+    }
 }

@@ -27,6 +27,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use crate::accounts::Accounts;
 use crate::activity::ActivityLog;
 use crate::admission::Quota;
+use crate::renewal::RenewalService;
 use crate::uploads::Uploads;
 
 /// Bounds the request bodies that are in memory. Further uploads are refused.
@@ -39,6 +40,7 @@ pub(crate) struct Services {
     pub client: Arc<Client>,
     pub accounts: Accounts,
     pub uploads: Arc<Uploads>,
+    pub renewal: RenewalService,
     pub activity: ActivityLog,
     buffer_quota: Arc<Quota>,
     verification_permits: Arc<Semaphore>,
@@ -48,11 +50,12 @@ pub(crate) struct Services {
 
 impl Services {
     /// Bundles the services.
-    pub fn new(client: Arc<Client>, accounts: Accounts, uploads: Arc<Uploads>) -> Arc<Self> {
+    pub fn new(client: Arc<Client>, accounts: Accounts, uploads: Arc<Uploads>, renewal: RenewalService) -> Arc<Self> {
         Arc::new(Self {
             client,
             accounts,
             uploads,
+            renewal,
             activity: ActivityLog::default(),
             buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
             verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),

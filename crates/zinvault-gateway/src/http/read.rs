@@ -8,6 +8,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
+use zinvault_client::receipt::Receipt;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FileReader};
 use zinvault_ledger::ids::FileId;
@@ -15,6 +17,7 @@ use zinvault_ledger::ids::FileId;
 use super::extract::FileIdParameter;
 use super::range::{Selection, select_range};
 use super::{Services, acquire_permit};
+use crate::uploads::Upload;
 
 /// The reads that are fetching their first segment. The server bounds the segments that wait for a client.
 pub(super) const MAX_CONCURRENT_READS: usize = 1024;
@@ -96,9 +99,10 @@ fn list_tags(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str
 }
 
 async fn open_file(services: &Services, file_id: FileId) -> Result<FileReader, WireError> {
-    let is_known = || services.uploads.list_uploads(&file_id).iter().any(|upload| !upload.has_failed());
+    let is_unexpired = |receipt: &Receipt| receipt.entry().expires_at_ms > get_current_time_ms();
+    let is_expected = |upload: &Arc<Upload>| upload.result.get().is_none_or(|it| it.as_ref().is_ok_and(is_unexpired));
     match services.client.open_file(file_id).await {
-        Err(ClientError::NotFound { .. }) if is_known() => {
+        Err(ClientError::NotFound { .. }) if services.uploads.list_uploads(&file_id).iter().any(is_expected) => {
             Err(WireError::new(ErrorCode::Unavailable, format!("file {file_id} is not saved yet")))
         }
         result => Ok(result?),

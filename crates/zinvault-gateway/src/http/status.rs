@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use serde_json::{Value, json};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountStatus, FileDeal, FileHistory, FileState, FileStatus};
+use zinvault_client::{FileDeal, FileHistory, FileState, FileStatus};
 
 use super::Services;
 use super::extract::{FileIdParameter, authenticate_account};
@@ -45,10 +45,12 @@ pub(super) async fn get_file_history(
 pub(super) async fn get_account(
     State(services): State<Arc<Services>>,
     headers: HeaderMap,
-) -> Result<Json<AccountStatus>, WireError> {
+) -> Result<Json<Value>, WireError> {
     let account = authenticate_account(&services.accounts, &headers)?;
     services.client.check_account_id(&account.key).await?;
-    Ok(Json(services.client.get_account(account.key.id).await?))
+    let mut status = json!(services.client.get_account(account.key.id).await?);
+    status["expiry_warning"] = services.renewal.get_account_warning(&account.key.id).into();
+    Ok(Json(status))
 }
 
 pub(super) async fn get_prices(State(services): State<Arc<Services>>) -> Json<Value> {
@@ -74,6 +76,7 @@ pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) ->
         "tip_height": position.tip_height,
         "finalized_height": position.finalized_height,
         "pause_reason": pause_reason,
+        "expiry_warning": services.renewal.get_public_warning(),
         "pending_uploads": uploads.pending_quota.get_usage(),
         "unsent_uploads": uploads.unsent_quota.get_usage(),
         "spool_bytes": uploads.spool_quota.get_usage(),

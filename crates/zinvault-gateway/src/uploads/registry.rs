@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+use zinvault_client::archive::term::has_most_of_term_left;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
 use zinvault_client::{Progress, ProgressObserver, Stage, StageDurations, StageTimer};
@@ -63,15 +64,10 @@ impl Upload {
         self.stage_timer.lock().get_durations()
     }
 
-    /// Returns whether the upload ended without a receipt.
-    pub fn has_failed(&self) -> bool {
-        matches!(self.result.get(), Some(Err(_)))
-    }
-
-    /// Returns whether the upload is pending or has a receipt that is still valid at `now_ms`.
+    /// Returns whether the upload is pending or has a receipt with most of its term left at `now_ms`.
     pub fn is_live(&self, now_ms: u64) -> bool {
-        let is_unexpired = |receipt: &Receipt| receipt.entry().expires_at_ms > now_ms;
-        self.result.get().is_none_or(|result| result.as_ref().is_ok_and(is_unexpired))
+        let is_reusable = |receipt: &Receipt| has_most_of_term_left(receipt.entry(), now_ms);
+        self.result.get().is_none_or(|result| result.as_ref().is_ok_and(is_reusable))
     }
 }
 

@@ -27,7 +27,7 @@ pub struct GetArguments {
     output: PathBuf,
 }
 
-async fn resolve_file_id(client: &Client, config: &ClientConfig, source: &OsStr) -> Result<FileId> {
+pub(super) async fn resolve_file_id(client: &Client, config: &ClientConfig, source: &OsStr) -> Result<FileId> {
     if let Ok(file_id) = source.to_string_lossy().parse() {
         return Ok(file_id);
     }
@@ -53,8 +53,8 @@ pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
-    /// A saved receipt, which is converted offline, or a file id, whose earliest receipt is fetched from the network.
-    #[arg(value_name = "RECEIPT_OR_FILE_ID")]
+    /// A saved receipt, which is converted offline, or a file id or catalog path, whose earliest receipt is fetched.
+    #[arg(value_name = "RECEIPT_OR_FILE_ID_OR_PATH")]
     source: PathBuf,
     #[command(flatten)]
     config: ConfigArguments,
@@ -66,8 +66,15 @@ pub struct ExportArguments {
 pub async fn export_receipt(arguments: ExportArguments, output: Output) -> Result<()> {
     let ExportArguments { source, config, output: path } = arguments;
     let receipt = config.run_with_client(async |client, config| {
-        let Some(file_id) = source.to_str().and_then(|text| text.parse().ok()) else {
-            return Ok(read_receipt_file(&source, &client.network().create_verifier())?);
+        // A local file with a catalog path is usually the stored document, and not its receipt.
+        let receipt_error =
+            match source.exists().then(|| read_receipt_file(&source, &client.network().create_verifier())) {
+                Some(Ok(receipt)) => return Ok(receipt),
+                result => result.and_then(Result::err),
+            };
+        let file_id = match (resolve_file_id(client, config, source.as_os_str()).await, receipt_error) {
+            (Err(error), Some(receipt_error)) => return Err(error.context(receipt_error)),
+            (result, _) => result?,
         };
         let account_id = open_optional_catalog(client, config)?.map(|catalog| catalog.account_id());
         Ok(match client.get_receipt(file_id, account_id).await {

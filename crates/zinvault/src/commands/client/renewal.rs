@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::StreamExt;
 use serde_json::json;
-use tokio::sync::Semaphore;
-use zinvault_client::archive::{Archive, ArchiveError, OwnedFile};
+use zinvault_client::archive::{
+    Archive, ArchiveError, Expiries, OwnedFile, RenewalOptions, RenewalQuote, RenewedFile, StoredFile,
+};
 use zinvault_client::catalog::{Change, Draft, View};
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_ledger::ids::FileId;
@@ -18,11 +17,6 @@ use zinvault_ledger::ids::FileId;
 use super::report::{Reporter, describe_path, format_path, merge_fields};
 use super::session::{ArchiveArguments, PaymentArguments};
 use crate::output::Output;
-
-/// Bounds the temporary files of running renewals. Each counts as at least 1 MiB, and a larger file runs alone.
-const MAX_TEMPORARY_MIB: u64 = 4096;
-/// Bounds the unpublished catalog records in memory.
-const FILES_PER_PUBLICATION: usize = 30_000;
 
 #[derive(clap::Args)]
 pub struct ExpiriesArguments {
@@ -37,15 +31,28 @@ fn compute_end_time(within: Duration) -> u64 {
     get_current_time_ms().saturating_add(within.as_millis().try_into().unwrap_or(u64::MAX))
 }
 
-async fn select_files(archive: &Archive, view: &View, end_ms: u64, reporter: &Reporter) -> Result<Vec<OwnedFile>> {
-    let report_failure = |file_id, error| reporter.report_failure(json!({"file_id": file_id}), file_id, error);
-    Ok(archive.list_expiring_files(view, end_ms, report_failure).await?)
+/// Reports each file that has expired, or whose term is unknown, as a failure.
+async fn find_expiries(archive: &Archive, view: &View, end_ms: u64, reporter: &Reporter) -> Result<Expiries> {
+    let expiries = archive.find_expiries(view, end_ms).await?;
+    for (file_id, error) in &expiries.failures {
+        reporter.report_failure(json!({"file_id": file_id}), file_id, error);
+    }
+    for OwnedFile { file_id, path, .. } in &expiries.expired_files {
+        let fields = json!({"file_id": file_id, "expired": true});
+        reporter.report_failure(
+            merge_fields(fields, path.as_deref().map(describe_path).unwrap_or_default()),
+            path.as_deref().map_or_else(|| file_id.to_string(), format_path),
+            format_args!("it has expired and is no longer stored; store it again, or run `renew --stop {file_id}`"),
+        );
+    }
+    Ok(expiries)
 }
 
 pub async fn list_expiries(arguments: ExpiriesArguments, output: Output) -> Result<()> {
+    arguments.archive.warn_of_missing_receipt_directory();
     let operation = arguments.archive.run_with_archive(async |archive, _| {
         let (view, reporter) = (archive.catalog()?.fetch_view().await?, Reporter::new(output));
-        for file in select_files(archive, &view, compute_end_time(arguments.within), &reporter).await? {
+        for file in find_expiries(archive, &view, compute_end_time(arguments.within), &reporter).await?.expiring_files {
             let OwnedFile { file_id, size, is_renewed, .. } = file;
             let (expires_at, path) = (format_timestamp(file.expires_at_ms), file.path.as_deref());
             let fields = json!({"file_id": file_id, "size": size, "expires_at": expires_at, "renew": is_renewed});
@@ -82,124 +89,84 @@ pub struct RenewArguments {
     payment: PaymentArguments,
 }
 
-/// One `renew`, or its quote.
-struct RenewalRun<'a> {
-    archive: &'a Archive,
-    arguments: &'a RenewArguments,
-    end_ms: u64,
-    timeout: Duration,
-    reporter: Reporter,
-    disk_permits: Semaphore,
-    /// The next three fields collect the quote of a dry run.
-    draft: Draft,
-    due_count: AtomicU64,
-    due_price: AtomicU64,
-}
-
 pub async fn renew_files(arguments: RenewArguments, output: Output) -> Result<()> {
     let operation = arguments.archive.run_with_archive(async |archive, _| {
-        let run = RenewalRun {
-            archive,
-            arguments: &arguments,
-            end_ms: compute_end_time(arguments.within.unwrap_or(Duration::MAX)),
-            timeout: arguments.payment.get_timeout(&archive.client),
-            reporter: Reporter::new(output),
-            disk_permits: Semaphore::new(MAX_TEMPORARY_MIB as usize),
-            draft: Draft::default(),
-            due_count: AtomicU64::new(0),
-            due_price: AtomicU64::new(0),
+        let (view, reporter) = (archive.catalog()?.fetch_view().await?, Reporter::new(output));
+        let quote = match (&arguments.stop[..], &arguments.resume[..]) {
+            ([], []) => arguments.renew_selected_files(archive, &view, &reporter).await?,
+            _ => arguments.set_rules(archive, &view, output).await?,
         };
-        let view = archive.catalog()?.fetch_view().await?;
-        match (&arguments.stop[..], &arguments.resume[..]) {
-            ([], []) => run.renew_selected_files(&view).await?,
-            (paths, []) => run.set_rules(&view, paths, false, output).await?,
-            (_, paths) => run.set_rules(&view, paths, true, output).await?,
-        }
-        if arguments.payment.dry_run {
-            let catalog_price = archive.catalog()?.quote_draft(run.draft).await?;
-            let (file_count, price) = (run.due_count.into_inner(), run.due_price.into_inner() + catalog_price);
-            let fields = json!({"file_count": file_count, "price": price, "manifest_price": catalog_price});
+        if let Some(quote @ RenewalQuote { file_count, price, manifest_price }) = quote {
             let text =
-                format!("renewing {file_count} files costs {price} credits, {catalog_price} of them for the catalog");
-            output.print_result(&fields, text)?;
+                format!("renewing {file_count} files costs {price} credits, {manifest_price} of them for the catalog");
+            output.print_result(&quote, text)?;
         }
         view.check_complete()?;
-        run.reporter.check_no_failures()
+        reporter.check_no_failures()
     });
     operation.await
 }
 
-impl RenewalRun<'_> {
-    async fn set_rules(&self, view: &View, paths: &[PathBuf], is_renewed: bool, output: Output) -> Result<()> {
+fn report_renewal(reporter: &Reporter, file_id: FileId, result: Result<RenewedFile, ArchiveError>) {
+    let RenewedFile { receipt, receipt_path, has_new_deal } = match result {
+        Ok(file) => file,
+        Err(error) => return reporter.report_failure(json!({"file_id": file_id}), file_id, error),
+    };
+    let expires_at = format_timestamp(receipt.entry().expires_at_ms);
+    let text = match has_new_deal {
+        true => format!("renewed until {expires_at}"),
+        false => format!("already paid until {expires_at}; nothing was charged"),
+    };
+    let stored = StoredFile { receipt, receipt_path: receipt_path.unwrap_or_default() };
+    reporter.report_receipt(json!({"renewed": has_new_deal}), text, &stored);
+}
+
+/// Both methods return the quote of a dry run.
+impl RenewArguments {
+    async fn set_rules(&self, archive: &Archive, view: &View, output: Output) -> Result<Option<RenewalQuote>> {
+        let (paths, is_renewed) = if self.stop.is_empty() { (&self.resume, true) } else { (&self.stop, false) };
         let mut change = Change::default();
         for path in paths {
-            self.archive.add_renewal_rule(view, &mut change, path.as_os_str().as_bytes(), is_renewed).await?;
+            archive.add_renewal_rule(view, &mut change, path.as_os_str().as_bytes(), is_renewed).await?;
         }
-        self.publish_change(change).await?;
-        for path in paths.iter().filter(|_| !self.arguments.payment.dry_run) {
+        if self.payment.dry_run {
+            let draft = Draft::default();
+            draft.add_change(change);
+            let price = archive.catalog()?.quote_draft(draft).await?;
+            return Ok(Some(RenewalQuote { file_count: 0, price, manifest_price: price }));
+        }
+        archive.catalog()?.apply_change(change).await?;
+        archive.publish_catalog(self.payment.get_timeout(&archive.client)).await?;
+        for path in paths {
             let text = format!("{} {} be renewed", format_path(path), if is_renewed { "will" } else { "will not" });
             output.print_result(&merge_fields(describe_path(path), json!({"renew": is_renewed})), text)?;
         }
-        Ok(())
+        Ok(None)
     }
 
-    async fn publish_change(&self, change: Change) -> Result<()> {
-        if self.arguments.payment.dry_run {
-            self.draft.add_change(change);
-            return Ok(());
-        }
-        self.archive.catalog()?.apply_change(change).await?;
-        Ok(self.archive.publish_catalog(self.timeout).await?)
-    }
-
-    async fn renew_selected_files(&self, view: &View) -> Result<()> {
-        let file_ids: Vec<_> = match &self.arguments.file_ids[..] {
-            [] => select_files(self.archive, view, self.end_ms, &self.reporter)
-                .await?
-                .into_iter()
-                .filter_map(|file| file.is_renewed.then_some(file.file_id))
-                .collect(),
-            file_ids => BTreeSet::from_iter(file_ids).into_iter().copied().collect(),
+    async fn renew_selected_files(
+        &self,
+        archive: &Archive,
+        view: &View,
+        reporter: &Reporter,
+    ) -> Result<Option<RenewalQuote>> {
+        let options = RenewalOptions {
+            end_ms: compute_end_time(self.within.unwrap_or(Duration::MAX)),
+            is_forced: self.force,
+            saves_receipts: true,
+            timeout: self.payment.get_timeout(&archive.client),
         };
-        if !self.arguments.payment.dry_run {
-            self.archive.check_directories()?;
-        }
-        for file_ids in file_ids.chunks(FILES_PER_PUBLICATION) {
-            let previous_due_count = self.due_count.load(Ordering::Relaxed);
-            let renew_file = async |&file_id: &FileId| {
-                if let Err(error) = self.renew_file(file_id).await {
-                    self.reporter.report_failure(json!({"file_id": file_id}), file_id, error);
-                }
-            };
-            futures::stream::iter(file_ids).for_each_concurrent(MAX_TEMPORARY_MIB as usize, renew_file).await;
-            if self.due_count.load(Ordering::Relaxed) > previous_due_count {
-                self.publish_change(view.copy_settings().await).await?;
-            }
-        }
-        self.publish_change(Change::default()).await
-    }
-
-    async fn renew_file(&self, file_id: FileId) -> Result<(), ArchiveError> {
-        let mut renewal = self.archive.plan_renewal(file_id).await?;
-        let last_deal = *renewal.last_deal();
-        renewal.is_due = (renewal.is_due || self.arguments.force) && last_deal.expires_at_ms <= self.end_ms;
-        if renewal.is_due {
-            self.due_count.fetch_add(1, Ordering::Relaxed);
-            self.due_price.fetch_add(self.archive.client.network().compute_price(last_deal.size), Ordering::Relaxed);
-        }
-        if self.arguments.payment.dry_run {
-            self.draft.add_change(self.archive.predict_renewal(&renewal).await?);
-            return Ok(());
-        }
-        let _permit =
-            self.disk_permits.acquire_many(last_deal.size.div_ceil(1 << 20).min(MAX_TEMPORARY_MIB) as u32).await;
-        let stored = self.archive.renew_file(&renewal, self.timeout).await?;
-        let expires_at = format_timestamp(stored.receipt.entry().expires_at_ms);
-        let text = match renewal.is_due {
-            true => format!("renewed until {expires_at}"),
-            false => format!("already paid until {expires_at}; nothing was charged"),
+        let file_ids = if self.file_ids.is_empty() {
+            self.archive.warn_of_missing_receipt_directory();
+            find_expiries(archive, view, options.end_ms, reporter).await?.list_renewable_ids()
+        } else {
+            BTreeSet::from_iter(&self.file_ids).into_iter().copied().collect()
         };
-        self.reporter.report_receipt(json!({"renewed": renewal.is_due}), text, &stored);
-        Ok(())
+        let report_file = |file_id, result| report_renewal(reporter, file_id, result);
+        if self.payment.dry_run {
+            return Ok(Some(archive.quote_renewals(&file_ids, options, &report_file).await?));
+        }
+        archive.renew_files(&file_ids, options, &report_file).await?;
+        Ok(None)
     }
 }

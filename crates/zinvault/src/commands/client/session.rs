@@ -12,6 +12,7 @@ use zinvault_client::{AccountKey, Client};
 
 /// The default time that a small file may wait for its receipt: one hour at production timing.
 const DEFAULT_TIMEOUT_BLOCK_COUNT: u32 = 360;
+const DEFAULT_RECEIPT_DIRECTORY: &str = "zinvault-receipts";
 
 #[derive(clap::Args)]
 pub struct ConfigArguments {
@@ -50,11 +51,21 @@ pub struct ArchiveArguments {
     #[command(flatten)]
     config: ConfigArguments,
     /// The directory of saved receipts.
-    #[arg(long, value_name = "DIR", default_value = "zinvault-receipts")]
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_RECEIPT_DIRECTORY)]
     receipt_dir: PathBuf,
 }
 
 impl ArchiveArguments {
+    /// For a command that reads receipts, since a mistyped directory would hide their files.
+    pub fn warn_of_missing_receipt_directory(&self) {
+        if self.receipt_dir != Path::new(DEFAULT_RECEIPT_DIRECTORY) && !self.receipt_dir.exists() {
+            tracing::warn!(
+                "--receipt-dir {:?} does not exist, so only the catalog's files are covered",
+                self.receipt_dir
+            );
+        }
+    }
+
     /// Like [`ConfigArguments::run_with_client`], for an operation on the account's files.
     pub async fn run_with_archive<T>(
         &self,

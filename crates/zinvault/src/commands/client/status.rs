@@ -1,13 +1,15 @@
 //! `zinvault status` and `zinvault checkpoint`.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
 use zinvault_client::{Availability, FileStatus, NetworkStatus, write_checkpoint};
-use zinvault_ledger::ids::{FileId, REPLICA_COUNT};
+use zinvault_ledger::ids::REPLICA_COUNT;
 use zinvault_ledger::standby::{Protection, ProtectionCounts};
 
+use super::read::resolve_file_id;
 use super::report::{describe_path, format_path, merge_fields};
 use super::session::ConfigArguments;
 use crate::output::Output;
@@ -15,14 +17,16 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct StatusArguments {
     /// Show this file instead of the network.
-    file_id: Option<FileId>,
+    #[arg(value_name = "FILE_ID_OR_PATH")]
+    source: Option<OsString>,
     #[command(flatten)]
     config: ConfigArguments,
 }
 
 pub async fn show_status(arguments: StatusArguments, output: Output) -> Result<()> {
-    let operation = arguments.config.run_with_client(async |client, _| match arguments.file_id {
-        Some(file_id) => {
+    let operation = arguments.config.run_with_client(async |client, config| match &arguments.source {
+        Some(source) => {
+            let file_id = resolve_file_id(client, config, source).await?;
             let status = client.get_deal_status(&client.find_deal(file_id, None).await?).await?;
             output.print_result(&status, format_file_status(&status))
         }

@@ -1,0 +1,166 @@
+//! Renews many files, as far as the balance also covers the commit that keeps their paths.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use zinvault_ledger::ids::{Credits, FileId};
+
+use super::{Archive, ArchiveError, MAX_CONCURRENT_LOOKUPS, Renewal};
+use crate::ClientError;
+use crate::catalog::Draft;
+use crate::receipt::{Receipt, ReceiptForm};
+use crate::wire::{ErrorCode, WireError};
+
+/// Bounds the temporary files of running renewals. Each counts as at least 1 MiB, and a larger file runs alone.
+const MAX_TEMPORARY_MIB: u64 = 4096;
+/// Bounds the unpublished catalog records in memory.
+const FILES_PER_PUBLICATION: usize = 30_000;
+
+/// Settings of [`Archive::renew_files`] and [`Archive::quote_renewals`].
+#[derive(Debug, Clone, Copy)]
+pub struct RenewalOptions {
+    /// A file whose term ends later gets no new deal.
+    pub end_ms: u64,
+    /// Also renews a file whose last renewal has over half of its term left.
+    pub is_forced: bool,
+    /// Whether each file's first and last receipt are written to the receipt directory.
+    pub saves_receipts: bool,
+    /// How long a small file may wait for its receipt.
+    pub timeout: Duration,
+}
+
+/// A file whose last deal is listed.
+#[derive(Debug, Clone)]
+pub struct RenewedFile {
+    pub receipt: Receipt,
+    pub receipt_path: Option<PathBuf>,
+    pub has_new_deal: bool,
+}
+
+/// What some renewals would cost now.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct RenewalQuote {
+    pub file_count: u64,
+    /// The total, which includes `manifest_price`.
+    pub price: Credits,
+    /// The price of the catalog's new files.
+    pub manifest_price: Credits,
+}
+
+type ReportFile<'a> = &'a (dyn Fn(FileId, Result<RenewedFile, ArchiveError>) + Sync);
+
+impl Archive {
+    /// Computes the price of [`Archive::renew_files`]. Only failures go to `report_file`.
+    pub async fn quote_renewals(
+        &self,
+        file_ids: &[FileId],
+        options: RenewalOptions,
+        report_file: ReportFile<'_>,
+    ) -> Result<RenewalQuote, ArchiveError> {
+        let mut total = RenewalQuote::default();
+        for file_ids in file_ids.chunks(FILES_PER_PUBLICATION).chain(file_ids.is_empty().then_some(file_ids)) {
+            let quote = self.quote_batch(&self.plan_batch(file_ids, options, report_file).await).await?;
+            total.file_count += quote.file_count;
+            total.price += quote.price;
+            total.manifest_price += quote.manifest_price;
+        }
+        Ok(total)
+    }
+
+    /// Renews the files and publishes the catalog. If the balance is too low for all, the first ones are renewed.
+    pub async fn renew_files(
+        &self,
+        file_ids: &[FileId],
+        options: RenewalOptions,
+        report_file: ReportFile<'_>,
+    ) -> Result<(), ArchiveError> {
+        if options.saves_receipts {
+            self.check_directories()?;
+        }
+        let (catalog, disk_permits) = (self.catalog()?, &Semaphore::new(MAX_TEMPORARY_MIB as usize));
+        for file_ids in file_ids.chunks(FILES_PER_PUBLICATION) {
+            let mut renewals = self.plan_batch(file_ids, options, report_file).await;
+            self.remove_unaffordable_renewals(&mut renewals, report_file).await?;
+            let has_new_deals = renewals.iter().any(|renewal| renewal.is_due);
+            let run_renewal = |renewal: Renewal| async move {
+                let size_mib = renewal.last_deal().size.div_ceil(1 << 20).min(MAX_TEMPORARY_MIB);
+                let _permit = disk_permits.acquire_many(size_mib as u32).await;
+                report_file(renewal.last_deal().file_id, self.run_renewal(&renewal, options).await);
+            };
+            futures::stream::iter(renewals).for_each_concurrent(MAX_TEMPORARY_MIB as usize, run_renewal).boxed().await;
+            if has_new_deals {
+                catalog.apply_change(catalog.get_local_view().copy_settings().await).await?;
+            }
+            self.publish_catalog(options.timeout).await?;
+        }
+        self.publish_catalog(options.timeout).await
+    }
+
+    async fn plan_batch(
+        &self,
+        file_ids: &[FileId],
+        options: RenewalOptions,
+        report_file: ReportFile<'_>,
+    ) -> Vec<Renewal> {
+        let plan_file = |file_id: FileId| async move {
+            let mut renewal =
+                self.plan_renewal(file_id).await.map_err(|error| report_file(file_id, Err(error))).ok()?;
+            renewal.is_due =
+                (renewal.is_due || options.is_forced) && renewal.last_deal().expires_at_ms <= options.end_ms;
+            Some(renewal)
+        };
+        let plans = futures::stream::iter(Vec::from(file_ids)).map(plan_file).buffered(MAX_CONCURRENT_LOOKUPS);
+        plans.filter_map(std::future::ready).collect().boxed().await
+    }
+
+    async fn quote_batch(&self, renewals: &[Renewal]) -> Result<RenewalQuote, ArchiveError> {
+        let (catalog, draft, mut quote) = (self.catalog()?, Draft::default(), RenewalQuote::default());
+        for renewal in renewals {
+            draft.add_change(self.predict_renewal(renewal).await.unwrap_or_default());
+            if renewal.is_due {
+                quote.file_count += 1;
+                quote.price += self.client.network().compute_price(renewal.last_deal().size);
+            }
+        }
+        if quote.file_count > 0 {
+            draft.add_change(catalog.get_local_view().copy_settings().await);
+        }
+        let manifest_price = catalog.quote_draft(draft).await?;
+        Ok(RenewalQuote { price: quote.price + manifest_price, manifest_price, ..quote })
+    }
+
+    /// Halves `renewals` until the balance covers their deals and their commit, without which the files lose their paths.
+    async fn remove_unaffordable_renewals(
+        &self,
+        renewals: &mut Vec<Renewal>,
+        report_file: ReportFile<'_>,
+    ) -> Result<(), ArchiveError> {
+        let (account_id, full_count) = (self.account.id, renewals.len());
+        let balance = self.client.get_account(account_id).await?.balance;
+        let mut price = self.quote_batch(renewals).await?.price;
+        let message =
+            format!("account {account_id} has {balance} credits, and renewing {full_count} files costs {price}");
+        let refusal = ClientError::Refused(WireError::new(ErrorCode::InsufficientBalance, message));
+        while price > balance && !renewals.is_empty() {
+            for renewal in renewals.split_off(renewals.len() / 2) {
+                report_file(renewal.last_deal().file_id, Err(refusal.clone().into()));
+            }
+            price = self.quote_batch(renewals).await?.price;
+        }
+        Ok(())
+    }
+
+    async fn run_renewal(&self, renewal: &Renewal, options: RenewalOptions) -> Result<RenewedFile, ArchiveError> {
+        if options.saves_receipts {
+            self.keep_receipt(renewal.first_receipt.clone(), ReceiptForm::Compact).await?;
+        }
+        let (receipt, mut receipt_path) = (self.renew_file(renewal, options.timeout).await?, None);
+        if options.saves_receipts {
+            receipt_path = Some(self.receipts.save_receipt(receipt.clone(), ReceiptForm::Compact).await?);
+        }
+        Ok(RenewedFile { receipt, receipt_path, has_new_deal: renewal.is_due })
+    }
+}

@@ -1,0 +1,157 @@
+//! Watches when the accounts' files expire, and renews them if the configuration says so.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use zinvault_client::Client;
+use zinvault_client::archive::term::compute_renewal_window_ms;
+use zinvault_client::archive::{Archive, ArchiveError, Expiries, RenewalOptions};
+use zinvault_client::time::{format_timestamp, get_current_time_ms};
+use zinvault_ledger::ids::{AccountId, FileId};
+
+use crate::accounts::Accounts;
+
+/// A failed renewal is tried at least this often before its file expires.
+const CHECKS_PER_WINDOW: u64 = 8;
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// The first delay after a failure, in time units. It doubles up to the normal interval.
+const RETRY_TIME_UNITS: u32 = 6;
+const UPLOAD_TIMEOUT_TIME_UNITS: u32 = 360;
+/// Each reads a whole catalog.
+const MAX_CONCURRENT_SCANS: usize = 2;
+
+/// What the last check found for one account, or for several.
+#[derive(Clone, Default)]
+struct Finding {
+    expiring_count: usize,
+    first_expiry_ms: Option<u64>,
+    expired_count: usize,
+    error: Option<String>,
+}
+
+impl Finding {
+    fn merge_with(self, other: &Self) -> Self {
+        Self {
+            expiring_count: self.expiring_count + other.expiring_count,
+            first_expiry_ms: self.first_expiry_ms.into_iter().chain(other.first_expiry_ms).min(),
+            expired_count: self.expired_count + other.expired_count,
+            error: self.error.or_else(|| other.error.clone()),
+        }
+    }
+
+    fn format_warning(&self) -> Option<String> {
+        let describe_expiring =
+            |time_ms| format!("{} files expire soon, the first at {}", self.expiring_count, format_timestamp(time_ms));
+        let parts = [
+            self.first_expiry_ms.map(describe_expiring),
+            (self.expired_count > 0).then(|| format!("{} files have expired", self.expired_count)),
+            self.error.clone(),
+        ];
+        parts.into_iter().flatten().reduce(|text, part| format!("{text}; {part}"))
+    }
+}
+
+pub(crate) struct RenewalService {
+    archives: Vec<Archive>,
+    is_automatic: bool,
+    findings: Mutex<BTreeMap<AccountId, Finding>>,
+    scan_permits: Semaphore,
+    /// One account renews at a time, since each run has its own bound on temporary files.
+    renewal_lock: tokio::sync::Mutex<()>,
+}
+
+impl RenewalService {
+    /// It also covers the files whose receipts an administrator has put into `data_directory/receipts`.
+    pub fn new(client: &Arc<Client>, accounts: &Accounts, data_directory: &Path, is_automatic: bool) -> Self {
+        let open_archive =
+            |key: &Arc<_>| Archive::new(client.clone(), Arc::clone(key), &data_directory.join("receipts"));
+        Self {
+            archives: accounts.list_keys().map(open_archive).collect(),
+            is_automatic,
+            findings: Mutex::default(),
+            scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
+            renewal_lock: Default::default(),
+        }
+    }
+
+    /// Describes the files of one account that expire soon or have expired.
+    pub fn get_account_warning(&self, account_id: &AccountId) -> Option<String> {
+        self.findings.lock().get(account_id)?.format_warning()
+    }
+
+    /// Like [`RenewalService::get_account_warning`] for all accounts, without the errors that name them or their files.
+    pub fn get_public_warning(&self) -> Option<String> {
+        let total = self.findings.lock().values().fold(Finding::default(), Finding::merge_with);
+        let error =
+            total.error.as_ref().map(|_| "checking or renewing an account's files failed; see /v1/account".into());
+        Finding { error, ..total }.format_warning()
+    }
+
+    /// Checks each account regularly. Never returns.
+    pub async fn run_checks(&self) {
+        join_all(self.archives.iter().map(|archive| self.watch_account(archive))).await;
+        std::future::pending().await
+    }
+
+    async fn watch_account(&self, archive: &Archive) {
+        let (account_id, time_unit) = (archive.account.id, archive.client.network().time_unit());
+        let mut retry_delay = RETRY_TIME_UNITS * time_unit;
+        loop {
+            let window_ms = compute_renewal_window_ms(archive.client.get_recent_parameters().await.retention_ms);
+            let error = Box::pin(self.check_account(archive, window_ms)).await.err().map(|error| error.to_string());
+            let mut delay = Duration::from_millis(window_ms / CHECKS_PER_WINDOW).min(MAX_CHECK_INTERVAL).max(time_unit);
+            (delay, retry_delay) = match error {
+                Some(_) => (delay.min(retry_delay), delay.min(2 * retry_delay)),
+                None => (delay, RETRY_TIME_UNITS * time_unit),
+            };
+            self.findings.lock().entry(account_id).or_default().error = error;
+            if let Some(warning) = self.get_account_warning(&account_id) {
+                tracing::warn!(%account_id, "{warning}");
+            }
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn check_account(&self, archive: &Archive, window_ms: u64) -> Result<(), ArchiveError> {
+        let end_ms = get_current_time_ms().saturating_add(window_ms);
+        let (file_ids, completeness) = self.scan_account(archive, end_ms).await?;
+        if !self.is_automatic || file_ids.is_empty() {
+            return completeness;
+        }
+        let _guard = self.renewal_lock.lock().await;
+        let timeout = UPLOAD_TIMEOUT_TIME_UNITS * archive.client.network().time_unit();
+        let options = RenewalOptions { end_ms, is_forced: false, saves_receipts: false, timeout };
+        let last_result = Mutex::new(Ok(()));
+        let report_file = |file_id, result| match result {
+            Ok(_) => tracing::debug!(%file_id, "renewed a file"),
+            Err(error) => *last_result.lock() = Err(error),
+        };
+        archive.renew_files(&file_ids, options, &report_file).await?;
+        last_result.into_inner().and(self.scan_account(archive, end_ms).await?.1)
+    }
+
+    /// Updates the account's finding. Returns the files to renew, and an error if the catalog may lack some.
+    async fn scan_account(
+        &self,
+        archive: &Archive,
+        end_ms: u64,
+    ) -> Result<(Vec<FileId>, Result<(), ArchiveError>), ArchiveError> {
+        let _permit = self.scan_permits.acquire().await;
+        let view = archive.catalog()?.fetch_view().await?;
+        let expiries = archive.find_expiries(&view, end_ms).await?;
+        let Expiries { expiring_files, expired_files, failures, .. } = &expiries;
+        let expiry_times = expiring_files.iter().filter(|file| file.is_renewed).map(|file| file.expires_at_ms);
+        let mut findings = self.findings.lock();
+        let finding = findings.entry(archive.account.id).or_default();
+        finding.expiring_count = expiry_times.clone().count();
+        finding.first_expiry_ms = expiry_times.min();
+        finding.expired_count = expired_files.len();
+        let completeness = failures.first().map_or_else(|| view.check_complete(), |(_, error)| Err(error.clone()));
+        Ok((expiries.list_renewable_ids(), completeness.map_err(ArchiveError::from)))
+    }
+}
