@@ -26,6 +26,7 @@ mod records_office;
 mod repair;
 mod restart;
 mod round_trip;
+mod slow_uplink;
 mod standbys;
 mod upgrade;
 mod upload_path;

@@ -2,6 +2,7 @@
 
 mod devnet;
 mod gateway;
+mod uplink;
 
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 pub use devnet::{Devnet, acquire_slot, start_network};
 use serde_json::Value;
+pub use uplink::Uplink;
 
 /// Generates `size` bytes that differ for each `seed`.
 pub fn generate_content(seed: u64, size: usize) -> Vec<u8> {

@@ -1,0 +1,110 @@
+//! An HTTP proxy that stands for a client's slow link to the network.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep_until};
+
+const ONE_WAY_DELAY: Duration = Duration::from_millis(50);
+/// What one connection may have queued on the link. It hides the granularity of timers.
+const QUEUE_DURATION: Duration = Duration::from_millis(20);
+/// A read of this length belongs to a file, and not to a query.
+const MIN_PAYLOAD_LENGTH: usize = 1_200;
+
+/// What the link has carried toward the network.
+#[derive(Debug, Default)]
+pub struct UplinkUsage {
+    pub sent_bytes: u64,
+    /// The first and the last time at which it carried a file's bytes.
+    pub payload_times: Option<(Instant, Instant)>,
+    free_time: Option<Instant>,
+}
+
+/// Its connections share one rate toward the network. Both directions have [`ONE_WAY_DELAY`].
+pub struct Uplink {
+    pub url: String,
+    usage: Arc<Mutex<UplinkUsage>>,
+    _runtime: Runtime,
+}
+
+impl Uplink {
+    pub fn start(bytes_per_second: u64) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).unwrap();
+        let (url, usage) = (format!("http://{}", listener.local_addr().unwrap()), Arc::<Mutex<UplinkUsage>>::default());
+        let shared_usage = usage.clone();
+        runtime.spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(serve_connection(client, bytes_per_second, shared_usage.clone()));
+            }
+        });
+        Self { url, usage, _runtime: runtime }
+    }
+
+    /// Returns the usage since the last call.
+    pub fn take_usage(&self) -> UplinkUsage {
+        std::mem::take(&mut self.usage.lock())
+    }
+}
+
+/// A client uses a connection for one node only, so the first request line names the port for all.
+async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<Mutex<UplinkUsage>>) -> Option<()> {
+    client.set_nodelay(true).ok()?;
+    let (client_reader, client_writer) = client.into_split();
+    let (mut client_reader, mut line) = (BufReader::new(client_reader), String::new());
+    client_reader.read_line(&mut line).await.ok()?;
+    let address: SocketAddr = line.split('/').nth(2)?.parse().ok()?;
+    // The handshake of a real connection takes a round trip.
+    tokio::time::sleep(2 * ONE_WAY_DELAY).await;
+    let node = TcpStream::connect((Ipv4Addr::LOCALHOST, address.port())).await.ok()?;
+    node.set_nodelay(true).ok()?;
+    let (node_reader, node_writer) = node.into_split();
+    let reserve_link = |length: usize| {
+        let mut usage = usage.lock();
+        let start_time = usage.free_time.into_iter().fold(Instant::now(), Instant::max);
+        let end_time = start_time + Duration::from_secs_f64(length as f64 / bytes_per_second as f64);
+        if length >= MIN_PAYLOAD_LENGTH {
+            usage.payload_times.get_or_insert((start_time, end_time)).1 = end_time;
+        }
+        usage.sent_bytes += length as u64;
+        *usage.free_time.insert(end_time)
+    };
+    let chunk_length = bytes_per_second as usize / 100;
+    tokio::join!(
+        copy_delayed(line.as_bytes().chain(client_reader), node_writer, chunk_length, reserve_link),
+        copy_delayed(node_reader, client_writer, 64 << 10, |_| Instant::now()),
+    );
+    Some(())
+}
+
+/// `reserve_link` returns the time at which a chunk of the given length has left the sender.
+async fn copy_delayed(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    chunk_length: usize,
+    reserve_link: impl Fn(usize) -> Instant,
+) {
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let read_chunks = async move {
+        let mut buffer = vec![0; chunk_length];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            let sent_time = reserve_link(length);
+            sender.send((sent_time + ONE_WAY_DELAY, buffer[..length].to_vec())).ok()?;
+            sleep_until(sent_time - QUEUE_DURATION).await;
+        }
+        Some(())
+    };
+    let write_chunks = async move {
+        while let Some((arrival_time, chunk)) = receiver.recv().await {
+            sleep_until(arrival_time).await;
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    let _ = tokio::join!(read_chunks, write_chunks);
+}

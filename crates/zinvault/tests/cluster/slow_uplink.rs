@@ -1,0 +1,85 @@
+//! `put` and the gateway behind a slow link.
+
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use zinvault::devnet::cluster::ProcessInfo;
+use zinvault::devnet::processes::{ProcessSet, signal_if_running};
+
+use crate::harness::{Devnet, Uplink, build_command, generate_content, parse_success, wait_until};
+
+/// Makes a client reach the loopback nodes through `uplink`.
+fn list_proxy_variables(uplink: &Uplink) -> [(&'static str, &str); 4] {
+    [("http_proxy", &uplink.url), ("HTTP_PROXY", &uplink.url), ("no_proxy", ""), ("NO_PROXY", "")]
+}
+
+fn save_with_put(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
+    let directory = tempfile::tempdir_in(devnet.get_path("")).unwrap();
+    for (index, content) in contents.iter().enumerate() {
+        std::fs::write(directory.path().join(format!("{index}.pdf")), content).unwrap();
+    }
+    let (config, receipt_directory) = (&devnet.cluster.clients[1].config, devnet.get_path("receipts"));
+    let mut command: Command =
+        build_command(&[&"put", &directory.path(), &"--config", config, &"--receipt-dir", &receipt_directory]);
+    let lines = parse_success(command.envs(list_proxy_variables(uplink)).stdin(Stdio::null()).output().unwrap());
+    assert_eq!(lines.iter().filter(|line| line["receipt_path"].is_string()).count(), contents.len());
+}
+
+fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
+    let gateway = &devnet.cluster.gateways[0];
+    let is_running = || devnet.build_get("/v1/status").send().is_ok();
+    signal_if_running(gateway, Signal::KILL).unwrap();
+    wait_until("the gateway has stopped", Duration::from_secs(30), || !is_running());
+    let variables = list_proxy_variables(uplink).map(|(name, value)| format!("{name}={value}"));
+    let command = [&["env".to_owned()][..], &variables, &gateway.command].concat();
+    let mut processes = ProcessSet::default();
+    processes.start_process(&mut ProcessInfo { command, ..gateway.clone() }).unwrap();
+    wait_until("the gateway answers", Duration::from_secs(30), is_running);
+    let file_ids = Vec::from_iter(contents.iter().map(|content| devnet.start_upload(content)));
+    file_ids.iter().for_each(|file_id| drop(devnet.wait_for_receipt(file_id)));
+}
+
+/// Saves as many files of `file_size` as the link carries in `duration_s`, first with `put` and then with the gateway.
+///
+/// Returns the least share of the link's rate at which they were delivered.
+fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u64) -> f64 {
+    let bytes_per_second = link_mbit_s * 125_000;
+    let (uplink, file_count) = (Uplink::start(bytes_per_second), (duration_s * bytes_per_second).div_ceil(file_size));
+    let mut min_link_share = f64::MAX;
+    for (name, save_files) in [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>])), ("gateway", save_with_gateway)] {
+        let contents = Vec::from_iter((0..file_count).map(|_| generate_content(rand::random(), file_size as usize)));
+        save_files(devnet, &uplink, &contents);
+        let (usage, saved_bytes) = (uplink.take_usage(), (file_count * file_size) as f64);
+        let (start_time, end_time) = usage.payload_times.unwrap();
+        let link_share = saved_bytes / (end_time - start_time).as_secs_f64() / bytes_per_second as f64;
+        let sent_ratio = usage.sent_bytes as f64 / saved_bytes;
+        println!(
+            "{name}, {link_mbit_s} Mbit/s, {file_count} x {file_size} bytes: {link_share:.3} of the link, \
+             {sent_ratio:.3} bytes sent for each saved"
+        );
+        assert!((1.0..=1.1).contains(&sent_ratio));
+        min_link_share = min_link_share.min(link_share);
+    }
+    min_link_share
+}
+
+#[test]
+fn files_pass_a_slow_uplink_once() {
+    check_uplink(&Devnet::start("--operators 4"), 10, 1_000_000, 10);
+}
+
+#[test]
+#[ignore = "takes 5 minutes on 32 cores, and needs a release build"]
+fn uploads_use_most_of_every_uplink() {
+    std::thread::scope(|scope| {
+        for link_mbit_s in [1, 10, 100] {
+            for file_size in [100_000, 1_000_000, link_mbit_s * 11_250_000] {
+                scope.spawn(move || {
+                    let devnet = Devnet::start("--operators 6 --profile production --link-delay-ms 200");
+                    assert!(check_uplink(&devnet, link_mbit_s, file_size, 90) >= 0.85);
+                });
+            }
+        }
+    });
+}
