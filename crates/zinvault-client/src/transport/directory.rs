@@ -1,15 +1,20 @@
 //! The nodes that a client knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use zinvault_config::address::{AddressPolicy, to_host_and_port};
 use zinvault_ledger::ids::OperatorId;
 
-use super::{ConnectionPools, Node};
+use super::{ConnectionPools, Node, clock};
 use crate::Network;
+
+/// Calls that any node can answer go to this many operators first, because a new connection costs a round trip.
+const PREFERRED_OPERATOR_COUNT: usize = 12;
+/// One of them is replaced at this interval.
+const PREFERENCE_INTERVAL_MS: u64 = 30_000;
 
 /// Each operator's base URL.
 pub(crate) type OperatorUrls = BTreeMap<OperatorId, String>;
@@ -20,6 +25,8 @@ pub(crate) struct Directory {
     pools: Arc<ConnectionPools>,
     configured_nodes: Vec<Arc<Node>>,
     operators: RwLock<BTreeMap<OperatorId, Arc<Node>>>,
+    /// A random sample of the operators, oldest first, and the time of its last change.
+    preferred_ids: Mutex<(VecDeque<OperatorId>, u64)>,
 }
 
 impl Directory {
@@ -31,7 +38,7 @@ impl Directory {
         );
         let pools = ConnectionPools::new(network.id(), policy)?;
         let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &pools)).collect();
-        Ok(Self { pools, configured_nodes, operators: RwLock::default() })
+        Ok(Self { pools, configured_nodes, operators: RwLock::default(), preferred_ids: Mutex::default() })
     }
 
     /// Returns the operators' URLs.
@@ -57,12 +64,30 @@ impl Directory {
 
     /// Lists the operators in the order in which to try them.
     pub fn list_operators(&self) -> Vec<Arc<Node>> {
-        sort_by_health(self.operators.read().values().cloned().collect())
+        self.sort_by_preference(self.operators.read().values().cloned().collect())
     }
 
     /// Lists all nodes in the order in which to try them.
     pub fn list_nodes(&self) -> Vec<Arc<Node>> {
-        sort_by_health(self.operators.read().values().chain(&self.configured_nodes).cloned().collect())
+        self.sort_by_preference(self.operators.read().values().chain(&self.configured_nodes).cloned().collect())
+    }
+
+    /// Like [`sort_by_health`], with the preferred operators and the configured nodes first among the healthy ones.
+    fn sort_by_preference(&self, mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
+        nodes.shuffle(&mut rand::rng());
+        let (preferred_ids, change_ms) = &mut *self.preferred_ids.lock();
+        if clock::read_ms() >= *change_ms + PREFERENCE_INTERVAL_MS {
+            *change_ms = clock::read_ms();
+            preferred_ids.pop_front();
+        }
+        for operator_id in nodes.iter().filter_map(|node| node.operator_id) {
+            if preferred_ids.len() < PREFERRED_OPERATOR_COUNT && !preferred_ids.contains(&operator_id) {
+                preferred_ids.push_back(operator_id);
+            }
+        }
+        let is_preferred = |node: &Node| node.operator_id.is_none_or(|id| preferred_ids.contains(&id));
+        nodes.sort_by_cached_key(|node| (node.is_backing_off(), !is_preferred(node)));
+        nodes
     }
 
     /// Lists those of `operator_ids` that are known, each once, in the order in which to try them.

@@ -68,7 +68,10 @@ fn record_must_match_the_holder_the_accumulator_and_the_previous_root() {
     let (_, holder_ids) = record_upload(&mut chain, 100);
     let (holder_id, record) = (holder_ids[0], chain.seal_volumes(&holder_ids[0], Hash::ZERO)[0]);
     let check = |operator_id, record| chain.state.check_batch(&chain.sign_seals(operator_id, vec![record]));
-    let outsider_id = (0..7).map(derive_operator_id).find(|id| !holder_ids.contains(id)).unwrap();
+    let outsider_id = (0..7)
+        .map(derive_operator_id)
+        .find(|id| get_volume(&chain, record.volume_id).find_recorded_version(id).is_none())
+        .unwrap();
     let (prefix, previous_root) = (get_volume(&chain, 0).prefix, Hash([1; 32]));
     assert_eq!(check(holder_id, record), Ok(()));
     assert_matches!(check(outsider_id, record), Err(BatchError::NotHolder { .. }));

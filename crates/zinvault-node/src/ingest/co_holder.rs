@@ -56,6 +56,9 @@ async fn acknowledge_deals(
     drop(body);
     let offer = request.offer.clone();
     let deals = Vec::from_iter(offer.deals.iter().map(|keyed| keyed.deal));
+    if deals.is_empty() {
+        return Err(WireError::new(ErrorCode::NoWritableVolume, "the request is padding"));
+    }
     let is_streamed = is_streamed_request(&deals, request.contents.len())?;
     let deal_ids = ingest.holder.call_ingest(|mut holder| holder.reserve_offer(&peer, &offer))?;
     let _reservations: Vec<_> =

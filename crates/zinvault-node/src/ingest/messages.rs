@@ -13,7 +13,7 @@ use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, WireError};
 /// The limit on every message without file bytes.
 pub(super) const MAX_CONTROL_LENGTH: usize = 4096;
 
-/// Asks a co-holder to store files and to acknowledge their deals.
+/// Asks a co-holder to store files and to acknowledge their deals. A request without deals is padding.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct AcknowledgeRequest {
     pub offer: Arc<DealOffer>,

@@ -34,7 +34,7 @@ fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
     let variables = list_proxy_variables(uplink).map(|(name, value)| format!("{name}={value}"));
     let command = [&["env".to_owned()][..], &variables, &gateway.command].concat();
     let mut processes = ProcessSet::default();
-    processes.start_process(&mut ProcessInfo { command, ..gateway.clone() }).unwrap();
+    processes.start_process(&mut ProcessInfo { command, ..ProcessInfo::clone(gateway) }).unwrap();
     wait_until("the gateway answers", Duration::from_secs(30), is_running);
     let file_ids = Vec::from_iter(contents.iter().map(|content| devnet.start_upload(content)));
     file_ids.iter().for_each(|file_id| drop(devnet.wait_for_receipt(file_id)));
@@ -47,7 +47,9 @@ fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u
     let bytes_per_second = link_mbit_s * 125_000;
     let (uplink, file_count) = (Uplink::start(bytes_per_second), (duration_s * bytes_per_second).div_ceil(file_size));
     let mut min_link_share = f64::MAX;
-    for (name, save_files) in [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>])), ("gateway", save_with_gateway)] {
+    for (name, save_files) in
+        [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>])), ("gateway", save_with_gateway)]
+    {
         let contents = Vec::from_iter((0..file_count).map(|_| generate_content(rand::random(), file_size as usize)));
         save_files(devnet, &uplink, &contents);
         let (usage, saved_bytes) = (uplink.take_usage(), (file_count * file_size) as f64);
