@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use zinvault_ledger::ids::AccountId;
+use zinvault_wire::MIN_BODY_BYTES_PER_SECOND;
 
 use crate::LatencyEstimate;
 
@@ -21,6 +22,8 @@ const REQUEST_OVERHEAD_BYTES: u64 = 1 << 10;
 /// The limit is what is delivered in twice the lowest latency, within these bounds.
 const MIN_TARGET_LATENCY_MS: u64 = 3_000;
 const MAX_TARGET_LATENCY_MS: u64 = 8_000;
+/// Keeps the answers that follow a long stall from delaying later hedges as long.
+const MAX_RESPONSE_TIMEOUT_MS: u64 = 30_000;
 /// The bulk lane's multiple of the limit. The link is idle while a bulk file's holders copy it.
 const BULK_LIMIT_FACTOR: u64 = 4;
 /// The most that one file counts for, so that several of the largest share a fast link.
@@ -173,7 +176,7 @@ impl Window {
         let is_slow = duration_ms > target_ms;
         let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
         self.limit_bytes = self.limit_bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
-        self.delivery_rate = if is_slow { rate } else { self.delivery_rate.max(rate) };
+        self.delivery_rate = rate.max(if latency_ms > target_ms { self.delivery_rate / 2 } else { self.delivery_rate });
         let paced_bytes = self.limit_bytes.saturating_add(self.limit_bytes / 2);
         self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
     }
@@ -192,13 +195,13 @@ impl Window {
 
     /// Returns the time that an acknowledgement should not exceed, apart from the transmission of the file.
     pub(crate) fn get_response_timeout_ms(&self) -> u64 {
-        self.latency.get_hedge_delay_ms().max(self.block_interval_ms.saturating_mul(2))
+        self.latency.get_hedge_delay_ms().min(MAX_RESPONSE_TIMEOUT_MS).max(self.block_interval_ms.saturating_mul(2))
     }
 
     /// Returns one transfer's equal share of the delivery rate, in bytes a second.
     pub(crate) fn get_transfer_rate(&self) -> u64 {
         let transfer_count = self.lane.running_count.saturating_add(self.bulk_lane.running_count);
-        self.delivery_rate.checked_div(transfer_count).unwrap_or(self.delivery_rate)
+        self.delivery_rate.checked_div(transfer_count).unwrap_or(self.delivery_rate).max(MIN_BODY_BYTES_PER_SECOND)
     }
 
     /// Returns whether the overdue transfer that began at `start_ms` may be repeated elsewhere.

@@ -163,6 +163,21 @@ fn a_silent_entry_holder_costs_a_small_file_two_seconds() {
 }
 
 #[test]
+fn answers_after_a_long_stall_do_not_delay_later_hedges_as_long() {
+    let mut fixture = Fixture::with_order(1);
+    for _ in 0..20 {
+        let mut pass = fixture.start_pass();
+        let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else { panic!() };
+        fixture.context.now_ms += 400_000;
+        pass.handle_result(&mut fixture.context, &target, Ok(()));
+    }
+    fixture.upload = Fixture::new(200_000).upload;
+    let mut pass = fixture.start_pass();
+    fixture.take_actions(&mut pass);
+    assert!(pass.poll_timeout() - fixture.context.now_ms < 60_000);
+}
+
+#[test]
 fn a_large_file_is_announced_and_moves_to_another_operator_only_when_it_stops_advancing() {
     let mut fixture = Fixture::new(1 << 30);
     let mut pass = fixture.start_pass();

@@ -26,6 +26,8 @@ pub const DEAL_HEADER: &str = "zinvault-deal";
 pub const VOLUME_HEADER: &str = "zinvault-volume";
 /// A file up to this size is held in memory on its way. A larger one is streamed.
 pub const MAX_BUFFERED_FILE_SIZE: u64 = 4 << 20;
+/// A node ends an upload whose body arrives more slowly than this.
+pub const MIN_BODY_BYTES_PER_SECOND: u64 = 16 << 10;
 
 const MAX_SIGNED_DEAL_LENGTH: usize = 1024;
 

@@ -9,13 +9,12 @@ use futures::stream::BoxStream;
 use zinvault_ledger::catalog_log::MAX_ENTRY_BYTES;
 use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::staging::ContentMismatch;
-use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, WireError};
+use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, MIN_BODY_BYTES_PER_SECOND, WireError};
 
 use super::errors::convert_content_mismatch;
 
 /// The time allowed for a segment of the body is this plus its length over [`MIN_BODY_BYTES_PER_SECOND`].
 const BODY_BASE_TIMEOUT: Duration = Duration::from_secs(15);
-const MIN_BODY_BYTES_PER_SECOND: u64 = 16 << 10;
 /// How long the connection of a refused upload stays open, so that the client reads the error before a reset.
 const REFUSAL_LINGER_TIME: Duration = Duration::from_secs(2);
 
