@@ -73,6 +73,15 @@ pub trait Backend {
         Batch::clone(batch).verify(network_id)
     }
 
+    /// Does [`Backend::verify_batch`] for each of `batches`.
+    fn verify_batches(
+        &self,
+        network_id: &NetworkId,
+        batches: &[Arc<Batch>],
+    ) -> Vec<Result<VerifiedBatch, FormatError>> {
+        batches.iter().map(|batch| self.verify_batch(network_id, batch)).collect()
+    }
+
     /// See [`State::check_batch`].
     fn check_batch(&self, state: &State, batch: &VerifiedBatch) -> Result<(), BatchError> {
         state.check_batch(batch)
@@ -112,4 +121,12 @@ pub trait Backend {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct RealBackend;
 
-impl Backend for RealBackend {}
+impl Backend for RealBackend {
+    fn verify_batches(
+        &self,
+        network_id: &NetworkId,
+        batches: &[Arc<Batch>],
+    ) -> Vec<Result<VerifiedBatch, FormatError>> {
+        Batch::verify_all(batches, network_id)
+    }
+}

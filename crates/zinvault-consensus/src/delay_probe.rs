@@ -12,7 +12,10 @@ use zinvault_seal::Hash;
 
 use crate::action::PeerId;
 
-const TARGET_COUNT: usize = 9;
+const TARGET_COUNT: usize = 15;
+/// A round trip is an outlier above this many times the slowest of the fastest third. Those who delay their replies are
+/// often the majority of a sample if they hold nearly half of the weight, but rarely two thirds of it.
+const OUTLIER_FACTOR: u64 = 3;
 /// The oldest target is replaced after this many rounds.
 const ROUNDS_PER_REPLACEMENT: u64 = 24;
 /// A link's delay is its lowest of this many rounds, which leaves out dialing and most queueing.
@@ -78,12 +81,15 @@ impl DelayProbe {
         }
     }
 
-    /// Computes the median one-way delay to the targets that have replied, if those are the majority.
+    /// Computes the median one-way delay without outliers, if the majority of the targets has replied.
     pub fn compute_median_delay_ms(&self) -> Option<u64> {
         let get_round_trip_ms = |target: &Target| target.pings.iter().filter_map(|ping| ping.round_trip_ms).min();
         let mut round_trips_ms: Vec<_> = self.targets.iter().filter_map(get_round_trip_ms).collect();
         round_trips_ms.sort_unstable();
-        (round_trips_ms.len() > TARGET_COUNT / 2).then(|| round_trips_ms[round_trips_ms.len() / 2] / 2)
+        (round_trips_ms.len() > TARGET_COUNT / 2).then(|| {
+            let max_ms = OUTLIER_FACTOR * round_trips_ms[(round_trips_ms.len() - 1) / 3];
+            round_trips_ms[round_trips_ms.partition_point(|&round_trip_ms| round_trip_ms <= max_ms) / 2] / 2
+        })
     }
 }
 

@@ -1,11 +1,19 @@
 //! Measures how far this node and the witnesses have fallen behind. See `journal/overload.md`.
 
+use std::collections::VecDeque;
+
+use zinvault_ledger::ids::Height;
+
 /// The time constant of the moving average.
 const SMOOTHING_MS: u64 = 500;
 /// A longer wait counts as this, so that the average is back to zero a few seconds after any pause.
 const MAX_WAIT_MS: u64 = 10_000;
 /// The average is rounded down to a multiple of this, because each change makes a new view.
 const RESOLUTION_MS: u64 = 50;
+/// The number of heights whose witness latency is kept.
+const LATENCY_SAMPLE_COUNT: usize = 8;
+/// The index of the sample that counts, among those sorted. A minority of slow witnesses rarely moves it.
+const LATENCY_QUANTILE_INDEX: usize = 2;
 
 /// The moving average of the time for which inputs wait for the engine.
 #[derive(Debug, Default)]
@@ -27,9 +35,41 @@ impl QueueDelay {
     }
 }
 
+/// How long it has recently taken from a height's first candidate until the block of its first witness was applied.
+#[derive(Debug, Default)]
+pub(crate) struct WitnessLatency {
+    /// Newest first.
+    samples_ms: VecDeque<u64>,
+    last_height: Height,
+    pub typical_ms: u64,
+}
+
+impl WitnessLatency {
+    /// Adds the sample of `height`, unless that has one.
+    pub fn record_block(&mut self, height: Height, latency_ms: u64) {
+        if height > self.last_height {
+            self.last_height = height;
+            self.samples_ms.push_front(latency_ms);
+            self.samples_ms.resize(LATENCY_SAMPLE_COUNT, 0);
+            self.typical_ms = *Vec::from(self.samples_ms.clone()).select_nth_unstable(LATENCY_QUANTILE_INDEX).1;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn witness_latency_needs_six_slow_heights_to_rise_and_three_fast_ones_to_fall() {
+        let mut latency = WitnessLatency::default();
+        let mut record_blocks = |heights: &[Height], latency_ms| {
+            heights.iter().for_each(|&height| latency.record_block(height, latency_ms));
+            latency.typical_ms
+        };
+        assert_eq!([record_blocks(&[1, 2, 3, 4, 5, 5, 5], 900), record_blocks(&[6], 900)], [0, 900]);
+        assert_eq!([record_blocks(&[7, 8], 100), record_blocks(&[9], 100)], [900, 100]);
+    }
 
     #[test]
     fn queue_delay_ignores_one_long_wait_and_follows_a_lasting_one_in_both_directions() {

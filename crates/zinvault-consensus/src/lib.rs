@@ -13,6 +13,7 @@ mod peers;
 mod storage;
 mod sync;
 mod view;
+mod voter_grid;
 mod voter_sets;
 
 pub use self::action::{Action, PeerId};
@@ -29,3 +30,4 @@ pub use self::storage::{
     ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,
 };
 pub use self::view::{ChainPoint, ChainView, NodeFault, PauseReason, UnsyncedReason};
+pub use self::voter_grid::list_grid_neighbors;

@@ -52,6 +52,8 @@ pub struct InboundMessage {
     pub body: Bytes,
     /// `None` for a direct message.
     pub validation: Option<GossipValidation>,
+    /// When the message entered its queue.
+    pub received_at: std::time::Instant,
 }
 
 /// A request that awaits its response.

@@ -72,6 +72,41 @@ fn pace_follows_the_links_and_not_a_minority() {
 }
 
 #[test]
+fn late_replies_of_45_percent_of_the_weight_hardly_slow_the_blocks() {
+    let (nodes, blocks, uploads_per_minute) = (Some(40), Some(3), Some(60));
+    let (condition, attacker_weight) = (Condition::Slowing, Some(0.45));
+    let options = ScenarioOptions {
+        nodes,
+        operators: nodes,
+        blocks,
+        uploads_per_minute,
+        condition,
+        attacker_weight,
+        ..Default::default()
+    };
+    let report = run_seeds(Scenario::Latency, 0..2, &options, |_| ());
+    assert!(report.violations == 0 && report.block_interval_mean_s < 0.6, "{report:#?}");
+}
+
+#[test]
+fn nodes_with_half_the_cpu_that_they_need_rarely_fork_and_recover_at_once() {
+    let (nodes, blocks, uploads_per_minute, condition) = (Some(20), Some(16), Some(3_000), Condition::Overload);
+    let options = ScenarioOptions {
+        nodes,
+        operators: nodes,
+        blocks,
+        uploads_per_minute,
+        file_bytes: Some(8_000),
+        condition,
+        ..Default::default()
+    };
+    let report = run_seed(Scenario::Latency, 0, &options);
+    let figures = &report.extra_figures;
+    assert!(report.violations == 0 && figures["overload_reorged_height_fraction"] < 0.1, "{report:#?}");
+    assert!(figures["overload_block_interval_s"] > 0.6 && report.block_interval_mean_s < 0.5, "{report:#?}");
+}
+
+#[test]
 fn mass_failure_is_repaired_in_time() {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };

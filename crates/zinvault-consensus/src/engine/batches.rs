@@ -24,6 +24,32 @@ impl<B: Backend> Engine<B> {
         self.handle_input(now_ms, |engine| engine.admit_batch(&batch).unwrap_or_else(Verdict::Reject))
     }
 
+    /// Verifies gossiped batches together, handles each, and returns their verdicts in order.
+    pub fn handle_gossiped_batches(&mut self, now_ms: u64, batches: &[Arc<Batch>]) -> Vec<Verdict> {
+        self.handle_input(now_ms, |engine| {
+            let results = engine.verify_new_batches(batches).into_iter();
+            results
+                .map(|result| result.and_then(|it| engine.admit_batch(&it)).unwrap_or_else(Verdict::Reject))
+                .collect()
+        })
+    }
+
+    /// Verifies those of `batches` that have not arrived on another path before.
+    pub(super) fn verify_new_batches(&self, batches: &[Arc<Batch>]) -> Vec<Result<VerifiedBatch, MessageError>> {
+        let backend = &self.chain.backend;
+        let find_verified = |batch| {
+            let hash = backend.hash_batch(batch);
+            let find_pending = || self.pending_blocks.values().find_map(|pending| pending.find_batch(&hash));
+            let restore_final = || self.pool.is_final(&hash).then(|| backend.restore_batch(batch));
+            self.pool.get(&hash).or_else(find_pending).cloned().or_else(restore_final)
+        };
+        let known: Vec<_> = batches.iter().map(find_verified).collect();
+        let new = batches.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|(batch, _)| batch.clone());
+        let mut results = backend.verify_batches(self.chain.network_id(), &Vec::from_iter(new)).into_iter();
+        let results = known.into_iter().filter_map(|known| known.map(Ok).or_else(|| results.next()));
+        results.map(|result| Ok(result.map_err(BatchError::Format)?)).collect()
+    }
+
     /// Pools and gossips one of the node's own batches, and repeats it while it applies and no block includes it.
     ///
     /// A batch that does not apply yet is kept for `2 * confirmation_depth` ticks. One that is applied already or
@@ -89,6 +115,8 @@ impl<B: Backend> Engine<B> {
             match error.classify_rejection() {
                 Rejection::NeverValid => return Err(error.into()),
                 Rejection::Obsolete => return Ok(Verdict::Ignore),
+                // Gossip brings it this late to a node that lags.
+                Rejection::NotYet if self.pool.is_final(&batch.hash()) => return Ok(Verdict::Ignore),
                 Rejection::NotYet => {}
             }
         }
@@ -136,9 +164,12 @@ impl<B: Backend> Engine<B> {
         let min_tick = state.tick().saturating_sub(2 * self.chain.parameters().confirmation_depth);
         let is_recent = |height| state.get_tick_at(height) >= min_tick;
         let mut has_applicable_batch = false;
-        let applicable = self.pool.remove_inapplicable(is_recent, |batch| {
-            self.chain.backend.check_batch(&state, batch).inspect(|()| has_applicable_batch = true)
-        });
+        // On an idle chain, any batch that has become applicable must end the idle delay.
+        let time_unit_ms = if state.is_idle() { 0 } else { self.timing.time_unit_ms };
+        let applicable =
+            self.pool.remove_inapplicable(self.now_ms, time_unit_ms / 8..=time_unit_ms / 2, is_recent, |batch| {
+                self.chain.backend.check_batch(&state, batch).inspect(|()| has_applicable_batch = true)
+            });
         if has_applicable_batch {
             self.record_applicable_batch();
         }

@@ -128,6 +128,10 @@ impl<B: Backend> FinalityHost for Chain<B> {
         self.is_synced
     }
 
+    fn get_queue_delay_ms(&self) -> u64 {
+        self.queue_delay.get_average_ms()
+    }
+
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature {
         self.backend.sign_vote(self.find_keyring(key).expect("finality signs only with the configured keys"), digest)
     }

@@ -68,12 +68,7 @@ impl<B: Backend> Engine<B> {
                 FinalityAction::Publish(message) => self.actions.push_back(Action::Publish(Message::Finality(message))),
                 FinalityAction::Send { peer, message } => self.send_message(peer, Message::Finality(message)),
                 FinalityAction::SendToVoters { voters, indices, message } => {
-                    let state = self.chain.tree.root().state();
-                    self.actions.extend(indices.into_iter().filter_map(|index| {
-                        let peer =
-                            state.get_operator(&voters.voters[usize::from(index)].operator_id)?.keys.transport_key;
-                        Some(Action::Send { peer, message: Message::Finality(message.clone()) })
-                    }));
+                    self.send_to_voters(&voters, indices, &Message::Finality(message));
                 }
                 FinalityAction::SendToAnyPeer(message) => {
                     if let Some(peer) = self.peers.sample_voter() {
@@ -122,7 +117,7 @@ impl<B: Backend> Engine<B> {
                 self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms);
             }
             self.replay_bytes += block.0.sum_batch_bytes();
-            block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_batch(hash));
+            block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_final_batch(hash));
             push_recent_block(&mut self.recent_final_blocks, block.clone());
         }
         self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));

@@ -41,12 +41,26 @@ impl<B: Backend> Engine<B> {
         if key.height > self.chain.tree.cap_height() + 1 {
             return Ok(Verdict::Ignore);
         }
+        // A block arrives by gossip and on two paths of the grid, and its candidate before it. Each part is verified once.
+        if let Some(known) = self.chain.tree.get_mut(&key)
+            && known.witness == Some(*witness)
+            && known.body.as_ref().is_some_and(|body| body.block == *block)
+        {
+            known.gossip_arrival_ms = known.gossip_arrival_ms.or((delivery == Delivery::Gossip).then_some(self.now_ms));
+            return Ok(Verdict::Accept);
+        }
+        let known = self.pending_blocks.get(&key);
+        let is_witness_known = known.is_some_and(|known| known.witness == Some(*witness));
+        let is_block_known = known.is_some_and(|known| known.is_verified && known.block == *block);
+        let is_new = known.is_none_or(|known| known.witness.is_none());
         let voters = get_voters_at(self.chain.tree.root().state(), key.height);
         // A block that a restart has dropped names the old set. Its witness proof may be valid under another rank.
         if block.header().voter_set_hash != voters.compute_hash() {
             return Ok(Verdict::Ignore);
         }
-        self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
+        if !is_witness_known {
+            self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
+        }
         if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");
             self.finality.abstain();
@@ -55,6 +69,7 @@ impl<B: Backend> Engine<B> {
         let parent = self.chain.tree.get(&get_parent_ref(block.header()));
         let is_verified = parent.is_some();
         match parent {
+            Some(_) if is_block_known => {}
             Some(parent) => self.chain.backend.verify_candidate(parent.state(), block)?,
             None if !block.is_body_committed() => return Err(BlockError::BodyNotCommitted.into()),
             None => {}
@@ -79,7 +94,13 @@ impl<B: Backend> Engine<B> {
         }
         let is_early =
             self.pending_blocks.get(&key).is_some_and(|pending| self.compute_admission_ms(pending) > self.now_ms);
-        Ok(if is_verified && !is_early { Verdict::Accept } else { Verdict::Ignore })
+        if !is_verified || is_early {
+            return Ok(Verdict::Ignore);
+        }
+        if is_new && self.chain.is_synced {
+            self.relay_block(block, *witness);
+        }
+        Ok(Verdict::Accept)
     }
 
     /// Keeps `witness` if it has the lowest known rank, and returns whether it has.
@@ -89,9 +110,20 @@ impl<B: Backend> Engine<B> {
         };
         if witness.rank < node.witness_rank() {
             node.witness = Some(witness);
+            if let Some(parent) = node.header().map(get_parent_ref) {
+                self.record_witness_latency(&parent, witness.rank);
+            }
             self.wake_now();
         }
         true
+    }
+
+    /// Records that a child of `parent` with a witness of `rank` is available now.
+    fn record_witness_latency(&mut self, parent: &BlockRef, rank: u16) {
+        if let Some(node) = self.chain.tree.get(parent).filter(|_| rank == 0) {
+            let start_ms = node.first_candidate_ms.unwrap_or(self.now_ms).max(node.extendable_since_ms.unwrap_or(0));
+            self.witness_latency.record_block(parent.height + 1, self.now_ms.saturating_sub(start_ms));
+        }
     }
 
     /// Imports every witnessed block that has its parent and its batches and is not above the cap.
@@ -104,6 +136,7 @@ impl<B: Backend> Engine<B> {
                 && let Some(body) = self.apply_pending_block(&key)
             {
                 self.pending_blocks.remove(&key);
+                self.record_witness_latency(&get_parent_ref(body.header()), witness.rank);
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
                 let node = TreeNode {

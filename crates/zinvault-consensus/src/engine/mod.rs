@@ -2,6 +2,7 @@
 
 mod admission;
 mod batches;
+mod candidates;
 mod catch_up;
 mod chain;
 mod clock;
@@ -15,6 +16,7 @@ mod produce;
 mod pull;
 mod restart;
 mod restore;
+mod routing;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -31,6 +33,7 @@ use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::light::FinalityProof;
 use zinvault_seal::Hash;
 
+use self::candidates::EarlyCandidate;
 use self::chain::Chain;
 use self::diagnosis::Diagnosis;
 use self::pending::PendingBlock;
@@ -47,6 +50,7 @@ use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
 use crate::delay_probe::DelayProbe;
 use crate::finality::{Delivery, Finality, RoundSnapshot};
+use crate::lag::WitnessLatency;
 use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
 use crate::storage::SigningMark;
@@ -101,6 +105,9 @@ pub struct Engine<B: Backend = RealBackend> {
     pool: Pool,
     readiness: ReadinessTable,
     production: Option<Production>,
+    /// Oldest first.
+    early_candidates: VecDeque<EarlyCandidate>,
+    witness_latency: WitnessLatency,
     delay_probe: DelayProbe,
     mark: SigningMark,
     stored_rounds: Option<Arc<RoundSnapshot>>,
@@ -203,6 +210,11 @@ impl<B: Backend> Engine<B> {
         })
     }
 
+    /// Returns whether `peer` votes on the children of the last final block.
+    pub fn is_voter(&self, peer: &PeerId) -> bool {
+        self.peers.voter_weights.by_peer.contains_key(peer)
+    }
+
     /// Returns the size of the batches that wait for a block.
     pub fn get_pool_usage(&self) -> PoolUsage {
         self.pool.get_usage()
@@ -217,7 +229,7 @@ impl<B: Backend> Engine<B> {
         match message {
             Message::Readiness(signed) => return self.receive_readiness(signed),
             Message::Batch(batch) => return self.receive_batch(delivery, batch),
-            Message::Candidate { block, batches } => return self.receive_candidate(peer, block, batches),
+            Message::Candidate { block, batches } => return self.receive_candidate(peer, delivery, block, batches),
             Message::Block { block, witness } => return self.receive_block(peer, delivery, block, witness),
             Message::Finality(message) => return self.receive_finality_message(peer, delivery, message),
             Message::Status { status, expects_reply } => self.receive_status(peer, *status, *expects_reply),
@@ -256,6 +268,7 @@ impl<B: Backend> Engine<B> {
         self.advance_sync();
         self.announce_readiness();
         self.probe_link_delay();
+        self.replay_early_candidates();
         self.produce_candidate();
         self.witness_candidate();
         self.pull_witnessed_blocks();
@@ -303,6 +316,9 @@ impl<B: Backend> Engine<B> {
             self.tip = choice.tip;
             self.tip_since_ms = self.now_ms;
             self.move_pool_to_tip();
+            if self.chain.is_synced {
+                self.dial_next_witnesses();
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Keeps the link delay that the ledger has for this voter close to the measured one.
+//! Adapts the timers to measured delays: the pace through reports to the ledger, and the witness timeout locally.
 
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::pace::Pace;
@@ -9,9 +9,22 @@ use crate::action::PeerId;
 use crate::backend::Backend;
 use crate::message::Message;
 
+const WITNESS_LATENCY_FACTOR: u64 = 3;
+/// A candidate and its block pass about four queues, and other nodes may lag more than this one.
+const QUEUE_DELAY_FACTOR: u64 = 8;
+
 impl<B: Backend> Engine<B> {
     pub(super) fn get_pace(&self) -> Pace {
         self.tip_node().state().pace()
+    }
+
+    /// Returns how long this node waits for each witness rank. It is longer than the pace's timeout while this node or
+    /// the witnesses lag, so that lag makes no forks.
+    pub(super) fn get_witness_timeout_ms(&self) -> u64 {
+        let timeout_ms = self.get_pace().witness_timeout_ms;
+        let stretched_ms = timeout_ms.max(WITNESS_LATENCY_FACTOR * self.witness_latency.typical_ms)
+            + QUEUE_DELAY_FACTOR * self.chain.queue_delay.get_average_ms();
+        stretched_ms.min(timeout_ms + 2 * self.timing.round_trip_ms)
     }
 
     pub(super) fn probe_link_delay(&mut self) {

@@ -103,6 +103,10 @@ impl PendingBlock {
         self.collected.get(self.block.batch_hashes.get(index)?)
     }
 
+    pub fn find_batch(&self, hash: &Hash) -> Option<&VerifiedBatch> {
+        self.collected.get(hash)
+    }
+
     /// Lists the batches that have arrived, in the block's order.
     pub fn list_batches(&self) -> Vec<VerifiedBatch> {
         self.block.batch_hashes.iter().filter_map(|hash| self.collected.get(hash)).cloned().collect()

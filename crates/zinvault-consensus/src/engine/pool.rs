@@ -2,7 +2,8 @@
 //!
 //! A batch stays in the pool while a block that is not final includes it, so a reorg only has to clear a flag.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::PublicKey;
@@ -18,6 +19,8 @@ const MAX_RESEND_BACKOFF: u64 = 4;
 const MAX_LOCAL_BYTES: usize = 128 << 20;
 const MAX_OPERATOR_BYTES: usize = 16 << 20;
 const MAX_ACCOUNT_BYTES: usize = 32 << 10;
+/// The pool remembers between one and two times this many final batches: half a minute of the peak.
+const FINAL_HASH_GENERATION_LENGTH: usize = 4_096;
 
 /// A part of the pool with a limit of its own, so that deals, audit answers and seal records cannot displace each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -115,6 +118,8 @@ pub(crate) struct PoolEntry {
     pub arrival_ms: u64,
     /// When the node last sent the batch, if it is one of its own.
     pub last_sent_ms: Option<u64>,
+    /// When the batch was last checked against the tip.
+    check_ms: u64,
     quota: Quota,
     sequence: u64,
     /// The tip's height when the batch began to wait.
@@ -129,6 +134,8 @@ pub(crate) struct Pool {
     bytes_by_section: [usize; Section::COUNT],
     bytes_by_quota: BTreeMap<Quota, usize>,
     next_sequence: u64,
+    /// The newer generation first.
+    final_hashes: [BTreeSet<Hash>; 2],
 }
 
 impl Pool {
@@ -205,20 +212,46 @@ impl Pool {
         }
     }
 
-    pub fn remove_batch(&mut self, hash: &Hash) {
+    fn remove_batch(&mut self, hash: &Hash) {
         self.stop_waiting(hash);
         self.entries.remove(hash);
     }
 
-    /// Removes the waiting batches that cannot apply any more, and those that do not apply yet and have waited since
-    /// a height for which `is_recent` is false. Returns the node's own batches that apply.
+    /// Removes a batch that a final block includes, and remembers its hash.
+    pub fn remove_final_batch(&mut self, hash: &Hash) {
+        self.remove_batch(hash);
+        if self.final_hashes[0].len() == FINAL_HASH_GENERATION_LENGTH {
+            self.final_hashes.swap(0, 1);
+            self.final_hashes[0].clear();
+        }
+        self.final_hashes[0].insert(*hash);
+    }
+
+    /// Returns whether a recent final block includes the batch.
+    pub fn is_final(&self, hash: &Hash) -> bool {
+        self.final_hashes.iter().any(|hashes| hashes.contains(hash))
+    }
+
+    /// Checks the waiting batches again whose last check is as long ago as they had waited before it, within
+    /// `check_intervals_ms`. Most are in a block before that.
+    ///
+    /// Removes those that cannot apply any more, and those that do not apply yet and have waited since a height for
+    /// which `is_recent` is false. Returns the node's own batches that apply.
     pub fn remove_inapplicable(
         &mut self,
+        now_ms: u64,
+        check_intervals_ms: RangeInclusive<u64>,
         is_recent: impl Fn(Height) -> bool,
         mut check_batch: impl FnMut(&VerifiedBatch) -> Result<(), BatchError>,
     ) -> Vec<VerifiedBatch> {
         let (mut local_batches, mut removed_hashes) = (Vec::new(), Vec::new());
-        for entry in self.list_waiting() {
+        let (min_interval_ms, max_interval_ms) = check_intervals_ms.into_inner();
+        for hash in self.waiting.values() {
+            let Some(entry) = self.entries.get_mut(hash) else { continue };
+            if now_ms < entry.check_ms + (entry.check_ms - entry.arrival_ms).clamp(min_interval_ms, max_interval_ms) {
+                continue;
+            }
+            entry.check_ms = now_ms;
             match check_batch(&entry.batch).map_err(|error| error.classify_rejection()) {
                 Ok(()) => local_batches.extend(entry.last_sent_ms.map(|_| entry.batch.clone())),
                 Err(Rejection::NotYet) if is_recent(entry.waiting_since_height) => {}
@@ -239,6 +272,7 @@ impl Pool {
             batch: batch.clone(),
             arrival_ms: now_ms,
             last_sent_ms: None,
+            check_ms: now_ms,
             quota,
             sequence: self.next_sequence,
             waiting_since_height: 0,

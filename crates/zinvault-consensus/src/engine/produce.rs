@@ -6,23 +6,15 @@ use zinvault_ledger::batch::Batch;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::error::BlockError;
 use zinvault_ledger::header::WitnessProof;
-use zinvault_ledger::lottery::list_witnesses;
 use zinvault_ledger::transition::BlockTemplate;
 use zinvault_ledger::voters::Voter;
 
 use super::Engine;
 use super::pending::PendingBlock;
-use super::pull::take_message_batches;
-use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::config::LocalTicket;
-use crate::message::Message;
 
-/// The number of ranks that get a candidate or a witness proof directly, beside gossip.
-pub(super) const DIRECT_RANK_COUNT: usize = 3;
-/// A producer dials the witnesses if its ticket is due within this many lottery means, so about this many do.
-const DIAL_LOTTERY_MEANS: u64 = 6;
 const MAX_FRESH_HASH_COUNT: usize = 16;
 
 /// The ticket that the node plays.
@@ -52,7 +44,6 @@ impl<B: Backend> Engine<B> {
             let is_better =
                 |known: &Production| known.parent != production.parent || get_order(&production) <= get_order(known);
             if engine.production.as_ref().is_none_or(is_better) {
-                engine.dial_witnesses(production.ticket_delay_ms);
                 let known = engine.production.take().filter(|known| known.parent == production.parent);
                 engine.production =
                     Some(Production { last_issue_ms: known.and_then(|known| known.last_issue_ms), ..production });
@@ -86,25 +77,7 @@ impl<B: Backend> Engine<B> {
 
     /// Returns the time after which a producer builds an unwitnessed candidate again.
     pub(super) fn get_reissue_interval_ms(&self) -> u64 {
-        2 * self.get_pace().witness_timeout_ms + self.timing.round_trip_ms
-    }
-
-    fn dial_witnesses(&mut self, ticket_delay_ms: u64) {
-        if ticket_delay_ms <= DIAL_LOTTERY_MEANS * self.get_pace().lottery_mean_ms {
-            let peers = self.list_witness_peers(0).into_iter().flatten();
-            self.actions.extend(peers.filter(|peer| !self.peers.by_id.contains_key(peer)).map(Action::Connect));
-        }
-    }
-
-    /// Lists the witnesses of the tip's child from `first_rank` on that get direct messages. This node is `None`.
-    pub(super) fn list_witness_peers(&self, first_rank: usize) -> Vec<Option<PeerId>> {
-        let state = self.tip_node().state();
-        let find_peer = |voter: &Voter| {
-            let operator = state.get_operator(&voter.operator_id)?;
-            self.chain.find_keyring(&voter.signing_key).is_none().then_some(operator.keys.transport_key)
-        };
-        let witnesses = list_witnesses(self.chain.network_id(), state.child_voters(), self.tip.height + 1);
-        witnesses.skip(first_rank).take(DIRECT_RANK_COUNT).map(find_peer).collect()
+        2 * self.get_witness_timeout_ms() + self.timing.round_trip_ms
     }
 
     pub(super) fn produce_candidate(&mut self) {
@@ -114,6 +87,10 @@ impl<B: Backend> Engine<B> {
         let (parent_rank, last_issue_ms) = (production.get_parent_rank(), production.last_issue_ms);
         let due_ms =
             self.tip_node().compute_child_due_ms(self.chain.clock, parent_rank, production.ticket_delay_ms, true);
+        // Otherwise, the later the tip reaches everybody, the more tickets are overdue and become candidates.
+        let min_start_ms =
+            self.tip_node().extendable_since_ms.unwrap_or(0).saturating_sub(self.get_pace().witness_timeout_ms);
+        let due_ms = due_ms.max(min_start_ms.saturating_add(production.ticket_delay_ms));
         if !self.can_extend_tip() || !self.poll_deadline(due_ms) {
             return;
         }
@@ -172,8 +149,7 @@ impl<B: Backend> Engine<B> {
             .list_candidates(self.tip)
             .filter(|(_, pending)| pending.is_complete() && is_preferred(pending) && is_due(pending));
         let rival_count = rivals.count() as u64;
-        (rival_count > 0)
-            .then_some(self.tip_node().first_candidate_ms? + rival_count * self.get_pace().witness_timeout_ms)
+        (rival_count > 0).then_some(self.tip_node().first_candidate_ms? + rival_count * self.get_witness_timeout_ms())
     }
 
     fn build_candidate(&self, production: &Production) -> Result<Arc<ChainBlock>, BlockError> {
@@ -194,19 +170,5 @@ impl<B: Backend> Engine<B> {
         let keyring = keyring.ok_or(BlockError::UnknownProducer { producer_id: producer.operator_id })?;
         let body = self.chain.backend.build_block(state, template, batches, keyring)?;
         self.chain.backend.verify_candidate(state, &body.block).map(|()| body)
-    }
-
-    /// The first witness also gets the batches that gossip may not have brought it yet.
-    fn send_candidate(&mut self, body: &ChainBlock) {
-        let recent_since_ms = self.now_ms.saturating_sub(self.get_pace().witness_timeout_ms);
-        let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
-        let mut batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
-        for peer in self.list_witness_peers(0) {
-            let batches = std::mem::take(&mut batches);
-            if let Some(peer) = peer {
-                self.send_message(peer, Message::Candidate { block: body.block.clone(), batches });
-            }
-        }
-        self.actions.push_back(Action::Publish(Message::Candidate { block: body.block.clone(), batches: Vec::new() }));
     }
 }

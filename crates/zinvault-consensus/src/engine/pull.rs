@@ -1,5 +1,6 @@
 //! The fallback for pushed blocks and batches that did not arrive: asking a peer, and answering such requests.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
@@ -95,13 +96,14 @@ impl<B: Backend> Engine<B> {
 
     /// Verifies those of `batches` that the pending block `key` lacks, and returns whether there were any.
     pub(super) fn collect_batches(&mut self, key: &BlockRef, batches: &[Arc<Batch>]) -> Result<bool, MessageError> {
+        let Some(pending) = self.pending_blocks.get(key).filter(|pending| !pending.is_complete()) else {
+            return Ok(false);
+        };
+        let by_hash = batches.iter().map(|batch| (self.chain.backend.hash_batch(batch), batch.clone()));
+        let missing: BTreeMap<_, _> = by_hash.filter(|(hash, _)| pending.lacks_batch(hash)).collect();
         let mut has_progress = false;
-        for batch in batches {
-            let Some(pending) = self.pending_blocks.get(key).filter(|pending| !pending.is_complete()) else { break };
-            if pending.lacks_batch(&self.chain.backend.hash_batch(batch)) {
-                let verified = self.verify_batch(batch)?;
-                has_progress |= self.offer_batch(&verified);
-            }
+        for verified in self.verify_new_batches(&Vec::from_iter(missing.into_values())) {
+            has_progress |= self.offer_batch(&verified?);
         }
         Ok(has_progress)
     }

@@ -147,6 +147,8 @@ impl<B: Backend> Engine<B> {
             fresh_hashes: VecDeque::new(),
             pool: Pool::default(),
             production: None,
+            early_candidates: VecDeque::new(),
+            witness_latency: Default::default(),
             delay_probe,
             mark,
             stored_rounds,

@@ -1,10 +1,6 @@
-//! Collects candidates, and signs one when the node's rank is due.
+//! Signs a candidate when the node's rank is due.
 
-use std::sync::Arc;
-
-use zinvault_ledger::batch::{Batch, VerifiedBatch};
-use zinvault_ledger::block::Block;
-use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::Height;
@@ -16,15 +12,9 @@ use zinvault_seal::Hash;
 
 use super::Engine;
 use super::chain::Chain;
-use super::pending::PendingBlock;
-use super::tree::get_parent_ref;
-use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
-use crate::message::{Message, MessageError, Verdict};
-
-/// The most candidates kept for one parent. Each producer has one, and a further producer displaces the oldest.
-const MAX_CANDIDATES_PER_PARENT: usize = 32;
+use crate::message::Message;
 
 impl<B: Backend> Chain<B> {
     /// Finds the node among the first `rank_count` witnesses of `height`.
@@ -52,66 +42,6 @@ impl<B: Backend> Chain<B> {
 }
 
 impl<B: Backend> Engine<B> {
-    pub(super) fn receive_candidate(
-        &mut self,
-        peer: PeerId,
-        block: &Arc<Block>,
-        batches: &[Arc<Batch>],
-    ) -> Result<Verdict, MessageError> {
-        let header = block.header();
-        let key = BlockRef::from(header);
-        let Some(parent) = self.chain.tree.get(&get_parent_ref(header)) else {
-            if (self.tip.height + 1..=self.chain.tree.cap_height() + 1).contains(&key.height) {
-                self.request_blocks(peer, header.parent_hash);
-            }
-            return Ok(Verdict::Ignore);
-        };
-        self.chain.backend.verify_candidate(parent.state(), block)?;
-        if !self.pending_blocks.contains_key(&key) {
-            let is_reissued_early = self.list_candidates(parent.block()).any(|(_, known)| {
-                known.block.header().producer_id == header.producer_id
-                    && header.timestamp_ms < known.timestamp_ms() + parent.state().pace().witness_timeout_ms
-            });
-            if is_reissued_early
-                || key.height <= self.tip.height
-                || self.chain.clock.get_unix_ms().abs_diff(header.timestamp_ms) > self.timing.clock_tolerance_ms
-                || self.chain.tree.get(&key).is_some()
-                || self.invalid_hashes.contains(&key.hash)
-            {
-                return Ok(Verdict::Ignore);
-            }
-            let mut pending = PendingBlock::new(self.now_ms, block.clone(), &self.pool);
-            (pending.is_verified, pending.source) = (true, Some(peer));
-            self.insert_candidate(key, pending);
-        }
-        self.collect_batches(&key, batches)?;
-        Ok(Verdict::Accept)
-    }
-
-    pub(super) fn list_candidates(&self, parent: BlockRef) -> impl Iterator<Item = (&BlockRef, &PendingBlock)> + Clone {
-        self.pending_blocks.iter().filter(move |(_, pending)| pending.is_candidate_on(&parent))
-    }
-
-    pub(super) fn insert_candidate(&mut self, key: BlockRef, candidate: PendingBlock) {
-        let rivals = self.list_candidates(candidate.parent());
-        let producer_id = candidate.block.header().producer_id;
-        let previous = rivals.clone().find(|(_, rival)| rival.block.header().producer_id == producer_id);
-        let is_full = rivals.clone().count() >= MAX_CANDIDATES_PER_PARENT;
-        let oldest = rivals.min_by_key(|(_, rival)| rival.arrival_ms).filter(|_| is_full);
-        if let Some((&displaced, _)) = previous.or(oldest) {
-            self.pending_blocks.remove(&displaced);
-        }
-        if let Some(parent) = self.chain.tree.get_mut(&candidate.parent()) {
-            if !candidate.block.batch_hashes.is_empty() {
-                parent.first_batch_ms.get_or_insert(self.now_ms);
-            }
-            let start_ms = self.now_ms.max(parent.compute_candidate_due_ms(self.chain.clock, &candidate.block));
-            parent.first_candidate_ms = Some(start_ms.min(parent.first_candidate_ms.unwrap_or(u64::MAX)));
-        }
-        self.pending_blocks.insert(key, candidate);
-        self.wake_now();
-    }
-
     pub(super) fn witness_candidate(&mut self) {
         let Some((rank, keyring, sign_ms)) = self.poll_own_rank() else { return };
         let max_age_ms = self.timing.clock_tolerance_ms + self.get_reissue_interval_ms();
@@ -147,7 +77,7 @@ impl<B: Backend> Engine<B> {
         if may_have_signed || !self.can_extend_tip() {
             return None;
         }
-        let timeout_ms = self.get_pace().witness_timeout_ms;
+        let timeout_ms = self.get_witness_timeout_ms();
         let start_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
         let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, next_rank as usize + 1);
@@ -211,11 +141,7 @@ impl<B: Backend> Engine<B> {
         self.import_pending_blocks();
         self.mark.witness_height = self.mark.witness_height.max(body.header().height);
         self.persist_mark();
-        let message = Message::Block { block: body.block.clone(), witness };
-        for peer in self.list_witness_peers(usize::from(witness.rank) + 1).into_iter().flatten() {
-            self.send_message(peer, message.clone());
-        }
-        self.actions.push_back(Action::Publish(message));
+        self.send_block(&body.block, witness);
         self.wake_now();
     }
 }

@@ -89,12 +89,13 @@ impl CertificateTracker {
         self.unresolved.values()
     }
 
-    /// Verifies a certificate from a peer, and keeps it if it is new.
+    /// Keeps a certificate from a peer if it is new and `verify` accepts it for its voter set.
     pub fn verify_and_insert(
         &mut self,
         context: &mut Context,
         ancestry: &mut Ancestry,
         pending: PendingCertificate,
+        verify: impl FnOnce(&Context, &VoterSet) -> bool,
     ) -> Verdict {
         let (host, certificate) = (context.host, &pending.certificate);
         let target = certificate.target;
@@ -130,7 +131,7 @@ impl CertificateTracker {
         if is_relayed && !self.is_highest(certificate) {
             return Verdict::Ignore;
         }
-        if !host.verify_certificate(certificate, &voters) {
+        if !verify(context, &voters) {
             return Verdict::Reject;
         }
         self.insert_certificate(context, ancestry, pending);

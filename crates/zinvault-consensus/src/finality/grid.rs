@@ -1,93 +1,136 @@
-//! Carries every vote to every voter in at most two hops, without gossip. See `journal/vote-transport.md`.
+//! Carries every vote to every voter over the connections of the [`VoterGrid`]. See `journal/vote-transport.md`.
 //!
-//! The voters form a square by their indices. Each sends its own votes to its row and its column. It relays those of
-//! its row to its column and those of its column to its row, merged, so a vote has two paths to every voter.
+//! The members of a few columns, which rotate with the height, are *aggregators*. A voter sends its vote to those of
+//! its row. Each passes its row's votes to its column, and all votes to its row once they make a quorum.
+//!
+//! In a set without aggregators, every voter sends its vote to its row and its column, and relays between the two.
 
 use std::sync::Arc;
 
+use zinvault_ledger::ids::Height;
 use zinvault_ledger::voters::VoterSet;
 
 use super::interface::{Context, FinalityAction};
 use super::message::{FinalityMessage, VoteBatch};
+use crate::voter_grid::VoterGrid;
 
-/// Up to this many voters form one row, so that nothing is relayed.
-const MAX_SINGLE_ROW_LENGTH: usize = 64;
-/// A relay merges the votes that arrive within the link delay bound divided by this.
+/// Without aggregators, a relay merges the votes that arrive within the link delay bound divided by this.
 const MERGE_WINDOW_DIVISOR: u64 = 20;
+/// The same for an aggregator's messages to its column.
+const COLUMN_WINDOW_DIVISOR: u64 = 40;
+/// The same for the votes that an aggregator sends to its row although they make no quorum.
+const ROW_WINDOW_DIVISOR: u64 = 8;
 
-/// Computes the number of voters in a row.
-fn compute_row_length(voter_count: usize) -> usize {
-    if voter_count <= MAX_SINGLE_ROW_LENGTH { voter_count } else { (voter_count - 1).isqrt() + 1 }
-}
-
-/// The other voters of this node's row or column.
+/// The other voters of this node's row or column, and the votes that they have not been sent yet.
 #[derive(Debug)]
 struct Line {
     /// Sorted.
     indices: Vec<u16>,
-    /// Their votes that the crossing line has not been sent yet.
-    unrelayed_votes: Vec<VoteBatch>,
+    queued_votes: Vec<VoteBatch>,
+    flush_ms: Option<u64>,
 }
 
-/// One voter's position in the grid.
+impl Line {
+    fn contains(&self, index: u16) -> bool {
+        self.indices.binary_search(&index).is_ok()
+    }
+
+    fn queue_votes(&mut self, votes: VoteBatch, flush_ms: u64) {
+        if votes.signatures.is_empty() {
+            return;
+        }
+        let get_key = |batch: &VoteBatch| (batch.round, batch.kind, batch.target);
+        match self.queued_votes.iter_mut().find(|queued| get_key(queued) == get_key(&votes)) {
+            Some(queued) => queued.signatures.extend(votes.signatures),
+            None => self.queued_votes.push(votes),
+        }
+        self.flush_ms.get_or_insert(flush_ms);
+    }
+
+    /// Returns the votes in `batch` that the line's voters have signed.
+    fn select_votes(&self, batch: &VoteBatch) -> VoteBatch {
+        let signatures = batch.signatures.iter().copied().filter(|&(index, _)| self.contains(index)).collect();
+        VoteBatch { signatures, ..*batch }
+    }
+}
+
+/// One voter's part in carrying the votes of one set.
 #[derive(Debug)]
 pub(super) struct VoteGrid {
     voters: Arc<VoterSet>,
-    /// The row and the column.
-    lines: [Line; 2],
-    pub flush_ms: Option<u64>,
+    grid: VoterGrid,
+    own_index: u16,
+    aggregator_count: Option<usize>,
+    row: Line,
+    column: Line,
 }
 
 impl VoteGrid {
     pub fn new(voters: Arc<VoterSet>, own_index: u16) -> Self {
-        let row_length = compute_row_length(voters.voters.len());
-        let locate = |index: u16| [usize::from(index) / row_length, usize::from(index) % row_length];
-        let lines = [0, 1].map(|axis| {
-            let others = (0..=u16::MAX).take(voters.voters.len()).filter(|&index| index != own_index);
-            let indices = others.filter(|&index| locate(index)[axis] == locate(own_index)[axis]).collect();
-            Line { indices, unrelayed_votes: Vec::new() }
-        });
-        Self { voters, lines, flush_ms: None }
+        let grid = VoterGrid::new(&voters);
+        let aggregator_count = voters.rules().vote_aggregator_count.filter(|_| !grid.is_single_row());
+        let [row, column] =
+            grid.list_lines(own_index.into()).map(|indices| Line { indices, queued_votes: Vec::new(), flush_ms: None });
+        Self { voters, grid, own_index, aggregator_count, row, column }
     }
 
-    /// Finds the line of the voter at `index`, if this node relays its votes.
-    pub fn find_relayed_line(&self, index: u16) -> Option<usize> {
-        let axis = self.lines.iter().position(|line| line.indices.binary_search(&index).is_ok())?;
-        (!self.lines[1 - axis].indices.is_empty()).then_some(axis)
+    /// Returns whether the voter at `index`, which is in this node's row, aggregates the votes for `height`.
+    ///
+    /// One column is replaced at a time. The targets of one round lie within the cap, so they share all the others.
+    fn is_aggregator(&self, context: &Context, index: u16, height: Height) -> bool {
+        let (column, column_count) =
+            (usize::from(index) - self.grid.get_row(index.into()).start, self.grid.column_count);
+        let first_column = (height / context.config.confirmation_depth % column_count as u64) as usize;
+        column < column_count && Some((column + column_count - first_column) % column_count) < self.aggregator_count
     }
 
+    /// Returns whether other rows or columns depend on this node for the vote of `index` for a block at `height`.
+    pub fn is_relay_for(&self, context: &Context, index: u16, height: Height) -> bool {
+        match self.aggregator_count {
+            Some(_) => self.row.contains(index) && self.is_aggregator(context, self.own_index, height),
+            None => !self.grid.is_single_row() && (self.row.contains(index) || self.column.contains(index)),
+        }
+    }
+
+    /// The vote joins no relayed message, because those do not wait for the signing mark.
     pub fn send_own_vote(&self, context: &mut Context, vote: VoteBatch) {
-        let indices = self.lines.iter().flat_map(|line| &line.indices).copied().collect();
+        let is_aggregator = |index: &u16| self.is_aggregator(context, *index, vote.target.height);
+        let indices = if self.aggregator_count.is_none() || is_aggregator(&self.own_index) {
+            [&self.row.indices[..], &self.column.indices].concat()
+        } else {
+            self.row.indices.iter().copied().filter(is_aggregator).collect()
+        };
         let (voters, message) = (self.voters.clone(), FinalityMessage::Votes(vote));
         context.actions.push_back(FinalityAction::SendToVoters { voters, indices, message });
     }
 
-    /// Queues those of the new, verified votes in `batch` that this node relays.
+    /// Queues those of the new, verified votes in `batch` that this node relays. A node that lags merges for longer.
     pub fn queue_relays(&mut self, context: &Context, batch: &VoteBatch) {
-        let get_key = |batch: &VoteBatch| (batch.round, batch.kind, batch.target);
-        for &entry in &batch.signatures {
-            let Some(axis) = self.find_relayed_line(entry.0) else { continue };
-            let queue = &mut self.lines[axis].unrelayed_votes;
-            match queue.iter_mut().find(|queued| get_key(queued) == get_key(batch)) {
-                Some(queued) => queued.signatures.push(entry),
-                None => queue.push(VoteBatch { signatures: vec![entry], ..*batch }),
-            }
-            self.flush_ms.get_or_insert(context.now_ms + context.config.delay_bound_ms / MERGE_WINDOW_DIVISOR);
+        let start_ms = context.now_ms + context.host.get_queue_delay_ms() / 2;
+        let compute_flush_ms = |divisor| start_ms + context.config.delay_bound_ms / divisor;
+        if self.is_aggregator(context, self.own_index, batch.target.height) {
+            self.column.queue_votes(self.row.select_votes(batch), compute_flush_ms(COLUMN_WINDOW_DIVISOR));
+            self.row.queue_votes(batch.clone(), compute_flush_ms(ROW_WINDOW_DIVISOR));
+        } else if self.aggregator_count.is_none() && !self.grid.is_single_row() {
+            self.column.queue_votes(self.row.select_votes(batch), compute_flush_ms(MERGE_WINDOW_DIVISOR));
+            self.row.queue_votes(self.column.select_votes(batch), compute_flush_ms(MERGE_WINDOW_DIVISOR));
         }
     }
 
-    /// Sends the queued votes if their merge window has ended.
-    pub fn flush_relays(&mut self, context: &mut Context) {
-        if self.flush_ms.take_if(|flush_ms| *flush_ms <= context.now_ms).is_none() {
-            return;
-        }
-        for axis in 0..2 {
-            let votes = std::mem::take(&mut self.lines[axis].unrelayed_votes);
-            if !votes.is_empty() {
-                let (voters, indices) = (self.voters.clone(), self.lines[1 - axis].indices.clone());
-                let message = FinalityMessage::RelayedVotes(Arc::new(votes));
+    /// Sends the queued votes whose merge window has ended. With `has_advanced`, votes have just let this node take a
+    /// step, so an aggregator's row gets them at once.
+    pub fn flush_relays(&mut self, context: &mut Context, has_advanced: bool) {
+        let is_row_due = has_advanced && self.aggregator_count.is_some();
+        for (line, is_due) in [(&mut self.column, false), (&mut self.row, is_row_due)] {
+            if line.flush_ms.take_if(|flush_ms| is_due || *flush_ms <= context.now_ms).is_some() {
+                let (voters, indices) = (self.voters.clone(), line.indices.clone());
+                let message = FinalityMessage::RelayedVotes(Arc::new(std::mem::take(&mut line.queued_votes)));
                 context.actions.push_back(FinalityAction::SendToVoters { voters, indices, message });
             }
         }
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.row.flush_ms.into_iter().chain(self.column.flush_ms).min()
     }
 }

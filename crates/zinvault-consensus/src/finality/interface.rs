@@ -33,6 +33,10 @@ pub trait FinalityHost {
     fn is_online(&self) -> bool;
     /// Returns whether the node has caught up with its peers. No new vote is signed until it has.
     fn is_synced(&self) -> bool;
+    /// See [`crate::ChainView::queue_delay_ms`].
+    fn get_queue_delay_ms(&self) -> u64 {
+        0
+    }
     /// Signs with `key`, one of [`FinalityConfig::signing_keys`].
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature;
     /// Returns whether all of `checks` hold.

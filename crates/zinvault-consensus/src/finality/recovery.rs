@@ -16,8 +16,12 @@ const MAX_REPLY_COUNT: usize = 16;
 const MAX_REPLY_COUNT_PER_PEER: usize = 2;
 /// Votes are gossiped too when no block has become final for this many link delay bounds: one for each kind of vote.
 const GOSSIP_START_FACTOR: u64 = 3;
-/// They stay on gossip for this many, so that voters whose relays are faulty wait only once.
-const GOSSIP_DURATION_FACTOR: u64 = 30;
+/// They stay on gossip for this many after the stall, since gossip costs far more than the grid.
+const GOSSIP_DURATION_FACTOR: u64 = 4;
+/// If finality stalls again soon after that, the relays are at fault, and votes stay on gossip for this many.
+const REPEATED_GOSSIP_DURATION_FACTOR: u64 = 30;
+/// A node whose inputs queue up waits this many times its queue delay longer: a block is final after about 12 hops.
+const QUEUE_DELAY_FACTOR: u64 = 24;
 
 /// What a node does when a round makes no progress.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +42,8 @@ pub(super) struct RecoveryTimers {
     next_catch_up_ms: u64,
     /// The final height above which a block waits, and the time at which that counts as a stall.
     stall: Option<(Height, u64)>,
-    gossip_end_ms: u64,
+    gossip_end_ms: Option<u64>,
+    gossip_duration_ms: u64,
 }
 
 impl RecoveryTimers {
@@ -73,7 +78,7 @@ impl RecoveryTimers {
 
     /// Returns whether votes that travel directly are gossiped too.
     pub fn is_gossiping_votes(&self, context: &Context) -> bool {
-        context.now_ms < self.gossip_end_ms
+        Some(context.now_ms) < self.gossip_end_ms
     }
 
     /// Returns whether the gossip of votes starts now. `waiting_height` is the final height if a block waits above it.
@@ -81,9 +86,15 @@ impl RecoveryTimers {
         let (was_gossiping, delay_bound_ms) = (self.is_gossiping_votes(context), context.config.delay_bound_ms);
         self.stall.take_if(|(height, _)| Some(*height) != waiting_height);
         if self.stall.take_if(|(_, due_ms)| *due_ms <= context.now_ms).is_some() {
-            self.gossip_end_ms = context.now_ms + GOSSIP_DURATION_FACTOR * delay_bound_ms;
+            if !was_gossiping {
+                let long_ms = REPEATED_GOSSIP_DURATION_FACTOR * delay_bound_ms;
+                let is_repeated = self.gossip_end_ms.is_some_and(|end_ms| context.now_ms < end_ms + long_ms / 3);
+                self.gossip_duration_ms = if is_repeated { long_ms } else { GOSSIP_DURATION_FACTOR * delay_bound_ms };
+            }
+            self.gossip_end_ms = Some(context.now_ms + self.gossip_duration_ms);
         }
-        let due_ms = context.now_ms + GOSSIP_START_FACTOR * delay_bound_ms;
+        let lag_ms = QUEUE_DELAY_FACTOR * context.host.get_queue_delay_ms().min(delay_bound_ms / 2);
+        let due_ms = context.now_ms + GOSSIP_START_FACTOR * delay_bound_ms + lag_ms;
         self.stall = self.stall.or(waiting_height.map(|height| (height, due_ms)));
         !was_gossiping && self.is_gossiping_votes(context)
     }

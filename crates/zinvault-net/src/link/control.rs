@@ -27,7 +27,8 @@ pub(super) async fn serve_control(link: &Link, mut stream: Stream) -> io::Result
         let delay = rate_limit.consume_message(body.len());
         if tag == MESSAGE_TAG {
             link.record_use();
-            link.shared.deliver_message(None, InboundMessage { peer: link.peer, body, validation: None });
+            let message = InboundMessage { peer: link.peer, body, validation: None, received_at: Instant::now() };
+            link.shared.deliver_message(None, message);
         } else {
             match codec::decode(&body, MAX_CONTROL_LENGTH).map_err(io::Error::other)? {
                 ControlMessage::Hello { .. } if has_hello => return Err(io::Error::other("second Hello message")),

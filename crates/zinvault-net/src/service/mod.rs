@@ -192,7 +192,8 @@ impl Service {
         if !peer.gossip_rate_limit.consume_message(message.data.len()).is_zero() {
             self.shared.penalize_peer(peer.key, true);
         }
-        let message = InboundMessage { peer: peer.key, body: message.data.into(), validation: Some(validation) };
+        let (body, received_at) = (message.data.into(), std::time::Instant::now());
+        let message = InboundMessage { peer: peer.key, body, validation: Some(validation), received_at };
         self.shared.deliver_message(Some(topic), message);
     }
 

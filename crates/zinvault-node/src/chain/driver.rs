@@ -4,19 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
-use zinvault_consensus::finality::FinalityMessage;
 use zinvault_consensus::{Action, Delivery, Engine, Message, Verdict};
 use zinvault_ledger::codec::DecodeError;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{self as net, GossipValidation, InboundMessage, Topic};
 
 use super::clock::EngineClock;
-use super::executor::{EngineOutput, get_topic};
-use super::gossip_groups::stream_groups;
-use super::verifier::GossipedBatch;
+use super::executor::EngineOutput;
+use super::inputs::{InputQueues, Turn};
+use super::sender::{MessageSender, can_overtake_writes, get_topic};
 use crate::NodeContext;
 use crate::chain_handle::LocalInput;
 use crate::metrics::Histogram;
@@ -24,28 +21,19 @@ use crate::metrics::Histogram;
 /// How often in a time unit the engine learns of changes among the responsive peers.
 const PEER_POLLS_PER_INTERVAL: u32 = 20;
 
-enum Input {
-    /// The topic is `None` for a direct message.
-    Message(Option<Topic>, InboundMessage),
-    Votes(Vec<InboundMessage>),
-    Batches(Vec<GossipedBatch>),
-    Local(LocalInput),
-    PeerPoll,
-    Timeout,
-}
-
 pub(super) struct Driver {
     context: Arc<NodeContext>,
     engine: Engine,
     clock: EngineClock,
-    local_inputs: mpsc::Receiver<LocalInput>,
-    gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
+    inputs: InputQueues,
+    sender: MessageSender,
     outputs: mpsc::Sender<EngineOutput>,
     /// The peers that the engine knows as connected.
     peers: BTreeSet<PublicKey>,
-    /// The verdicts on the current input. They are reported together, so that a group is relayed together.
+    /// They are reported together, so that a group is relayed together.
     verdicts: Vec<(GossipValidation, net::Verdict)>,
     input_seconds: Histogram,
+    queue_seconds: Histogram,
 }
 
 impl Driver {
@@ -54,95 +42,128 @@ impl Driver {
         engine: Engine,
         clock: EngineClock,
         local_inputs: mpsc::Receiver<LocalInput>,
-        gossiped_batches: mpsc::Receiver<Vec<GossipedBatch>>,
         outputs: mpsc::Sender<EngineOutput>,
     ) -> Self {
-        let input_seconds = context.metrics.register_histogram("engine_input_seconds", "Engine time for one input");
+        let metrics = &context.metrics;
         Self {
             context: context.clone(),
             engine,
             clock,
-            local_inputs,
-            gossiped_batches,
+            inputs: InputQueues::new(context.network.clone(), local_inputs, context.time_unit()),
+            sender: MessageSender::new(context.network.clone()),
             outputs,
             peers: BTreeSet::new(),
             verdicts: Vec::new(),
-            input_seconds,
+            input_seconds: metrics
+                .register_histogram("engine_input_seconds", "Engine time for the inputs that were ready"),
+            queue_seconds: metrics.register_histogram("engine_queue_seconds", "Wait of those inputs for the engine"),
         }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let context = self.context.clone();
-        let network = &context.network;
-        let mut peer_timer = tokio::time::interval(context.time_unit() / PEER_POLLS_PER_INTERVAL);
-        peer_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut vote_groups = std::pin::pin!(stream_groups(&context, Topic::Votes));
-        loop {
-            let mut output = EngineOutput { actions: Vec::new(), view: self.engine.poll_view() };
-            while let Some(action) = self.engine.poll_action() {
-                match action {
-                    // These carry no signature of this node, so they need not wait for its disk.
-                    Action::Send { peer, message: message @ Message::Finality(FinalityMessage::RelayedVotes(_)) } => {
-                        network.send(peer, message.encode());
-                    }
-                    other => output.actions.push(other),
-                }
+        let (shutdown, mut peer_poll_time) = (self.context.shutdown.clone(), Instant::now());
+        // A stopped executor reports its own error.
+        while !self.outputs.is_closed() {
+            if peer_poll_time <= Instant::now() {
+                peer_poll_time = Instant::now() + self.context.time_unit() / PEER_POLLS_PER_INTERVAL;
+                self.report_peer_changes(self.clock.read_ms());
             }
-            if (!output.actions.is_empty() || output.view.is_some()) && self.outputs.send(output).await.is_err() {
-                // The executor has stopped, and reports its own error.
-                return Ok(());
-            }
+            self.flush_output().await;
             let timeout = Duration::from_millis(self.engine.poll_timeout().saturating_sub(self.clock.read_ms()));
-            // Ready sources are chosen at random, so a flood on one of them cannot starve another.
-            let input = tokio::select! {
-                () = context.shutdown.cancelled() => return Ok(()),
-                message = network.next_direct_message() => Input::Message(None, message),
-                message = network.next_gossip(Topic::Blocks) => Input::Message(Some(Topic::Blocks), message),
-                message = network.next_gossip(Topic::Readiness) => Input::Message(Some(Topic::Readiness), message),
-                Some(messages) = vote_groups.next() => Input::Votes(messages),
-                Some(batches) = self.gossiped_batches.recv() => Input::Batches(batches),
-                Some(input) = self.local_inputs.recv() => Input::Local(input),
-                _ = peer_timer.tick() => Input::PeerPoll,
-                () = tokio::time::sleep(timeout) => Input::Timeout,
-            };
+            let deadline = peer_poll_time.min(Instant::now() + timeout);
+            let Some(turn) = shutdown.run_until_cancelled(self.inputs.take_turn(deadline.into())).await else { break };
             let started_at = Instant::now();
-            self.handle_input(self.clock.read_ms(), input);
+            self.handle_turn(turn).await;
             self.input_seconds.observe(started_at.elapsed().as_secs_f64());
         }
+        Ok(())
     }
 
-    fn handle_input(&mut self, now_ms: u64, input: Input) {
+    async fn handle_turn(&mut self, turn: Turn) {
+        let wait = self.measure_wait(&turn);
+        self.queue_seconds.observe(wait.as_secs_f64());
+        self.engine.record_queue_delay(self.clock.read_ms(), wait.as_millis() as u64);
         if let Some(offset_ms) = self.clock.poll_unix_offset() {
             self.engine.set_unix_offset(offset_ms);
         }
-        match input {
-            Input::Message(topic, message) => self.handle_message(now_ms, topic, message),
-            Input::Votes(messages) => {
-                messages.into_iter().for_each(|message| self.handle_message(now_ms, Some(Topic::Votes), message));
-            }
-            Input::Batches(batches) => {
-                for (batch, validation) in batches {
-                    self.verdicts
-                        .push((validation, convert_verdict(&self.engine.handle_gossiped_batch(now_ms, batch))));
+        let mut batch_messages = Vec::new();
+        for (topic, message) in turn.messages {
+            match topic {
+                Some(Topic::Batches) => batch_messages.push(message),
+                Some(Topic::Votes) => self.handle_message(self.clock.read_ms(), topic, message),
+                _ => {
+                    self.handle_message(self.clock.read_ms(), topic, message);
+                    self.flush_output().await;
                 }
             }
-            Input::Local(LocalInput::Batch(batch, reply)) => match (self.engine.submit_batch(now_ms, batch), reply) {
-                (result, Some(reply)) => drop(reply.send(result)),
-                (Err(error), None) => tracing::debug!(%error, "a local batch does not apply"),
-                (Ok(()), None) => {}
-            },
-            Input::Local(LocalInput::Ticket(ticket)) => self.engine.submit_ticket(now_ms, *ticket),
-            Input::PeerPoll => self.report_peer_changes(now_ms),
-            Input::Timeout => {}
         }
-        self.verdicts.drain(..).for_each(|(validation, verdict)| validation.report(verdict));
+        if !turn.local_inputs.is_empty() {
+            turn.local_inputs.into_iter().for_each(|input| self.handle_local_input(self.clock.read_ms(), input));
+            self.flush_output().await;
+        }
+        if !batch_messages.is_empty() {
+            self.handle_batches(batch_messages);
+        }
+        let now_ms = self.clock.read_ms();
         if self.engine.poll_timeout() <= now_ms {
             self.engine.handle_timeout(now_ms);
         }
     }
 
+    /// Returns the longest time for which messages of two voters have waited. One that floods delays only itself.
+    fn measure_wait(&self, turn: &Turn) -> Duration {
+        let messages = turn.messages.iter().map(|(_, message)| message).filter(|it| self.engine.is_voter(&it.peer));
+        let slowest_peer = messages.clone().min_by_key(|message| message.received_at).map(|message| message.peer);
+        let arrivals = messages.filter(|message| Some(message.peer) != slowest_peer).map(|message| message.received_at);
+        arrivals.min().map_or(Duration::ZERO, |received_at| received_at.elapsed())
+    }
+
+    /// Reports the verdicts, sends what need not wait for the disk, and passes the rest to the executor.
+    async fn flush_output(&mut self) {
+        self.verdicts.drain(..).for_each(|(validation, verdict)| validation.report(verdict));
+        let mut output = EngineOutput { actions: Vec::new(), view: self.engine.poll_view() };
+        while let Some(action) = self.engine.poll_action() {
+            match action {
+                Action::Send { peer, message } if can_overtake_writes(&message) => {
+                    self.sender.send_message(peer, message)
+                }
+                Action::Publish(message) if can_overtake_writes(&message) => self.sender.publish_message(&message),
+                other => output.actions.push(other),
+            }
+        }
+        if !output.actions.is_empty() || output.view.is_some() {
+            drop(self.outputs.send(output).await);
+        }
+    }
+
+    fn handle_local_input(&mut self, now_ms: u64, input: LocalInput) {
+        match input {
+            LocalInput::Batch(batch, reply) => match (self.engine.submit_batch(now_ms, batch), reply) {
+                (result, Some(reply)) => drop(reply.send(result)),
+                (Err(error), None) => tracing::debug!(%error, "a local batch does not apply"),
+                (Ok(()), None) => {}
+            },
+            LocalInput::Ticket(ticket) => self.engine.submit_ticket(now_ms, *ticket),
+        }
+    }
+
+    fn handle_batches(&mut self, messages: Vec<InboundMessage>) {
+        let (mut batches, mut validations) = (Vec::new(), Vec::new());
+        for InboundMessage { body, validation, .. } in messages {
+            match (Message::decode(&body), validation) {
+                (Ok(Message::Batch(batch)), Some(validation)) => {
+                    batches.push(batch);
+                    validations.push(validation);
+                }
+                (_, validation) => self.verdicts.extend(validation.zip(Some(net::Verdict::Reject))),
+            }
+        }
+        let verdicts = self.engine.handle_gossiped_batches(self.clock.read_ms(), &batches);
+        self.verdicts.extend(validations.into_iter().zip(verdicts.iter().map(convert_verdict)));
+    }
+
     fn handle_message(&mut self, now_ms: u64, topic: Option<Topic>, inbound: InboundMessage) {
-        let InboundMessage { peer, body, validation } = inbound;
+        let InboundMessage { peer, body, validation, .. } = inbound;
         let message = Message::decode(&body);
         if let Err(DecodeError::Protocol(error)) = message {
             return self.engine.handle_unsupported_version(now_ms, error);

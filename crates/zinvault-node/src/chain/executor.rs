@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::{mpsc, watch};
-use zinvault_consensus::{Action, ChainView, Message, SigningMark, Snapshot, StoreWrite, UnsyncedReason};
+use zinvault_consensus::{Action, ChainView, SigningMark, Snapshot, StoreWrite, UnsyncedReason};
 use zinvault_ledger::codec;
-use zinvault_net::Topic;
 use zinvault_store::chain::ValueFile;
 use zinvault_store::{StoreResult, durable};
 
+use super::sender::MessageSender;
 use super::serve::RequestQueue;
 use crate::metrics::Histogram;
 use crate::{NodeContext, run_blocking};
@@ -25,19 +25,10 @@ pub(super) struct EngineOutput {
     pub view: Option<Arc<ChainView>>,
 }
 
-/// Returns the topic on which `message` may be gossiped.
-pub(super) fn get_topic(message: &Message) -> Option<Topic> {
-    message.get_topic().map(|topic| match topic {
-        zinvault_consensus::Topic::Blocks => Topic::Blocks,
-        zinvault_consensus::Topic::Votes => Topic::Votes,
-        zinvault_consensus::Topic::Batches => Topic::Batches,
-        zinvault_consensus::Topic::Readiness => Topic::Readiness,
-    })
-}
-
 pub(super) struct Executor {
     context: Arc<NodeContext>,
     mark_file: ValueFile<SigningMark>,
+    sender: MessageSender,
     requests: RequestQueue,
     snapshots: watch::Sender<Option<Arc<Snapshot>>>,
     sync_seconds: Histogram,
@@ -52,6 +43,7 @@ impl Executor {
         let executor = Self {
             context: context.clone(),
             mark_file,
+            sender: MessageSender::new(context.network.clone()),
             requests: RequestQueue::spawn(context),
             snapshots,
             sync_seconds,
@@ -77,11 +69,8 @@ impl Executor {
     fn perform_action(&mut self, action: Action) -> StoreResult<()> {
         let NodeContext { network, chain_store, config, .. } = &*self.context;
         match action {
-            Action::Send { peer, message } => network.send(peer, message.encode()),
-            Action::Publish(message) => {
-                let topic = get_topic(&message).expect("the engine publishes only messages that have a topic");
-                network.publish(topic, message.encode());
-            }
+            Action::Send { peer, message } => self.sender.send_message(peer, message),
+            Action::Publish(message) => self.sender.publish_message(&message),
             Action::Connect(peer) => network.connect(peer),
             Action::Serve { peer, request } => self.requests.push_request(peer, request),
             Action::Persist(StoreWrite::Snapshot(snapshot)) => drop(self.snapshots.send_replace(Some(snapshot))),

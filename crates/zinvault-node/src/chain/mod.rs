@@ -1,7 +1,7 @@
 //! Runs the consensus engine against the network, the clock and the chain store.
 //!
 //! ```text
-//! network -> verifier (batch signatures) -> driver (engine) -> executor (disk, then sends) -> network, views
+//! network -> driver (engine) -> executor (disk, then sends) -> network, views
 //! ```
 //!
 //! The driver and the executor each have a thread, so that a slow disk does not delay the relaying of gossip.
@@ -10,12 +10,12 @@ mod backfill;
 mod clock;
 mod driver;
 mod executor;
-mod gossip_groups;
+mod inputs;
 mod messages;
 mod monitor;
 mod peers;
+mod sender;
 mod serve;
-mod verifier;
 
 use std::sync::Arc;
 
@@ -94,10 +94,12 @@ impl RestoredChain {
             context.chain_store.set_latest_proof(proof);
         }
         let outputs = Executor::spawn(context, self.mark_file)?;
-        let driver =
-            Driver::new(context, self.engine, self.clock, self.local_inputs, verifier::spawn(context), outputs);
-        let runtime = tokio::runtime::Handle::current();
-        context.spawn_thread("chain-driver", move || runtime.block_on(driver.run()))?;
+        let driver = Driver::new(context, self.engine, self.clock, self.local_inputs, outputs);
+        context.spawn_thread("chain-driver", move || {
+            // With a runtime of its own, the driver's timers wake no other thread.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+            runtime.block_on(tokio::task::coop::unconstrained(driver.run()))
+        })?;
         context.spawn_service("peer-selection", peers::follow_ledger(context.clone()));
         context.spawn_service("chain-monitor", monitor::report_progress(context.clone()));
         backfill::spawn(context);

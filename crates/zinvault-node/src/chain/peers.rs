@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use zinvault_consensus::list_grid_neighbors;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::state::State;
@@ -11,16 +12,19 @@ use crate::NodeContext;
 /// Updates the address book and the pinned peers at each new tip. The engine itself dials the next witnesses.
 pub(super) async fn follow_ledger(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let mut views = context.chain.subscribe();
-    let mut last_tip = None;
+    let (mut last_tip, mut addresses) = (None, Vec::new());
     loop {
         let view = views.wait_for(|view| Some(view.tip.block) != last_tip).await?.clone();
         last_tip = Some(view.tip.block);
         let state = &view.tip.state;
-        let operators = state.list_operators();
-        let addresses = operators.map(|operator| (operator.keys.transport_key, operator.profile.p2p_address.clone()));
-        context.network.set_addresses(addresses);
+        let list_addresses = || state.list_operators().map(|it| (it.keys.transport_key, &it.profile.p2p_address));
+        if !list_addresses().eq(addresses.iter().map(|(peer, address)| (*peer, address))) {
+            addresses = list_addresses().map(|(peer, address)| (peer, address.clone())).collect();
+            context.network.set_addresses(addresses.clone());
+        }
         if let Some(operator_id) = context.operator_id {
-            context.network.set_pinned_peers(list_co_holders(state, operator_id));
+            let neighbors = list_grid_neighbors(state, &operator_id);
+            context.network.set_pinned_peers(list_co_holders(state, operator_id).chain(neighbors));
         }
     }
 }

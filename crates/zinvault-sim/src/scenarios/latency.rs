@@ -8,8 +8,8 @@ use zinvault_ledger::pace::Pace;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::adversaries::{Coalition, DelayLiar, ShareMeter};
-use crate::checks::check_recovery;
-use crate::report::{Metrics, Property, to_seconds};
+use crate::checks::{UsageSample, check_recovery};
+use crate::report::{Metrics, Property, compute_percentile_s, to_seconds};
 use crate::simulation::Simulation;
 use crate::world::World;
 
@@ -17,6 +17,8 @@ use crate::world::World;
 const WARM_UP_MS: u64 = 40_000;
 const LOAD_BEFORE_FAILURE_MS: u64 = 20_000;
 const MAX_SETTLING_MS: u64 = 120_000;
+/// The time after an overload from which receipts count again.
+const OVERLOAD_RECOVERY_MS: u64 = 30_000;
 /// The delay of the links of distant operators.
 const DISTANT_DELAY_MS: u64 = 200;
 
@@ -40,6 +42,8 @@ pub enum Condition {
     Slowing,
     /// 30% of the weight reports no delay
     Rushing,
+    /// For the first half of the load, every node has half the CPU that it used before
+    Overload,
 }
 
 pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
@@ -67,6 +71,7 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
             simulation.run_for(duration_ms / 3);
             change_links(&mut simulation, link_delay_ms, "speed_up_s");
         }
+        Condition::Overload => overload_nodes(&mut simulation, duration_ms / 2),
         Condition::Distant => {
             let is_distant = |first: usize, second| tenth.has_node(first.min(second));
             simulation.world.set_link_delays(|_, first, second| is_distant(first, second).then_some(DISTANT_DELAY_MS));
@@ -82,6 +87,31 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.run_for(load.compute_duration_ms().saturating_sub(simulation.world.now_ms()));
     check_recovery(&mut simulation);
     simulation.into_metrics()
+}
+
+/// Reports the figures of an overload of `duration_ms` with the prefix `overload_`, and leaves the metrics to what follows.
+fn overload_nodes(simulation: &mut Simulation, duration_ms: u64) {
+    simulation.run_for(WARM_UP_MS + LOAD_BEFORE_FAILURE_MS / 2);
+    let start_usage = UsageSample::new(&simulation.world);
+    simulation.run_for(LOAD_BEFORE_FAILURE_MS / 2);
+    let world = &mut simulation.world;
+    let [(needed_cores, _), ..] = start_usage.compute_rates(&UsageSample::new(world));
+    world.nodes.iter_mut().for_each(|node| node.machine.millicores = (500.0 * needed_cores).ceil() as u64);
+    let start_height = world.final_state.height();
+    world.metrics.reorged_heights.clear();
+    simulation.run_for(duration_ms);
+
+    let world = &mut simulation.world;
+    let block_count = (world.final_state.height() - start_height).max(1);
+    world.metrics.set_figure("overload_block_interval_s", to_seconds(duration_ms / block_count));
+    let reorged_fraction = world.metrics.reorged_heights.len() as f64 / block_count as f64;
+    world.metrics.set_figure("overload_reorged_height_fraction", reorged_fraction);
+    world.nodes.iter_mut().for_each(|node| node.machine.millicores = world.config.millicores);
+    simulation.run_for(OVERLOAD_RECOVERY_MS);
+    let metrics = &mut simulation.world.metrics;
+    let receipt_p99_s = compute_percentile_s(&mut std::mem::take(&mut metrics.receipt_latencies_ms), 99);
+    metrics.set_figure("overload_receipt_p99_s", receipt_p99_s);
+    metrics.block_intervals_ms.clear();
 }
 
 /// Draws new link delays, and reports as `figure` how long the pace takes to get within a factor of 1.5 of its target.

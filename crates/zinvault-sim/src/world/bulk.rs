@@ -79,7 +79,7 @@ fn fill_inbox(now_ms: u64, node: &mut Node, packets: &[&Arc<Packet>], mesh_size:
     for &packet in packets {
         let Some(process) = node.process.as_mut().filter(|it| it.deferred_events.is_none()) else { return };
         let Message::Finality(FinalityMessage::Votes(votes)) = &packet.message else {
-            process.inbox.push_message(packet.origin, packet.clone());
+            process.inbox.push_message(now_ms, packet.origin, packet.clone());
             continue;
         };
         if node.operator_id.is_none() {
@@ -95,6 +95,6 @@ fn fill_inbox(now_ms: u64, node: &mut Node, packets: &[&Arc<Packet>], mesh_size:
     let Some(process) = &mut node.process else { return };
     for (origin, votes) in merged_votes {
         let message = Message::Finality(FinalityMessage::Votes(votes));
-        process.inbox.push_message(origin, Packet::new(origin, Route::Bulk, message));
+        process.inbox.push_message(now_ms, origin, Packet::new(origin, Route::Bulk, message));
     }
 }

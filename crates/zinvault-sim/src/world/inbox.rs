@@ -69,11 +69,12 @@ impl Packet {
 /// A packet with the peer from which it came.
 pub(super) type Received = (NodeIndex, Arc<Packet>);
 
+/// Each packet has its arrival time.
 #[derive(Default)]
 pub(super) struct Inbox {
     /// Everything but gossiped batches, which never delay it by more than one group.
-    urgent_messages: VecDeque<Received>,
-    batches: VecDeque<Received>,
+    urgent_messages: VecDeque<(u64, Received)>,
+    batches: VecDeque<(u64, Received)>,
     batch_bytes: u64,
     next_group_ms: u64,
     /// The time of the one inbox event that is not obsolete.
@@ -81,12 +82,12 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn push_message(&mut self, sender: NodeIndex, packet: Arc<Packet>) {
+    pub fn push_message(&mut self, now_ms: u64, sender: NodeIndex, packet: Arc<Packet>) {
         if packet.batch.is_none() {
-            self.urgent_messages.push_back((sender, packet));
+            self.urgent_messages.push_back((now_ms, (sender, packet)));
         } else if self.batch_bytes < MAX_BATCH_BYTES {
             self.batch_bytes += packet.byte_count;
-            self.batches.push_back((sender, packet));
+            self.batches.push_back((now_ms, (sender, packet)));
         }
     }
 }
@@ -131,7 +132,8 @@ impl Node {
             let inbox = &mut process.inbox;
             let received = (inbox.urgent_messages.pop_front_if(|_| urgent_ms <= Some(step_end_ms)))
                 .or_else(|| inbox.batches.pop_front_if(|_| batch_ms <= Some(group_end_ms.max(step_end_ms))));
-            let Some((sender, packet)) = received else { return verdicts };
+            let Some((arrival_ms, (sender, packet))) = received else { return verdicts };
+            process.engine.record_queue_delay(now_ms, now_ms - arrival_ms);
             if packet.batch.is_some() {
                 inbox.batch_bytes -= packet.byte_count;
                 group_end_ms = now_ms + GROUP_INTERVAL_MS - 1;
@@ -167,10 +169,11 @@ impl Node {
 
 impl World {
     pub(super) fn receive_packet(&mut self, receiver: NodeIndex, sender: NodeIndex, packet: Arc<Packet>) {
+        let now_ms = self.now_ms();
         let is_duplicate =
             matches!(&packet.route, Route::Gossip(times_ms) if std::mem::take(&mut times_ms.lock()[receiver]) == 0);
         if let Some(process) = self.nodes[receiver].process.as_mut().filter(|_| !is_duplicate) {
-            process.inbox.push_message(sender, packet);
+            process.inbox.push_message(now_ms, sender, packet);
             self.poll_inbox(receiver);
         }
     }

@@ -58,3 +58,16 @@ fn spam_answers_displace_neither_deals_nor_the_answers_of_others() {
     assert!((0..64).all(|obligation_id| deliver_answer(6, obligation_id, 4_000) == Verdict::Accept));
     assert_eq!(probe.engine.handle_gossiped_batch(probe.now_ms, upload), Verdict::Accept);
 }
+
+#[test]
+fn forged_batch_in_a_group_is_rejected_alone() {
+    let mut chain = start_chain();
+    let mut probe = Probe::start(&chain, Vec::new());
+    let volume_id = chain.find_writable_volume().unwrap();
+    let mut batches =
+        [b"a", b"b", b"c"].map(|file| chain.build_upload(derive_account_id(0), volume_id, file).to_shared());
+    let Batch::Deals(forged) = Arc::make_mut(&mut batches[1]) else { panic!("an upload is a batch of deals") };
+    forged.acknowledgements[2].signer.signature.0[0] ^= 1;
+    let verdicts = probe.engine.handle_gossiped_batches(probe.now_ms, &batches);
+    assert!(matches!(verdicts[..], [Verdict::Accept, Verdict::Reject(_), Verdict::Accept]), "{verdicts:?}");
+}

@@ -67,6 +67,35 @@ fn witness_signs_one_candidate_when_its_rank_is_due() {
 }
 
 #[test]
+fn lagging_witness_waits_longer_for_the_rank_before_it() {
+    let chain = start_chain();
+    let mut probe = start_witness(&chain, 1, 1);
+    let built = build_delayed_block(&chain, 0);
+    deliver_candidate(&mut probe, &built);
+    probe.engine.record_queue_delay(probe.now_ms, 100);
+    assert_eq!(probe.engine.build_view().queue_delay_ms, 50);
+    probe.advance_to(probe.now_ms + 2 * WITNESS_TIMEOUT_MS - 1);
+    assert_eq!(take_witnessed_hashes(&mut probe), []);
+    probe.advance_to(probe.now_ms + 1);
+    assert_eq!(take_witnessed_hashes(&mut probe), [built.block.compute_hash()]);
+}
+
+#[test]
+fn candidate_that_overtakes_its_parent_is_signed_when_the_parent_arrives() {
+    let mut chain = start_chain();
+    let mut probe = start_witness(&chain, 2, 0);
+    let parent = chain.produce_block(Vec::new());
+    let child = build_delayed_block(&chain, 0);
+    assert_eq!(deliver_candidate(&mut probe, &child), Verdict::Ignore);
+    let is_own_rank =
+        |rank| probe.engine.chain.is_own_witness(chain.state.voters(), 1, &witness_block(&chain, &parent, rank));
+    let rank = u16::from(is_own_rank(0));
+    probe.deliver_block(&chain, &parent, rank);
+    probe.advance_to(probe.now_ms + WITNESS_TIMEOUT_MS);
+    assert_eq!(take_witnessed_hashes(&mut probe), [child.block.compute_hash()]);
+}
+
+#[test]
 fn restored_postdated_block_of_another_witness_does_not_prevent_signing() {
     let chain = start_chain();
     let mut probe = start_witness(&chain, 1, 0);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{Certificate, VoteKind};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::Height;
+use zinvault_ledger::voters::VoterSet;
 
 use super::Protocol;
 use crate::finality::certificates::PendingCertificate;
@@ -59,7 +60,12 @@ impl Protocol {
         };
         let pending =
             PendingCertificate { certificate: certificate.clone(), relay, source, arrival_ms: context.now_ms };
-        self.certificates.verify_and_insert(context, &mut self.ancestry, pending)
+        let membership = self.memberships.get(&certificate.set_id).and_then(Option::as_ref);
+        let verify = |context: &Context, voters: &VoterSet| match membership {
+            Some(membership) if certificate.is_lock_quorum() => membership.verify_lock_quorum(context, certificate),
+            _ => context.host.verify_certificate(certificate, voters),
+        };
+        self.certificates.verify_and_insert(context, &mut self.ancestry, pending, verify)
     }
 
     /// Returns the heights whose lock votes are kept. Those of final blocks are only relayed.
@@ -126,7 +132,9 @@ impl Protocol {
             (None, _) => is_new(index),
             (Some(grid), Delivery::Direct) => {
                 is_new(index)
-                    && (!is_decided || index == membership.own_index || grid.find_relayed_line(index).is_some())
+                    && (!is_decided
+                        || index == membership.own_index
+                        || grid.is_relay_for(context, index, target.height))
             }
             // Gossip must pass through the voters that have received the vote directly.
             (Some(_), Delivery::Gossip) => {

@@ -120,7 +120,7 @@ impl Protocol {
     /// Does everything that the time and the host's blocks allow.
     pub fn advance(&mut self, context: &mut Context) {
         self.advance_startup(context);
-        let first_action_index = context.actions.len();
+        let (first_action_index, mut has_advanced) = (context.actions.len(), false);
         loop {
             self.resolve_certificates(context);
             if self.certificates.conflict.is_some()
@@ -128,6 +128,7 @@ impl Protocol {
             {
                 break;
             }
+            has_advanced = true;
         }
         // One write covers all votes of this call, and precedes every message that contains one.
         if self.guard.has_unsaved_change() {
@@ -144,7 +145,7 @@ impl Protocol {
         let min_lock_height = *self.get_lock_window(context).start();
         for membership in self.memberships.values_mut().flatten() {
             membership.locks.by_height.retain(|&height, _| height >= min_lock_height);
-            membership.grid.iter_mut().for_each(|grid| grid.flush_relays(context));
+            membership.grid.iter_mut().for_each(|grid| grid.flush_relays(context, has_advanced));
         }
         let estimate = self.session.as_ref().and_then(|session| session.get_estimate(context.host, &mut self.ancestry));
         self.estimate = estimate.map(|block| (block, self.ancestry.is_available(context.host, &block)));
@@ -275,7 +276,8 @@ impl Protocol {
             Startup::Syncing | Startup::Complete => None,
         };
         let session_deadline = self.session.as_ref().and_then(Session::poll_timeout);
-        let flush_deadlines = self.memberships.values().map(|membership| membership.as_ref()?.grid.as_ref()?.flush_ms);
+        let flush_deadlines =
+            self.memberships.values().map(|membership| membership.as_ref()?.grid.as_ref()?.poll_timeout());
         let deadlines =
             [startup_deadline, session_deadline, self.certificates.poll_timeout(), self.timers.poll_timeout()];
         deadlines.into_iter().chain(flush_deadlines).flatten().min()

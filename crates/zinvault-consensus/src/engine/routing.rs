@@ -1,0 +1,160 @@
+//! Sends candidates to their witnesses and blocks to all voters, in at most two hops over existing connections.
+//!
+//! Gossip carries both as well. See `journal/block-propagation.md`.
+
+use std::sync::Arc;
+
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::block::Block;
+use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::voters::VoterSet;
+
+use super::Engine;
+use super::pull::take_message_batches;
+use crate::action::{Action, PeerId};
+use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
+use crate::message::Message;
+use crate::voter_grid::{VoterGrid, find_voter_peer};
+use crate::voter_sets::get_voters_at;
+
+/// The number of ranks that get a candidate or a witness proof directly.
+const DIRECT_RANK_COUNT: usize = 3;
+/// The most neighbors of the first witness that relay a candidate to it.
+const MAX_CANDIDATE_RELAY_COUNT: usize = 4;
+
+/// This node's view of the voters of one height.
+struct Routes {
+    voters: Arc<VoterSet>,
+    grid: VoterGrid,
+    own_index: usize,
+}
+
+impl<B: Backend> Engine<B> {
+    /// Returns `None` unless this node is a voter of `height`.
+    fn find_routes(&self, height: Height) -> Option<Routes> {
+        let voters = get_voters_at(self.chain.tree.root().state(), height).clone();
+        let own_index = voters.voters.iter().position(|voter| self.chain.find_keyring(&voter.signing_key).is_some())?;
+        Some(Routes { grid: VoterGrid::new(&voters), voters, own_index })
+    }
+
+    /// Lists the voter indices of `count` witnesses of `height`, from `first_rank` on.
+    fn list_witness_indices(&self, voters: &VoterSet, height: Height, first_rank: usize, count: usize) -> Vec<u16> {
+        let witnesses = list_witnesses(self.chain.network_id(), voters, height).skip(first_rank).take(count);
+        witnesses.filter_map(|witness| u16::try_from(voters.find_voter(&witness.operator_id)?.0).ok()).collect()
+    }
+
+    pub(super) fn send_to_voters(
+        &mut self,
+        voters: &VoterSet,
+        indices: impl IntoIterator<Item = u16>,
+        message: &Message,
+    ) {
+        let state = self.chain.tree.root().state();
+        let peers = indices.into_iter().filter_map(|index| find_voter_peer(state, voters, index));
+        self.actions.extend(peers.map(|peer| Action::Send { peer, message: message.clone() }));
+    }
+
+    /// Returns whether a message to the voter at `index` needs no dial, which takes three round trips.
+    fn is_connected(&self, routes: &Routes, index: u16) -> bool {
+        let peer = find_voter_peer(self.chain.tree.root().state(), &routes.voters, index);
+        usize::from(index) != routes.own_index
+            && (routes.grid.are_neighbors(routes.own_index, index.into())
+                || peer.is_some_and(|peer| self.peers.by_id.contains_key(&peer)))
+    }
+
+    /// Lists those who wait for the block that the witness of `rank` signs: the next ranks, and the child's first.
+    fn list_next_witnesses(&self, routes: &Routes, height: Height, rank: usize) -> Vec<u16> {
+        let mut indices = self.list_witness_indices(&routes.voters, height, rank + 1, DIRECT_RANK_COUNT);
+        indices.extend(self.list_witness_indices(&routes.voters, height + 1, 0, 1));
+        indices.retain(|&index| usize::from(index) != routes.own_index);
+        indices
+    }
+
+    /// Dials the next witnesses of the block `confirmation_depth` above the tip, if this node is likely to sign it.
+    pub(super) fn dial_next_witnesses(&mut self) {
+        let height = self.tip.height + self.chain.parameters().confirmation_depth;
+        let Some(routes) = self.find_routes(height).filter(|routes| !routes.grid.is_single_row()) else { return };
+        let Some((rank, _)) = self.chain.find_witness_rank(&routes.voters, height, 2) else { return };
+        let mut indices = self.list_next_witnesses(&routes, height, rank.into());
+        indices.retain(|&index| !self.is_connected(&routes, index));
+        let state = self.chain.tree.root().state();
+        let peers = indices.into_iter().filter_map(|index| find_voter_peer(state, &routes.voters, index));
+        self.actions.extend(peers.map(Action::Connect));
+    }
+
+    /// The first witness also gets the batches that gossip may not have brought it yet.
+    pub(super) fn send_candidate(&mut self, body: &ChainBlock) {
+        let height = body.header().height;
+        let build_message = |batches| Message::Candidate { block: body.block.clone(), batches };
+        if let Some(routes) = self.find_routes(height)
+            && let [first, later @ ..] = &self.list_witness_indices(&routes.voters, height, 0, DIRECT_RANK_COUNT)[..]
+        {
+            let recent_since_ms = self.now_ms.saturating_sub(self.get_witness_timeout_ms());
+            let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
+            let batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
+            self.send_to_voters(&routes.voters, self.list_first_hops(&routes, *first), &build_message(batches));
+            let later: Vec<_> = later.iter().copied().filter(|&index| self.is_connected(&routes, index)).collect();
+            self.send_to_voters(&routes.voters, later, &build_message(Vec::new()));
+        }
+        self.actions.push_back(Action::Publish(build_message(Vec::new())));
+    }
+
+    /// Returns the voter at `index` if it is connected, and otherwise those of its neighbors that are.
+    fn list_first_hops(&self, routes: &Routes, index: u16) -> Vec<u16> {
+        if usize::from(index) == routes.own_index {
+            return Vec::new();
+        } else if self.is_connected(routes, index) {
+            return vec![index];
+        }
+        let neighbors = routes.grid.list_lines(index.into()).into_iter().flatten();
+        neighbors.filter(|&neighbor| self.is_connected(routes, neighbor)).take(MAX_CANDIDATE_RELAY_COUNT).collect()
+    }
+
+    /// Passes the verified candidate `key` on to its first witness, if `peer` is its producer and no neighbor of that.
+    pub(super) fn relay_candidate(&mut self, peer: PeerId, key: &BlockRef, batches: &[Arc<Batch>]) {
+        if let Some(pending) = self.pending_blocks.get(key)
+            && let Some(routes) = self.find_routes(key.height)
+            && let Some((producer_index, _)) = routes.voters.find_voter(&pending.block.header().producer_id)
+            && find_voter_peer(self.chain.tree.root().state(), &routes.voters, producer_index as u16) == Some(peer)
+            && let [first] = self.list_witness_indices(&routes.voters, key.height, 0, 1)[..]
+            && !routes.grid.are_neighbors(producer_index, first.into())
+            && self.is_connected(&routes, first)
+        {
+            let verified = batches.iter().filter_map(|batch| pending.find_batch(&self.chain.backend.hash_batch(batch)));
+            let message = Message::Candidate { block: pending.block.clone(), batches: take_message_batches(verified) };
+            self.send_to_voters(&routes.voters, [first], &message);
+        }
+    }
+
+    /// Sends a block that this node has witnessed to the next witnesses, to its row and column, and to gossip.
+    pub(super) fn send_block(&mut self, block: &Arc<Block>, witness: WitnessProof) {
+        let (height, message) = (block.header().height, Message::Block { block: block.clone(), witness });
+        if let Some(routes) = self.find_routes(height) {
+            let mut indices = self.list_next_witnesses(&routes, height, witness.rank.into());
+            if !routes.grid.is_single_row() {
+                indices.extend(routes.grid.list_lines(routes.own_index).into_iter().flatten());
+            }
+            indices.sort_unstable();
+            indices.dedup();
+            self.send_to_voters(&routes.voters, indices, &message);
+        }
+        self.actions.push_back(Action::Publish(message));
+    }
+
+    /// Passes a new, verified block to this node's column if its witness is in its row, and the other way round.
+    pub(super) fn relay_block(&mut self, block: &Arc<Block>, witness: WitnessProof) {
+        let height = block.header().height;
+        if let Some(routes) = self.find_routes(height).filter(|routes| !routes.grid.is_single_row())
+            && let [witness_index] = self.list_witness_indices(&routes.voters, height, witness.rank.into(), 1)[..]
+            && routes.grid.are_neighbors(routes.own_index, witness_index.into())
+        {
+            let [row, column] = routes.grid.list_lines(routes.own_index);
+            let indices = if row.contains(&witness_index) { column } else { row };
+            self.send_to_voters(&routes.voters, indices, &Message::Block { block: block.clone(), witness });
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Hands the engine's messages to the network.
+
+use bytes::Bytes;
+use zinvault_consensus::finality::FinalityMessage;
+use zinvault_consensus::{Message, PeerId};
+use zinvault_net::{Network, Topic};
+
+/// Returns the topic on which `message` may be gossiped.
+pub(super) fn get_topic(message: &Message) -> Option<Topic> {
+    message.get_topic().map(|topic| match topic {
+        zinvault_consensus::Topic::Blocks => Topic::Blocks,
+        zinvault_consensus::Topic::Votes => Topic::Votes,
+        zinvault_consensus::Topic::Batches => Topic::Batches,
+        zinvault_consensus::Topic::Readiness => Topic::Readiness,
+    })
+}
+
+/// Returns whether `message` may overtake the writes before it, because it has no vote or witness proof that the signing
+/// mark does not cover yet. The proof in a candidate's header comes from a view, and views follow the writes.
+pub(super) fn can_overtake_writes(message: &Message) -> bool {
+    match message {
+        Message::Finality(message) => matches!(message, FinalityMessage::RelayedVotes(_)),
+        Message::Batch(_)
+        | Message::Candidate { .. }
+        | Message::GetBlocks { .. }
+        | Message::GetBatches { .. }
+        | Message::Batches { .. }
+        | Message::Ping { .. }
+        | Message::Pong { .. } => true,
+        _ => false,
+    }
+}
+
+pub(super) struct MessageSender {
+    network: Network,
+    /// The last direct message with its encoding. The engine often sends one message to a whole row of voters.
+    last_encoded: Option<(Message, Bytes)>,
+}
+
+impl MessageSender {
+    pub fn new(network: Network) -> Self {
+        Self { network, last_encoded: None }
+    }
+
+    pub fn send_message(&mut self, peer: PeerId, message: Message) {
+        self.last_encoded.take_if(|(last_message, _)| *last_message != message);
+        let (_, body) = self.last_encoded.get_or_insert_with(|| (message.clone(), message.encode().into()));
+        self.network.send(peer, body.clone());
+    }
+
+    pub fn publish_message(&self, message: &Message) {
+        let topic = get_topic(message).expect("the engine publishes only messages that have a topic");
+        self.network.publish(topic, message.encode());
+    }
+}
