@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use crate::parameters::Parameters;
 use crate::state::State;
 
 impl State {
@@ -19,7 +18,7 @@ impl State {
     fn migrate_version2(&self) -> Self {
         let mut state = self.clone();
         state.globals.protocol_version = 3;
-        state.globals.parameters = Arc::new(Parameters { is_version2: false, ..self.parameters().clone() });
+        state.globals.parameters = Arc::new(self.parameters().migrate_version2());
         state.rebuild_derived_data();
         state.start_volume_queue();
         state

@@ -29,20 +29,29 @@ fn start_chain() -> TestChain {
 #[test]
 fn durations_scale_together_between_the_floor_and_the_delay_bound() {
     let mut chain = start_chain();
-    assert_eq!(chain.state.pace().block_interval_ms(), 6_000);
-    for (delay_ms, expected_interval_ms) in [(0, 750), (200, 900), (1_000, 4_500), (u32::MAX, 6_000), (100, 750)] {
+    assert_eq!(chain.state.pace().block_interval_ms(), 3_000);
+    for (delay_ms, expected_interval_ms) in [(0, 375), (200, 450), (1_000, 2_250), (u32::MAX, 3_000), (100, 375)] {
         assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_interval_ms);
         assert_eq!(chain.state.pace().witness_timeout_ms, 2 * chain.state.pace().lottery_mean_ms);
     }
 }
 
 #[test]
+fn upgrade_replaces_the_default_pace_of_version_2_and_no_other() {
+    let migrate = |min_delay_ms| {
+        let parameters = Parameters { min_delay_ms, seal_rounds: 1, ..Parameters::production() }.to_version2();
+        TestChain::new(parameters, 4, 1).state.migrate().parameters().min_delay_ms
+    };
+    assert_eq!([500, 900].map(migrate), [Parameters::production().min_delay_ms, 900]);
+}
+
+#[test]
 fn a_minority_can_neither_rush_nor_slow_the_chain() {
     let mut chain = start_chain();
-    assert_eq!(report_delays(&mut chain, &[0; 4]), 6_000);
-    assert_eq!(report_delays(&mut chain, &[1_000; 10]), 4_500);
-    assert_eq!(report_delays(&mut chain, &[0; 4]), 4_500);
-    assert_eq!(report_delays(&mut chain, &[u32::MAX; 4]), 4_500);
+    assert_eq!(report_delays(&mut chain, &[0; 4]), 3_000);
+    assert_eq!(report_delays(&mut chain, &[1_000; 10]), 2_250);
+    assert_eq!(report_delays(&mut chain, &[0; 4]), 2_250);
+    assert_eq!(report_delays(&mut chain, &[u32::MAX; 4]), 2_250);
 }
 
 #[test]
@@ -79,7 +88,7 @@ fn only_a_block_with_batches_skips_the_idle_delay() {
     chain.run_until(|state| state.is_idle());
     let template = chain.run_lottery();
     let due_ms = template.timestamp_ms - chain.state.idle_exemption_ms();
-    assert_eq!(chain.state.idle_exemption_ms(), 26_000);
+    assert_eq!(chain.state.idle_exemption_ms(), 29_000);
     let verify = |timestamp_ms, batches| {
         let built = chain.build_block(BlockTemplate { timestamp_ms, ..template.clone() }, batches);
         verify_candidate(&chain.state, &built.block)
