@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+use crate::balance::BalanceTotals;
 use crate::catalog_log::CatalogLog;
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId};
@@ -27,6 +28,8 @@ pub struct Account {
     pub former_keys: [Option<PublicKey>; 4],
     #[serde(skip)]
     pub catalog_log: CatalogLog,
+    #[serde(skip)]
+    pub balance_totals: BalanceTotals,
 }
 
 impl Account {
@@ -42,6 +45,7 @@ impl Account {
             withdrawal_refill_ms: 0,
             former_keys: Default::default(),
             catalog_log: CatalogLog::default(),
+            balance_totals: BalanceTotals::default(),
         }
     }
 

@@ -142,6 +142,7 @@ define_layouts! {
             former_keys
         }
         lacks {
+            balance_totals: Default::default(),
             catalog_log: Default::default(),
         }
     }

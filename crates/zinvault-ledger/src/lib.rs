@@ -3,6 +3,7 @@
 pub mod account;
 pub mod activation;
 pub mod attestation;
+pub mod balance;
 pub mod batch;
 pub mod block;
 pub mod catalog_log;

@@ -37,6 +37,8 @@ define_rules! {
     pub(crate) silence_report_count: usize = 2 => 1;
 
     // Catalogs
+    /// Whether accounts keep their [`crate::balance::BalanceTotals`].
+    pub has_balance_totals: bool = false => true;
     /// Whether deals may carry catalog entries, and accounts have a [`crate::catalog_log::CatalogLog`].
     pub has_catalog_log: bool = false => true;
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use zinvault_seal::Hash;
 
 use super::{Holdings, build_genesis, derive_account_keyring, derive_operator_keyring, derive_owner_keyring};
+use crate::account::Account;
 use crate::activation::{Activation, Readiness};
 use crate::batch::VerifiedBatch;
 use crate::block::{TicketKind, TicketProof};
@@ -139,6 +140,13 @@ impl TestChain {
                 let (volume_id, entries, prefix) = (volume.id, vec![shard.entry], volume.prefix);
                 self.holdings.add_deals(&[AppendedDeals { volume_id, first_deal_index: 0, entries, prefix }]);
             }
+        }
+        let compute_opening_balance =
+            |account: &Account| i128::from(account.balance) - account.balance_totals.compute_sum();
+        for (account_id, account) in applied.state.accounts.iter().filter(|_| applied.state.rules().has_balance_totals)
+        {
+            let expected = self.state.get_account(account_id).map_or(0, compute_opening_balance);
+            assert_eq!(compute_opening_balance(account), expected, "a change of a balance has no cause");
         }
         self.state = applied.state.clone();
         assert_eq!(self.state.sum_credits(), self.state.supply(), "credits are not conserved");

@@ -1,6 +1,7 @@
 //! Deposits, and the records that an account signs for itself or as an operator's owner.
 
 use super::Transition;
+use crate::balance::BalanceCause;
 use crate::crypto::PublicKey;
 use crate::error::{BatchError, ensure};
 use crate::ids::{AccountId, OperatorId};
@@ -106,7 +107,7 @@ impl Transition<'_> {
         self.check_keys_unused(&keys)?;
         let index = self.state.globals.registration_count;
         let operator = Operator::new(index, owner_id, keys, profile.clone(), self.parameters, self.now_ms());
-        self.debit_account(&owner_id, operator.bond)?;
+        self.debit_account(&owner_id, operator.bond, BalanceCause::Bond)?;
         self.state.globals.registration_count += 1;
         self.outcomes.push(Outcome::OperatorRegistered { operator_id: operator.id });
         self.state.operators.insert(operator.id, operator);
@@ -125,7 +126,7 @@ impl Transition<'_> {
         let is_growing = profile.capacity_bytes > operator.profile.capacity_bytes;
         let required_bond = if is_growing { self.parameters.compute_bond(profile.capacity_bytes) } else { 0 };
         let added_bond = required_bond.saturating_sub(operator.bond);
-        self.debit_account(&owner_id, added_bond)?;
+        self.debit_account(&owner_id, added_bond, BalanceCause::Bond)?;
         let operator = self.get_operator_mut(operator_id);
         operator.bond += added_bond;
         operator.active_capacity_bytes = operator.active_capacity_bytes.min(profile.capacity_bytes);

@@ -1,6 +1,7 @@
 //! Charges for acknowledged deals and appends them to their volume.
 
 use super::Transition;
+use crate::balance::BalanceCause;
 use crate::deal::{Deal, DealEntry};
 use crate::error::{BatchError, DealError, ensure};
 use crate::ids::Tick;
@@ -72,7 +73,7 @@ impl Transition<'_> {
         ensure!(account.key == keyed.signer.key, DealError::WrongKey { key: keyed.signer.key });
         ensure!(volume.can_append(size, tick, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
 
-        self.get_account_mut(&account_id).balance -= price;
+        self.debit_account(&account_id, price, BalanceCause::Storage).expect("the balance was checked");
         self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));
         let timestamp_ms = self.state.timestamp_ms();
         let recorded_at_ms = self.state.recent_ids.find_first_recorded_ms(&deal_id).unwrap_or(timestamp_ms);

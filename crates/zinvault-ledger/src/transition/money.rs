@@ -2,6 +2,7 @@
 
 use super::Transition;
 use crate::account::Account;
+use crate::balance::BalanceCause;
 use crate::error::BatchError;
 use crate::ids::{AccountId, Credits, OperatorId, REPLICA_COUNT};
 use crate::obligation::{Demander, Obligation};
@@ -19,13 +20,32 @@ impl Transition<'_> {
         self.state.accounts.get_mut(*account_id).expect("accounts are never removed")
     }
 
-    pub(crate) fn debit_account(&mut self, account_id: &AccountId, amount: Credits) -> Result<(), BatchError> {
-        subtract_credits(&mut self.get_account_mut(account_id).balance, amount)
+    /// With [`Self::credit_account`], the only way to change a balance.
+    pub(crate) fn debit_account(
+        &mut self,
+        account_id: &AccountId,
+        amount: Credits,
+        cause: BalanceCause,
+    ) -> Result<(), BatchError> {
+        subtract_credits(&mut self.get_account_mut(account_id).balance, amount)?;
+        self.add_to_total(account_id, -i128::from(amount), cause);
+        Ok(())
     }
 
-    pub(crate) fn credit_owner(&mut self, operator_id: &OperatorId, amount: Credits) {
+    pub(crate) fn credit_account(&mut self, account_id: &AccountId, amount: Credits, cause: BalanceCause) {
+        self.get_account_mut(account_id).balance += amount;
+        self.add_to_total(account_id, amount.into(), cause);
+    }
+
+    fn add_to_total(&mut self, account_id: &AccountId, amount: i128, cause: BalanceCause) {
+        if self.state.rules().has_balance_totals {
+            self.get_account_mut(account_id).balance_totals.add_change(cause, amount);
+        }
+    }
+
+    pub(crate) fn credit_owner(&mut self, operator_id: &OperatorId, amount: Credits, cause: BalanceCause) {
         let owner_id = self.get_operator(operator_id).owner_id;
-        self.get_account_mut(&owner_id).balance += amount;
+        self.credit_account(&owner_id, amount, cause);
     }
 
     /// Pays from the parent's pool for the parent's duration, so no record or timestamp raises its own block's reward.
@@ -37,14 +57,14 @@ impl Transition<'_> {
         if let Some(producer) = self.state.operators.get_mut(*producer_id) {
             producer.block_earnings = producer.block_earnings.saturating_add(reward);
             self.state.globals.producer_pool -= reward;
-            self.credit_owner(producer_id, reward);
+            self.credit_owner(producer_id, reward, BalanceCause::BlockReward);
         }
     }
 
     pub(crate) fn pay_holder(&mut self, operator_id: &OperatorId, amount: Credits) {
         let operator = self.get_operator_mut(operator_id);
         operator.storage_earnings = operator.storage_earnings.saturating_add(amount);
-        self.credit_owner(operator_id, amount);
+        self.credit_owner(operator_id, amount, BalanceCause::StoragePay);
     }
 
     /// Divides the charges for saved deals between the holders' escrows and the producers' pool.
@@ -63,7 +83,7 @@ impl Transition<'_> {
 
     pub(crate) fn refund_charges(&mut self, append: &Append) {
         for (account_id, amount) in &append.charges {
-            self.get_account_mut(account_id).balance += amount;
+            self.credit_account(account_id, *amount, BalanceCause::Storage);
         }
     }
 
@@ -99,7 +119,11 @@ impl Transition<'_> {
     /// An operator's deposit comes from its bond, so that its node's key cannot spend the owner's balance.
     pub(crate) fn take_demand_deposit(&mut self, demander: Demander) -> Result<Credits, BatchError> {
         let deposit = self.parameters.demand_deposit;
-        subtract_credits(self.get_deposit_source(demander), deposit).map(|()| deposit)
+        match demander {
+            Demander::Account(account_id) => self.debit_account(&account_id, deposit, BalanceCause::AuditDeposit)?,
+            Demander::Operator(operator_id) => subtract_credits(self.get_deposit_source(operator_id), deposit)?,
+        }
+        Ok(deposit)
     }
 
     /// Moves `fee` from the operator's bond to the pool.
@@ -110,19 +134,19 @@ impl Transition<'_> {
     }
 
     pub(crate) fn refund_demand_deposit(&mut self, obligation: &mut Obligation) {
-        if let Some(demander) = obligation.demander {
-            *self.get_deposit_source(demander) += std::mem::take(&mut obligation.deposit);
+        let Some(demander) = obligation.demander else { return };
+        let deposit = std::mem::take(&mut obligation.deposit);
+        match demander {
+            Demander::Account(account_id) => self.credit_account(&account_id, deposit, BalanceCause::AuditDeposit),
+            Demander::Operator(operator_id) => *self.get_deposit_source(operator_id) += deposit,
         }
     }
 
     /// The pool takes the place of an operator that has left the network.
-    fn get_deposit_source(&mut self, demander: Demander) -> &mut Credits {
-        match demander {
-            Demander::Account(account_id) => &mut self.get_account_mut(&account_id).balance,
-            Demander::Operator(operator_id) => match self.state.operators.get_mut(operator_id) {
-                Some(operator) => &mut operator.bond,
-                None => &mut self.state.globals.producer_pool,
-            },
+    fn get_deposit_source(&mut self, operator_id: OperatorId) -> &mut Credits {
+        match self.state.operators.get_mut(operator_id) {
+            Some(operator) => &mut operator.bond,
+            None => &mut self.state.globals.producer_pool,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! An operator's own records, its suspension and exit, and its audit schedule.
 
 use super::Transition;
+use crate::balance::BalanceCause;
 use crate::error::BatchError;
 use crate::ids::{Credits, OperatorId};
 use crate::obligation::Demander;
@@ -104,7 +105,7 @@ impl Transition<'_> {
         (operator.is_expelled, operator.active_capacity_bytes) = (true, 0);
         let bond = std::mem::take(&mut operator.bond);
         let reward = bond / REPORTER_REWARD_DIVISOR;
-        self.credit_owner(reporter_id, reward);
+        self.credit_owner(reporter_id, reward, BalanceCause::FraudReward);
         self.state.globals.producer_pool += bond - reward;
         bond
     }
@@ -148,7 +149,7 @@ impl Transition<'_> {
                 self.get_operator_mut(&operator_id).membership = Membership::Unbonding { release_ms };
             }
             Membership::Unbonding { release_ms } if release_ms <= self.now_ms() => {
-                self.credit_owner(&operator_id, bond);
+                self.credit_owner(&operator_id, bond, BalanceCause::Bond);
                 self.state.operators.remove(operator_id);
                 self.outcomes.push(Outcome::OperatorRemoved { operator_id, returned_bond: bond });
             }

@@ -2,6 +2,7 @@
 
 use super::Transition;
 use crate::account::Account;
+use crate::balance::BalanceCause;
 use crate::crypto::PublicKey;
 use crate::error::{BatchError, FormatError, ensure};
 use crate::ids::{AccountId, Credits};
@@ -32,9 +33,8 @@ impl Transition<'_> {
 
         self.state.globals.supply = supply;
         self.state.globals.deposit_count += 1;
-        let account = self.get_account_mut(&account_id);
-        account.balance += amount;
-        account.last_deposit_sequence = Some(sequence);
+        self.credit_account(&account_id, amount, BalanceCause::Transfer);
+        self.get_account_mut(&account_id).last_deposit_sequence = Some(sequence);
         self.record_transfer(account_id, TransferKind::Deposit { sequence }, amount, reference);
         self.outcomes.push(Outcome::Deposited { account_id, amount });
         self.require_burial();
@@ -62,7 +62,7 @@ impl Transition<'_> {
         reference: &str,
     ) -> Result<(), BatchError> {
         let refill_ms = if self.is_version1() { 0 } else { self.check_withdrawal(account_id, reference)? };
-        self.debit_account(&account_id, amount)?;
+        self.debit_account(&account_id, amount, BalanceCause::Transfer)?;
         self.state.globals.supply -= amount;
         self.get_account_mut(&account_id).withdrawal_refill_ms = refill_ms;
         self.record_transfer(account_id, TransferKind::Withdrawal, amount, reference);
