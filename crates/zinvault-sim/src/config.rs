@@ -45,6 +45,8 @@ pub struct WorldConfig {
     pub snapshot_interval: u64,
     /// Final blocks that a chain store keeps. A node that is further behind needs a snapshot.
     pub retained_block_count: u64,
+    /// Whether clients name their files and commit their catalogs, as gateways do.
+    pub has_catalog_traffic: bool,
     pub detail: Detail,
     /// The notice period of the next protocol version. The default outlasts every scenario.
     pub upgrade_notice_ms: u64,
@@ -73,6 +75,7 @@ impl WorldConfig {
             link_delay_ms: 0..=2_000,
             link_mbit_s: 1_000,
             millicores: 1_000,
+            has_catalog_traffic: false,
             snapshot_interval: 16,
             retained_block_count: 32,
             detail: if node_count > MAX_EXACT_NODE_COUNT { Detail::Bulk } else { Detail::Exact },

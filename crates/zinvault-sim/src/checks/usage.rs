@@ -49,12 +49,16 @@ pub(super) struct UsageMeter {
     last_upload_count: usize,
     windows: Vec<[(f64, f64); 3]>,
     chain_bytes: usize,
+    /// The batches in the blocks that have become final in the current window.
+    batch_count: usize,
+    max_window_batch_count: usize,
 }
 
 impl Actor for UsageMeter {
     fn handle_timer(&mut self, world: &mut World, token: u64) {
         world.set_timer(WINDOW_MS, token);
         let previous = std::mem::replace(&mut self.last_sample, UsageSample::new(world));
+        self.max_window_batch_count = self.max_window_batch_count.max(std::mem::take(&mut self.batch_count));
         let upload_count = world.metrics.started_upload_count;
         if std::mem::replace(&mut self.last_upload_count, upload_count) < upload_count {
             self.windows.push(previous.compute_rates(&self.last_sample));
@@ -64,10 +68,13 @@ impl Actor for UsageMeter {
 
     fn handle_final_block(&mut self, _: &mut World, block: &Arc<ChainBlock>) {
         self.chain_bytes += block.sum_batch_bytes();
+        self.batch_count += block.batches.len();
     }
 
     fn finish_run(&mut self, world: &mut World) {
         world.metrics.set_figure("chain_mb", self.chain_bytes as f64 / 1e6);
+        let batch_rate = self.max_window_batch_count as f64 * 1e3 / WINDOW_MS as f64;
+        world.metrics.set_figure("peak_batches_per_second", batch_rate);
         for (rate_index, names) in FIGURE_NAMES.into_iter().enumerate().filter(|_| !self.windows.is_empty()) {
             let (mut means, mut maxima): (Vec<_>, Vec<_>) = self.windows.iter().map(|it| it[rate_index]).unzip();
             [&mut means, &mut maxima].into_iter().for_each(|rates| rates.sort_by(f64::total_cmp));

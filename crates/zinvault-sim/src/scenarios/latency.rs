@@ -9,6 +9,7 @@ use zinvault_ledger::pace::Pace;
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::adversaries::{Coalition, DelayLiar, ShareMeter};
 use crate::checks::{UsageSample, check_recovery};
+use crate::config::WorldConfig;
 use crate::report::{Metrics, Property, compute_percentile_s, to_seconds};
 use crate::simulation::Simulation;
 use crate::world::World;
@@ -48,7 +49,7 @@ pub enum Condition {
 
 pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
     let options = ScenarioOptions { max_delay_ms: options.max_delay_ms.or(Some(200)), ..options.clone() };
-    let config = options.build_config(seed, 1_000, 600);
+    let config = WorldConfig { has_catalog_traffic: true, ..options.build_config(seed, 1_000, 600) };
     let (operator_count, link_delay_ms) = (config.operator_count, config.link_delay_ms.clone());
     let duration_ms = options.compute_duration_ms(&config, 30);
     let mut load = build_filing_load(&config, [(WARM_UP_MS, false), (duration_ms, true)]);

@@ -1,4 +1,4 @@
-//! What a node's processor and network link cost. `journal/simulator.md` derives the constants from real nodes.
+//! What a node's processor and network link cost. `journal/simulator-costs.md` derives the constants from real nodes.
 
 use crate::config::WorldConfig;
 
@@ -8,6 +8,10 @@ const MESSAGE_CPU_NS: u64 = 25_000;
 const BYTE_CPU_NS: u64 = 15;
 /// The CPU time for each byte of a file, which is not decoded.
 const FILE_BYTE_CPU_NS: u64 = 3;
+/// The CPU time of one `fdatasync`, in the kernel.
+const SYNC_CPU_NS: u64 = 150_000;
+/// The time that it takes.
+const SYNC_DURATION_NS: u64 = 2_000_000;
 /// The framing of one message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
 const NS_PER_MS: u64 = 1_000_000;
@@ -56,6 +60,13 @@ impl Machine {
     pub fn charge_cpu(&mut self, now_ms: u64, cpu_ns: u64) {
         self.usage.cpu_ns += cpu_ns;
         enqueue_work(&mut self.cpu_free_ns, now_ms * NS_PER_MS, cpu_ns * 1_000 / self.millicores);
+    }
+
+    /// Charges for syncing `file_count` files in turn. The node's later messages leave after that.
+    pub(super) fn charge_syncs(&mut self, now_ms: u64, file_count: u64) {
+        self.charge_cpu(now_ms, file_count * SYNC_CPU_NS);
+        let link_free_ns = &mut self.message_link_free_ns[Direction::Send as usize];
+        enqueue_work(link_free_ns, self.cpu_free_ns, file_count * SYNC_DURATION_NS);
     }
 
     pub(super) fn get_cpu_free_ms(&self) -> u64 {

@@ -266,6 +266,7 @@ impl World {
             Action::Publish(message) => self.publish_message(index, message),
             Action::Persist(write) => self.write_to_disk(index, write),
             Action::PersistMark(mark) => {
+                self.nodes[index].machine.charge_syncs(self.events.now_ms(), 2);
                 self.nodes[index].disk.sync();
                 self.nodes[index].mark = Some(mark);
             }

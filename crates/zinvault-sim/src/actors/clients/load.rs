@@ -27,6 +27,8 @@ pub(super) struct Arrival {
     pub gateway_index: usize,
     pub size: u64,
     pub is_last_filer: bool,
+    /// Whether it is a catalog's file, which is not part of the load.
+    pub is_commit: bool,
 }
 
 impl Load {
@@ -59,6 +61,7 @@ impl Load {
                     // Two sizes per octave keep the number of distinct files small.
                     size: ((sizes.sample(&mut world.random).log2() * 2.0).round() / 2.0).exp2() as u64,
                     is_last_filer: is_before_quiet && time_ms as u64 + LAST_FILER_WINDOW_MS >= end_ms,
+                    is_commit: false,
                 });
             }
         }

@@ -1,5 +1,6 @@
 //! Drives one [`Upload`] for each arrival, and measures the time to its receipt. It models only the clients' requests.
 
+mod catalogs;
 mod deals;
 mod follower;
 mod gateways;
@@ -16,6 +17,7 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{AccountId, DealId, Height};
 use zinvault_upload::{ORDER_REFRESH_AGE_MS, SendPass, Slot, Step, Upload, compute_quorum};
 
+use self::catalogs::Commits;
 use self::deals::FinalDeals;
 use self::follower::Follower;
 use self::gateways::Gateways;
@@ -77,7 +79,9 @@ enum Task {
 
 /// Offers a [`Load`] through independent clients, which reach every running operator.
 pub struct Clients {
+    /// The load's uploads in order of time, and then the commits that have started.
     arrivals: Vec<Arrival>,
+    commits: Commits,
     arrived_count: usize,
     uploads: BTreeMap<UploadIndex, ActiveUpload>,
     /// By timer token.
@@ -114,6 +118,7 @@ impl Clients {
         let operator_ids = world.nodes.iter().filter_map(|node| node.operator_id).collect();
         Self {
             arrivals,
+            commits: Commits::default(),
             arrived_count: 0,
             uploads: BTreeMap::new(),
             tasks: BTreeMap::new(),
@@ -141,31 +146,39 @@ impl Clients {
     }
 
     fn start_due_uploads(&mut self, world: &mut World) {
-        while let Some(&Arrival { time_ms, account_key, gateway_index, size, .. }) =
-            self.arrivals.get(self.arrived_count)
-        {
-            if time_ms > world.now_ms() {
-                return world.set_timer(time_ms - world.now_ms(), ARRIVAL_TOKEN);
+        while let Some(arrival) = self.arrivals.get(self.arrived_count).filter(|arrival| !arrival.is_commit) {
+            if arrival.time_ms > world.now_ms() {
+                return world.set_timer(arrival.time_ms - world.now_ms(), ARRIVAL_TOKEN);
             }
-            let index = self.arrived_count as UploadIndex;
             self.arrived_count += 1;
             world.metrics.started_upload_count += 1;
-            let deal = build_deal(world, &account_key, size, index * SEQUENCES_PER_UPLOAD);
-            let (machine, deal_id) = (Upload::new(deal, false), deal.compute_id());
-            self.uploads.insert(
-                index,
-                ActiveUpload {
-                    machine,
-                    gateway_index,
-                    slot: None,
-                    pass_timeout_ms: None,
-                    deal_id,
-                    phase: Phase::Querying,
-                    first_token: 0,
-                },
-            );
-            self.perform_step(world, index, Step::LookUp);
+            self.start_upload(world, self.arrived_count as UploadIndex - 1);
         }
+    }
+
+    fn start_due_commits(&mut self, world: &mut World) {
+        for commit in self.commits.take_due_commits(world.now_ms()) {
+            world.metrics.pending_upload_count += 1;
+            self.arrivals.push(commit);
+            self.start_upload(world, self.arrivals.len() as UploadIndex - 1);
+        }
+    }
+
+    fn start_upload(&mut self, world: &mut World, index: UploadIndex) {
+        let Arrival { account_key, gateway_index, size, is_commit, .. } = self.arrivals[index as usize];
+        let catalog_entry = catalogs::build_entry(world).filter(|_| !is_commit);
+        let deal = Deal { catalog_entry, ..build_deal(world, &account_key, size, index * SEQUENCES_PER_UPLOAD) };
+        let upload = ActiveUpload {
+            machine: Upload::new(deal, false),
+            gateway_index,
+            slot: None,
+            pass_timeout_ms: None,
+            deal_id: deal.compute_id(),
+            phase: Phase::Querying,
+            first_token: 0,
+        };
+        self.uploads.insert(index, upload);
+        self.perform_step(world, index, Step::LookUp);
     }
 
     fn perform_step(&mut self, world: &mut World, index: UploadIndex, step: Step) {
@@ -234,10 +247,11 @@ impl Clients {
             Task::PassTimeout => return self.advance_pass(world, index),
             Task::Transfer(transfer, stage) => return self.advance_transfer(world, index, transfer, stage),
             Task::FinishReceipt => {
-                let Arrival { time_ms, is_last_filer, .. } = self.arrivals[index as usize];
-                let latency_ms = world.now_ms() - time_ms;
-                world.metrics.receipt_latencies_ms.push(latency_ms);
-                world.metrics.last_filer_latencies_ms.extend(is_last_filer.then_some(latency_ms));
+                let arrival = self.arrivals[index as usize];
+                let latency_ms = Some(world.now_ms() - arrival.time_ms).filter(|_| !arrival.is_commit);
+                world.metrics.receipt_latencies_ms.extend(latency_ms);
+                world.metrics.last_filer_latencies_ms.extend(latency_ms.filter(|_| arrival.is_last_filer));
+                self.commits.handle_receipt(world, arrival);
                 return self.remove_upload(world, index);
             }
         };
@@ -309,6 +323,7 @@ impl Actor for Clients {
             world.set_timer(FOLLOWER_PERIOD_MS, token);
             self.follower.replace_nodes(world);
             self.update_view(world);
+            self.start_due_commits(world);
         }
         if let Some((index, task)) = self.tasks.remove(&token)
             && self.uploads.get(&index).is_some_and(|upload| upload.first_token <= token)

@@ -44,7 +44,8 @@ impl World {
         for append in self.content.list_appends(prefix).take_while(|append| !is_sealed(&append.prefix)) {
             base = append.previous;
             for entry in &append.entries {
-                is_staged &= entry.height == 0 || files.staged_deals.contains(&entry.sequence);
+                is_staged &=
+                    entry.height == 0 || entry.is_attached_entry() || files.staged_deals.contains(&entry.sequence);
                 max_file_bytes = entry.size.max(max_file_bytes);
             }
         }
