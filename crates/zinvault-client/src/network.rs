@@ -78,6 +78,16 @@ impl Network {
         self.current_parameters.read().clone()
     }
 
+    /// Like [`Network::compute_price`], for a catalog entry.
+    pub(crate) fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits {
+        self.current_parameters.read().compute_entry_price(size, is_attached)
+    }
+
+    /// Returns whether the network had catalog logs when the client last read its prices.
+    pub fn has_catalog_log(&self) -> bool {
+        self.current_parameters.read().rules().has_catalog_log
+    }
+
     pub(crate) fn set_prices(&self, parameters: &Parameters) {
         self.current_parameters.write().clone_from(parameters);
     }

@@ -52,11 +52,16 @@ pub enum Record {
         price: u64,
         volume_id: u32,
     },
+    CatalogEntry {
+        account_id: String,
+        price: u64,
+        volume_id: u32,
+    },
     Seal {
         operator_id: String,
         volume_id: u32,
     },
-    /// Refunds the volume's last `deal_count` deals.
+    /// Refunds the volume's last `deal_count` deals and catalog entries.
     DealsReleased {
         volume_id: u32,
         deal_count: usize,

@@ -21,8 +21,9 @@ pub(crate) struct Account {
 
 impl Account {
     /// Refuses an upload that the account provably cannot pay for.
-    pub async fn check_balance(&self, client: &Client, digest: &FileDigest) -> Result<(), WireError> {
-        let Err(refusal) = client.check_funds(&self.key, digest.size).await else { return Ok(()) };
+    pub async fn check_balance(&self, client: &Client, digest: &FileDigest, name_price: u64) -> Result<(), WireError> {
+        let price = client.network().compute_price(digest.size).saturating_add(name_price);
+        let Err(refusal) = client.check_price(&self.key, price).await else { return Ok(()) };
         // A file that the account has stored before costs nothing.
         match tokio::time::timeout(QUOTE_TIMEOUT, Box::pin(client.quote_price(self.key.id, digest))).await {
             Ok(Ok(1..)) => Err(refusal),

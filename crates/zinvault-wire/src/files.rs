@@ -72,6 +72,8 @@ pub enum StoredDeal {
     Voided(DealEntry),
     /// `proof` leads to the prefix in `saved_proofs[saved_proof_index]`, the first outcome that covers the deal.
     Saved { proof: DealProof, saved_proof_index: u32 },
+    /// The catalog entry of the preceding `Saved` deal, with a proof to the same prefix.
+    AttachedEntry(DealProof),
 }
 
 /// Asks any node for the bytes from `segment_index * SEGMENT_LENGTH` on. An empty file has one empty segment.

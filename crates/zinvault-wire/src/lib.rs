@@ -10,6 +10,7 @@
 //! everything else with [`ErrorCode::Syncing`].
 
 mod blocking;
+mod catalog_log;
 mod chain;
 mod error;
 mod files;
@@ -24,6 +25,7 @@ mod upload;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use blocking::run_blocking;
+pub use catalog_log::*;
 pub use chain::*;
 pub use error::*;
 pub use files::*;
@@ -76,6 +78,8 @@ define_routes! {
     "/rpc/v1/state": StateRequest => StateResponse, 32;
     "/rpc/v1/parameters": ParametersRequest => (StateAnchor, zinvault_ledger::state::ParametersProof), 4;
     "/rpc/v1/transfers": TransfersRequest => TransfersResponse, 4;
+    "/rpc/v1/catalog-log": CatalogLogRequest => Vec<StoredEntry>, 4;
+    "/rpc/v1/catalog-change": CatalogChangeRequest => zinvault_ledger::ids::Height, 1;
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
     "/rpc/v1/upload-order": UploadOrderRequest => UploadOrder, 1;
     "/rpc/v1/admission": AdmissionRequest => (), 1;

@@ -66,7 +66,7 @@ impl Client {
 
     /// Reads an account's proven entry in the ledger state.
     pub async fn get_account_entry(&self, account_id: AccountId) -> Result<Option<Account>, ClientError> {
-        self.state.accounts.run_query(account_id).await
+        Ok(self.state.accounts.run_query(account_id).await?.1)
     }
 
     /// Like [`Client::get_account_entry`], but fails if the id is not that of the key's account, as after a rotation.

@@ -12,7 +12,7 @@ use zinvault_ledger::deal::DealEntry;
 use super::scan::{Root, Scan};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 use crate::FileDigest;
-use crate::catalog::{Attributes, Change, Entry, Naming, Origin, View, compute_next_time};
+use crate::catalog::{Attributes, Change, Entry, Naming, Origin, View, Write, compute_next_time};
 
 /// What storing a tree under some name would do to the current entries.
 #[derive(PartialEq, Eq)]
@@ -96,21 +96,27 @@ async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
     overlap
 }
 
-/// Builds the change that lists `deal` at `path`. It deletes the names that the tree's new shape contradicts: a file
-/// where a directory is now, and the files of a directory where a file is now.
+/// Builds the change that lists `deal` at `path`, with the deletions of [`build_local_write`].
 pub(super) async fn describe_local_file(
     view: &View,
     deal: &DealEntry,
     path: Option<&ArchivePath>,
     origin: Origin,
 ) -> Change {
+    let Write { naming, mut change, .. } = build_local_write(view, path, origin).await;
+    change.append(view.describe_upload(deal, naming.unwrap_or_default()).await);
+    change
+}
+
+/// Builds the write that lists a file at `path`. It deletes the names that the tree's new shape contradicts: a file
+/// where a directory is now, and the files of a directory where a file is now.
+pub(super) async fn build_local_write(view: &View, path: Option<&ArchivePath>, origin: Origin) -> Write {
     let (path, attributes) = (path.map(ArchivePath::as_bytes), Attributes { origin, ..Attributes::default() });
-    let mut change =
-        view.describe_upload(deal, Naming { path: path.map(Vec::from), attributes, ..Naming::default() }).await;
-    let Some(path) = path else { return change };
+    let mut write = Write::from(Naming { path: path.map(Vec::from), attributes });
+    let Some(path) = path else { return write };
     let mut remove_own_entry = |entry: Entry| {
         if [origin, Origin::Manifest].contains(&entry.attributes.origin) {
-            change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
+            write.change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
         }
     };
     for end in memchr::memchr_iter(b'/', path).collect::<Vec<_>>() {
@@ -120,5 +126,10 @@ pub(super) async fn describe_local_file(
     while let Some(entry) = descendants.read_entry().await {
         remove_own_entry(entry);
     }
-    change
+    write
+}
+
+/// Returns whether `write` would change nothing in `view`.
+pub(super) async fn is_listed(view: &View, write: &Write, deal: &DealEntry) -> bool {
+    write.change.is_empty() && view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
 }

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use zinvault_ledger::deal::DealEntry;
 
-use super::naming::{compute_origin, describe_local_file, select_roots};
+use super::naming::{build_local_write, compute_origin, describe_local_file, is_listed, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
-use crate::catalog::{Catalog, Change, Origin};
+use crate::catalog::{Catalog, Change, Entry, Origin, PendingWrite, Repetition, View, Write, compute_next_time};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{Content, UploadRequest};
 
@@ -28,6 +28,8 @@ const MAX_CONCURRENT_LISTINGS: usize = 256;
 const MAX_UNSENT_FILES: usize = 1024;
 /// A run with more catalog records, three for each file, publishes them in several commits.
 pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 90_000;
+/// A run of up to this many files and no directory lists them in the catalog log. Any other run commits.
+const MAX_LOGGED_FILES: usize = 32;
 /// A file's timeout grows by its size over this rate, in bytes a second.
 const MIN_STORE_RATE: u64 = 500_000;
 
@@ -71,6 +73,7 @@ pub struct PutSummary {
 struct Run {
     archive: Archive,
     catalog: Arc<Catalog>,
+    uses_log: bool,
     options: PutOptions,
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
@@ -91,12 +94,16 @@ impl Archive {
         report_file: impl Fn(FileReport) + Send + Sync + 'static,
     ) -> Result<PutSummary, ArchiveError> {
         zinvault_fs::create_directory(self.receipts.directory()).with_path("create", self.receipts.directory())?;
+        let catalog = self.catalog()?;
+        apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
         let (scan, totals) = self.prepare_scan(paths, options).await?;
-        self.check_run_can_finish(&scan, &totals, options).await?;
+        let uses_log = self.uses_log(paths);
+        self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
         progress.0.lock().file_count = totals.file_count;
         let run = Arc::new(Run {
             archive: self.clone(),
-            catalog: self.catalog()?,
+            catalog: catalog.clone(),
+            uses_log,
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
@@ -108,8 +115,18 @@ impl Archive {
 
         progress.0.lock().is_publishing_catalog = true;
         self.publish_catalog(options.timeout).await?;
+        if uses_log && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await {
+            tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
+        }
         let (counts, replaced_count) = (progress.get_counts(), run.replaced_count.load(Ordering::Relaxed));
         Ok(PutSummary { saved_count: counts.saved_count, failed_count: counts.failed_count, replaced_count })
+    }
+
+    /// Call it after [`Archive::prepare_scan`], which reads the network's version.
+    pub(super) fn uses_log(&self, paths: &[PathBuf]) -> bool {
+        self.client.network().has_catalog_log()
+            && paths.len() <= MAX_LOGGED_FILES
+            && !paths.iter().any(|it| it.is_dir())
     }
 
     pub(super) async fn prepare_scan(
@@ -153,6 +170,15 @@ struct PendingFile {
     is_root: bool,
     origin: Origin,
     content: ScannedContent,
+}
+
+async fn check_unchanged(file: &PendingFile) -> Result<(), ArchiveError> {
+    let (path, version) = (file.path.clone(), file.content.version);
+    if run_blocking(move || version.is_outdated(&path)).await {
+        let message = format!("it changed while its first {} bytes were being stored", file.content.digest.size);
+        return Err(std::io::Error::other(message)).with_path("store", &file.path);
+    }
+    Ok(())
 }
 
 impl Run {
@@ -199,30 +225,92 @@ impl Run {
 
     /// `file` and the steps are boxed, because a future keeps their space for as long as the file is pending.
     async fn store_file(self: Arc<Self>, file: Box<PendingFile>, progress: Arc<FileProgress>) {
-        let receipt = Box::pin(self.obtain_receipt(&file, &progress)).await;
-        let result = Box::pin(async { self.finish_file(&file, receipt?).await }).await;
+        let result = if self.uses_log {
+            Box::pin(self.store_logged_file(&file, &progress)).await
+        } else {
+            let receipt = Box::pin(self.obtain_receipt(&file, &progress, None)).await;
+            Box::pin(async { self.finish_file(&file, receipt?).await }).await
+        };
         self.report_result(file.path, result);
     }
 
-    async fn obtain_receipt(&self, file: &PendingFile, progress: &Arc<FileProgress>) -> Result<Receipt, ArchiveError> {
+    /// Stores a file with its name in its deal.
+    async fn store_logged_file(
+        &self,
+        file: &PendingFile,
+        progress: &Arc<FileProgress>,
+    ) -> Result<StoredFile, ArchiveError> {
+        let (view, timeout) = (self.catalog.get_local_view(), self.options.timeout);
+        let old_entry = self.find_entry(&view, file).await;
+        let write = self.catalog.begin_write(build_local_write(&view, self.get_archive_path(file), file.origin).await);
+        let receipt = self.obtain_receipt(file, progress, Some(&write)).await?;
+        let (deal, unchanged_result) = (receipt.entry(), check_unchanged(file).await);
+        if receipt.catalog_entry_id().is_some() || !is_listed(&view, &write.as_stamped().write, deal).await {
+            apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Skip)).await?;
+        }
+        if let Some(path) = self.get_archive_path(file).filter(|_| unchanged_result.is_err()) {
+            apply_timeout(timeout, self.revert_name(old_entry.clone(), path.as_bytes(), deal)).await?;
+        }
+        unchanged_result?;
+        self.count_replacement(old_entry, deal);
+        self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await
+    }
+
+    /// Gives `path` its `old_entry` again, if it has the content of `deal`.
+    async fn revert_name(&self, old_entry: Option<Entry>, path: &[u8], deal: &DealEntry) -> Result<(), ArchiveError> {
+        let view = self.catalog.fetch_view().await?;
+        let ((entry, guard), mut change) = (view.find_guarded_entry(path).await, Change::default());
+        view.check_complete()?;
+        match old_entry {
+            Some(old_entry) => change.set_entry(&Entry { modified_at_ms: compute_next_time(None), ..old_entry }),
+            None => change.remove_entry(path, compute_next_time(None)),
+        }
+        if entry.is_some_and(|entry| entry.digest.file_id == deal.file_id) {
+            self.catalog
+                .apply_write(&self.catalog.begin_write(Write { guard: Some(guard), ..change.into() }), None)
+                .await?;
+        }
+        Ok(())
+    }
+
+    fn get_archive_path<'a>(&self, file: &'a PendingFile) -> Option<&'a ArchivePath> {
+        self.options.store_manifest.then_some(&file.content.archive_path)
+    }
+
+    async fn find_entry(&self, view: &View, file: &PendingFile) -> Option<Entry> {
+        view.find_entry(self.get_archive_path(file)?.as_bytes()).await
+    }
+
+    fn count_replacement(&self, old_entry: Option<Entry>, deal: &DealEntry) {
+        let is_replaced = old_entry.is_some_and(|entry| entry.digest.file_id != deal.file_id);
+        self.replaced_count.fetch_add(is_replaced.into(), Ordering::Relaxed);
+    }
+
+    async fn obtain_receipt(
+        &self,
+        file: &PendingFile,
+        progress: &Arc<FileProgress>,
+        write: Option<&PendingWrite>,
+    ) -> Result<Receipt, ArchiveError> {
         if let Some(receipt) = &file.content.local_receipt {
             return Ok(receipt.clone());
         }
         let content = Content::File { path: file.path.as_path().into(), offset: 0 };
         let mut request = UploadRequest::new(self.archive.account.clone(), file.content.digest, content);
         request.observer = Some(progress.clone());
-        let upload = Box::pin(self.archive.client.save_deal(&request));
+        let upload = match write {
+            Some(write) => self.archive.client.save_with_write(&self.catalog, &request, write).boxed(),
+            None => self.archive.client.save_deal(&request).boxed(),
+        };
         apply_timeout(scale_timeout(self.options.timeout, request.digest.size), upload).await
     }
 
     async fn finish_file(&self, file: &PendingFile, receipt: Receipt) -> Result<StoredFile, ArchiveError> {
-        let (path, version) = (file.path.clone(), file.content.version);
-        if run_blocking(move || version.is_outdated(&path)).await {
+        if let Err(error) = check_unchanged(file).await {
             let mut change = Change::default();
             change.add_deal(receipt.entry());
             Box::pin(self.catalog.apply_change(change)).await?;
-            let message = format!("it changed while its first {} bytes were being stored", receipt.entry().size);
-            return Err(std::io::Error::other(message)).with_path("store", &file.path);
+            return Err(error);
         }
         let permit = self.listing_permits.acquire().await;
         let listing_result = Box::pin(self.list_file(file, receipt.entry())).await;
@@ -237,13 +325,8 @@ impl Run {
     }
 
     async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {
-        let (view, path) =
-            (self.catalog.get_local_view(), self.options.store_manifest.then_some(&file.content.archive_path));
-        if let Some(path) = path
-            && view.find_entry(path.as_bytes()).await.is_some_and(|entry| entry.digest.file_id != deal.file_id)
-        {
-            self.replaced_count.fetch_add(1, Ordering::Relaxed);
-        }
+        let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
+        self.count_replacement(self.find_entry(&view, file).await, deal);
         Ok(self.catalog.apply_change(describe_local_file(&view, deal, path, file.origin).await).await?)
     }
 }

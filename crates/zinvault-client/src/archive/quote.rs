@@ -9,7 +9,7 @@ use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Credits;
 
-use super::naming::describe_local_file;
+use super::naming::{build_local_write, describe_local_file, is_listed};
 use super::put::MAX_UNPUBLISHED_RECORDS;
 use super::scan::{Scan, ScanTotals, ScannedContent};
 use super::{Archive, ArchiveError, FileReport, IoContext, PutOptions};
@@ -49,13 +49,14 @@ impl Archive {
         options: &PutOptions,
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
-        self.quote_scan(self.prepare_scan(paths, options).await?.0, options, report_failure).await
+        self.quote_scan(self.prepare_scan(paths, options).await?.0, options, self.uses_log(paths), report_failure).await
     }
 
     async fn quote_scan(
         &self,
         scan: Arc<Scan>,
         options: &PutOptions,
+        uses_log: bool,
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
         let (mut quote, mut new_file_ids, mut draft) = (Quote::default(), HashSet::new(), Draft::default());
@@ -79,17 +80,27 @@ impl Archive {
             let mut results = futures::stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_QUOTES);
             while let Some((live_deal, content, origin)) = results.try_next().await? {
                 let deal = live_deal.unwrap_or_else(|| self.predict_deal(&content.digest));
-                if live_deal.is_none() && new_file_ids.insert(deal.file_id) {
+                let is_new_file = live_deal.is_none() && new_file_ids.insert(deal.file_id);
+                if is_new_file {
                     quote.new_file_count += 1;
                     quote.new_byte_count += deal.size;
                     quote.price += deal.price;
                 }
                 let path = options.store_manifest.then_some(&content.archive_path);
-                draft.add_change(describe_local_file(&view, &deal, path, origin).await);
+                if !uses_log {
+                    draft.add_change(describe_local_file(&view, &deal, path, origin).await);
+                } else if let write = build_local_write(&view, path, origin).await
+                    && !is_listed(&view, &write, &deal).await
+                {
+                    quote.manifest_price += self.client.quote_write(&catalog, &write, is_new_file)?;
+                }
             }
             if draft.count_records() > MAX_UNPUBLISHED_RECORDS {
                 quote.manifest_price += catalog.quote_draft(std::mem::take(&mut draft)).await?;
             }
+        }
+        if uses_log && quote.manifest_price > 0 {
+            quote.manifest_price += catalog.quote_compaction().await?;
         }
         quote.manifest_price += catalog.quote_draft(draft).await?;
         Ok(Quote { price: quote.price + quote.manifest_price, ..quote })
@@ -124,6 +135,7 @@ impl Archive {
         scan: &Arc<Scan>,
         totals: &ScanTotals,
         options: &PutOptions,
+        uses_log: bool,
     ) -> Result<(), ArchiveError> {
         self.check_directories()?;
         let (account_id, directory) = (self.account.id, self.receipts.directory());
@@ -137,7 +149,7 @@ impl Archive {
         if max_price <= balance && RECEIPT_BYTES * totals.file_count <= free_bytes {
             return Ok(());
         }
-        let Quote { price, new_file_count, .. } = self.quote_scan(scan.clone(), options, |_| {}).await?;
+        let Quote { price, new_file_count, .. } = self.quote_scan(scan.clone(), options, uses_log, |_| {}).await?;
         if price > balance {
             let message = format!(
                 "account {account_id} has a balance of {balance} credits, below the price of {price}; nothing was stored"

@@ -8,12 +8,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_ledger::account::Account;
+use zinvault_ledger::catalog_log::{CommitMark, EntryLeaves, LogLocation, MAX_LOG_LOCATIONS};
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{Credits, FileId};
+use zinvault_ledger::ids::{Credits, FileId, Height};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::AccountAction;
 
-use super::CatalogStore;
+use super::log_reader::LocationResult;
+use super::{AccountState, CatalogStore, SavedEntry};
+use crate::time::get_current_time_ms;
+use crate::wire::StoredEntry;
 use crate::{AccountKey, ClientError, FileDigest};
 
 /// One account and its files.
@@ -28,6 +32,22 @@ pub struct MemoryState {
     pub max_file_size: Option<u64>,
     pub paid_credits: Credits,
     pub read_byte_count: u64,
+    /// Set to behave as a network of protocol version 2.
+    pub lacks_log: bool,
+    /// Every saved entry. Each has a location of its own.
+    pub entries: Vec<StoredEntry>,
+    /// Grows with each entry and each action.
+    pub height: Height,
+    /// How often an entry has found the log full.
+    pub refusal_count: u64,
+}
+
+impl MemoryState {
+    fn authenticate_account(&mut self, account: &AccountKey) -> Result<&mut Account, ClientError> {
+        let key = account.keyring.public_key();
+        let account = Some(self.account.get_or_insert(Account::new(key))).filter(|account| account.key == key);
+        account.ok_or_else(|| ClientError::Catalog("the key is not the account's current key".into()))
+    }
 }
 
 #[derive(Default)]
@@ -51,6 +71,14 @@ impl MemoryStore {
         }
     }
 
+    /// Builds a standalone entry with the content `bytes`.
+    pub fn build_entry(deal_index: u32, bytes: Vec<u8>, height: Height) -> StoredEntry {
+        let (file_id, size, recorded_at_ms) = (blake3::hash(&bytes).into(), bytes.len() as u64, get_current_time_ms());
+        let price = Parameters::production().compute_entry_price(size, false);
+        let entry = DealEntry { file_id, size, price, height, recorded_at_ms, ..Self::build_deal(0) };
+        StoredEntry { deal_index, leaves: EntryLeaves { entry, file: None }, bytes }
+    }
+
     async fn wait_for_write(&self) {
         let delay = self.0.lock().write_delay;
         if !delay.is_zero() {
@@ -61,19 +89,67 @@ impl MemoryStore {
 
 #[async_trait]
 impl CatalogStore for MemoryStore {
-    async fn read_account(&self, account: &AccountKey) -> Result<Account, ClientError> {
-        Ok(self.0.lock().account.get_or_insert(Account::new(account.keyring.public_key())).clone())
+    async fn read_account(&self, account: &AccountKey, _: Height) -> Result<AccountState, ClientError> {
+        let mut state = self.0.lock();
+        let account = state.account.get_or_insert(Account::new(account.keyring.public_key())).clone();
+        Ok(AccountState { account, height: state.height, has_log: !state.lacks_log })
+    }
+
+    async fn find_last_change(&self, _: &AccountKey) -> Height {
+        self.get_final_height()
+    }
+
+    fn get_final_height(&self) -> Height {
+        self.0.lock().height
+    }
+
+    async fn has_log(&self) -> bool {
+        !self.0.lock().lacks_log
+    }
+
+    async fn read_log(&self, _: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {
+        let state = self.0.lock();
+        let read_location = |location: &LogLocation| match &state.entries[location.first_deal_index as usize] {
+            entry if state.unavailable_ids.contains(&entry.leaves.entry.file_id) => {
+                (*location, Err(ClientError::Unavailable("no holder answers".into())))
+            }
+            entry => (*location, Ok(vec![entry.clone()])),
+        };
+        locations.iter().map(read_location).collect()
+    }
+
+    async fn write_entry(&self, account: &Arc<AccountKey>, bytes: Bytes) -> Result<SavedEntry, ClientError> {
+        while self.0.lock().authenticate_account(account)?.catalog_log.count_locations() >= MAX_LOG_LOCATIONS {
+            self.0.lock().refusal_count += 1;
+            tokio::time::sleep(self.time_unit()).await;
+        }
+        self.0.lock().authenticate_account(account)?.catalog_log.unsaved_count += 1;
+        self.wait_for_write().await;
+        let MemoryState { account, entries, height, paid_credits, .. } = &mut *self.0.lock();
+        *height += 1;
+        let (first_deal_index, log) = (entries.len() as u32, &mut account.as_mut().expect("it was read").catalog_log);
+        let entry = Self::build_entry(first_deal_index, bytes.into(), *height);
+        *paid_credits += entry.leaves.entry.price;
+        entries.push(entry);
+        log.unsaved_count -= 1;
+        log.locations.push(LogLocation::new(0, first_deal_index));
+        Ok(SavedEntry { volume_id: 0, first_deal_index, recorded_height: *height, log_height: *height })
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {
-        if let Some(entry) = self.0.lock().account.as_mut().filter(|entry| entry.nonce == nonce) {
-            if entry.key != account.keyring.public_key() {
-                return Err(ClientError::Catalog("the key is not the account's current key".into()));
-            }
+        self.0.lock().height += 1;
+        if let Some(entry) = Some(self.0.lock().authenticate_account(account)?).filter(|entry| entry.nonce == nonce) {
             entry.nonce += 1;
             match action {
                 AccountAction::SetManifest { manifest } => entry.manifest = Some(manifest),
                 AccountAction::RotateKey { new_key } => entry.key = new_key,
+                AccountAction::CommitCatalog { manifest, absorbed_end, new_key } => {
+                    let log = &mut entry.catalog_log;
+                    log.last_commit = CommitMark { position: log.end_position(), time_ms: get_current_time_ms() };
+                    log.locations.drain(..(absorbed_end - log.start_position) as usize);
+                    (log.start_position, entry.manifest) = (absorbed_end, Some(manifest));
+                    entry.key = new_key.unwrap_or(entry.key);
+                }
                 _ => {}
             }
         }

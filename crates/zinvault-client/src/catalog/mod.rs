@@ -1,14 +1,19 @@
 //! An account's catalog: every deal that it made and every name that it gave, encrypted and stored on the network.
 //!
-//! The ledger holds one pointer for each account, which names the catalog's head. `docs/catalog.md` has the design.
+//! The ledger holds one pointer for each account, which names the catalog's head, and a log of the entries that the
+//! head has not absorbed. `docs/catalog.md` has the design.
 
+mod compaction;
 mod condition;
+mod log;
+mod log_reader;
 mod manifest;
 #[doc(hidden)]
 pub mod memory_store;
 mod outbox;
 mod publish;
 mod records;
+mod series;
 mod snapshot;
 mod store;
 #[cfg(test)]
@@ -16,15 +21,20 @@ mod tests;
 mod tree;
 mod uploads;
 mod view;
+mod write;
+mod writer;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::Instant;
-use zinvault_ledger::ids::{AccountId, Credits, FileId};
+use zinvault_ledger::catalog_log::{CommitMark, LogPosition};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 
 pub use condition::{Condition, EtagSet};
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
@@ -33,15 +43,20 @@ pub use publish::Draft;
 pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
 use snapshot::Snapshot;
 pub use snapshot::{Revision, get_real_time};
-pub use store::CatalogStore;
+pub use store::{AccountState, CatalogStore, SavedEntry};
 use tree::{BlockReader, Secret, Sources, Table};
 pub(crate) use uploads::Catalogs;
-pub use view::{EntryCursor, FileCursor, Naming, RenewalRules, Setting, View, compute_next_time, is_at_or_below};
+pub use uploads::Repetition;
+pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, compute_next_time, is_at_or_below};
+pub use write::{Guard, Naming, StampedWrite, Write};
+pub use writer::PendingWrite;
 
 use crate::{AccountKey, ClientError};
 
 /// How long a caller that can do without the newest state waits for it.
 const REFRESH_TIMEOUT_TIME_UNITS: u32 = 3;
+/// With two round trips, it bounds the time until a reader sees another process's write.
+const MAX_VIEW_AGE: Duration = Duration::from_millis(500);
 
 fn build_read_error(file_id: FileId, cause: impl std::fmt::Display) -> ClientError {
     ClientError::Catalog(format!("cannot read catalog file {file_id}: {cause}"))
@@ -59,8 +74,15 @@ pub struct Catalog {
     last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
     /// Guards the prices of the files that were stored since this process's last published head.
     publication_lock: tokio::sync::Mutex<Mutex<HashMap<FileId, Credits>>>,
+    entry_cache: Mutex<log::EntryCache>,
+    series: Arc<Mutex<series::SeriesTable>>,
+    /// The writes that wait for a commit, on a network without catalog logs.
+    queued_writes: Mutex<Vec<Weak<writer::QueuedWrite>>>,
+    /// The state of this block has every write that this process has acknowledged.
+    min_height: AtomicU64,
+    compaction: compaction::Trigger,
     /// Holds the cache of a catalog without a directory.
-    temporary_directory: Option<TempDir>,
+    _temporary_directory: Option<TempDir>,
 }
 
 impl Catalog {
@@ -79,13 +101,18 @@ impl Catalog {
         Ok(Self {
             secret: Secret::from(&account.keyring),
             account,
+            compaction: compaction::Trigger::new(store.time_unit()),
             store,
             reader: Arc::new(reader),
             outbox: Outbox::open(directory)?,
             snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
             last_refresh: Default::default(),
             publication_lock: Default::default(),
-            temporary_directory,
+            entry_cache: Default::default(),
+            series: Default::default(),
+            queued_writes: Default::default(),
+            min_height: Default::default(),
+            _temporary_directory: temporary_directory,
         })
     }
 
@@ -94,37 +121,48 @@ impl Catalog {
         self.account.id
     }
 
-    /// Returns whether an applied change outlives this process before it is published.
-    pub fn has_directory(&self) -> bool {
-        self.temporary_directory.is_none()
-    }
-
     /// Returns the number of unpublished records.
     pub fn count_unpublished_records(&self) -> usize {
         self.outbox.count_records()
     }
 
-    /// Makes `change` durable on the local disk and visible in later views. After an error it is in memory only.
+    /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
+    /// in memory only after an error.
     pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
         if change.0.is_empty() { Ok(()) } else { self.outbox.append_records(change.0).await }
     }
 
-    /// Returns the catalog as of the last final block.
+    /// Returns the catalog with every change that any process has acknowledged before the call.
     pub async fn fetch_view(&self) -> Result<View, ClientError> {
-        self.refresh_snapshot().await.map(|_| self.get_local_view())
+        let (change_height, snapshot) =
+            tokio::join!(self.store.find_last_change(&self.account), self.refresh_snapshot());
+        if snapshot?.height < change_height {
+            // The height is a hint, so it may never be reached.
+            let timeout = 2 * REFRESH_TIMEOUT_TIME_UNITS * self.store.time_unit();
+            drop(tokio::time::timeout(timeout, self.store.read_account(&self.account, change_height)).await);
+            self.refresh_snapshot().await?;
+        }
+        Ok(self.get_local_view())
     }
 
-    /// Returns the catalog as of at most one time unit ago, or the last known state if the network does not answer.
+    /// Returns the catalog as of half a second ago or later, with all writes that this process has acknowledged. If
+    /// the network does not answer, it returns the last known state, which is incomplete if it lacks such a write.
     pub async fn get_recent_view(&self) -> View {
-        let time_unit = self.store.time_unit();
-        let min_start_time = Instant::now().checked_sub(time_unit).unwrap_or_else(Instant::now);
-        let refresh = Box::pin(self.refresh_since(min_start_time));
-        if self.snapshot.lock().error.is_some() {
+        let (time_unit, min_height) = (self.store.time_unit(), self.min_height.load(Ordering::Relaxed));
+        let min_start_time = Instant::now().checked_sub(MAX_VIEW_AGE).unwrap_or_else(Instant::now);
+        let refresh = Box::pin(self.refresh_since(min_start_time, min_height));
+        let known = self.snapshot.lock().clone();
+        if known.error.is_some() || known.height < min_height {
             let _ = refresh.await;
         } else {
             let _ = tokio::time::timeout(REFRESH_TIMEOUT_TIME_UNITS * time_unit, refresh).await;
         }
-        self.get_local_view()
+        let view = self.get_local_view();
+        if view.snapshot.height < min_height {
+            let message = format!("cannot read the account's state of height {min_height}, which has its last write");
+            let _ = view.sources.first_error.set(ClientError::Unavailable(message));
+        }
+        view
     }
 
     /// Returns the last known state, without any network I/O.
@@ -136,43 +174,55 @@ impl Catalog {
 
     /// Returns the earlier state, or the manifest, with the id `revision_id`.
     pub async fn fetch_revision_view(&self, revision_id: FileId) -> Result<View, ClientError> {
+        // The current state has the secrets of earlier keys. A manifest of another account needs none.
+        let log_state = self.refresh_snapshot().await.ok().and_then(|current| current.head.log_state.clone());
         self.read_revision(revision_id).await?;
-        Ok(self.build_view(Arc::new(self.load_snapshot(Some(revision_id)).await), Vec::new()))
+        let mut snapshot = Snapshot { head_id: Some(revision_id), ..Snapshot::default() };
+        snapshot.head.log_state = log_state;
+        let mut snapshot = self.load_snapshot(snapshot, CommitMark::default()).await;
+        // The ledger no longer has that commit's position, so its changes get the time of the writer's clock.
+        let time_ms = snapshot.head.charges.iter().map(|charge| charge.time_ms).max().unwrap_or(0);
+        snapshot.unplaced_runs.iter_mut().filter(|it| it.0.time_ms == 0).for_each(|it| it.0.time_ms = time_ms);
+        snapshot.apply_commits(LogPosition::MAX);
+        Ok(self.build_view(Arc::new(snapshot), Vec::new()))
     }
 
     fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
-        tables.push(snapshot.migrated_records.clone());
+        tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
         View { sources: Sources::new(&self.reader, snapshot.head.list_runs(), tables), snapshot }
     }
 
     async fn refresh_snapshot(&self) -> Result<Arc<Snapshot>, ClientError> {
-        Box::pin(self.refresh_since(Instant::now())).await.map(|()| self.snapshot.lock().clone())
+        let refresh = Box::pin(self.refresh_since(Instant::now(), self.min_height.load(Ordering::Relaxed)));
+        refresh.await.map(|()| self.snapshot.lock().clone())
     }
 
-    /// Reads the account's pointer and loads its snapshot, unless a refresh has started after `min_start_time`.
-    async fn refresh_since(&self, min_start_time: Instant) -> Result<(), ClientError> {
+    /// Loads the account's state, unless a refresh has started after `min_start_time` and reached `min_height`.
+    async fn refresh_since(&self, min_start_time: Instant, min_height: Height) -> Result<(), ClientError> {
         let mut last_refresh = self.last_refresh.lock().await;
-        if let Some((_, result)) = last_refresh.as_ref().filter(|(start_time, _)| *start_time > min_start_time) {
+        let old_snapshot = self.snapshot.lock().clone();
+        if let Some((_, result)) = last_refresh.as_ref().filter(|(start_time, _)| *start_time > min_start_time)
+            && (result.is_err() || old_snapshot.height >= min_height)
+        {
             return result.clone();
         }
         let start_time = Instant::now();
         self.reader.clear_errors();
-        let (result, snapshot) = (self.store.read_account(&self.account).await, self.snapshot.lock().clone());
-        if let Ok(account) = &result
-            && (account.manifest != snapshot.head_id || snapshot.error.is_some() || snapshot.file_ids.is_empty())
-        {
-            let new_snapshot = self.load_snapshot(account.manifest).await;
-            *self.snapshot.lock() = Arc::new(new_snapshot);
+        let result = self.store.read_account(&self.account, self.min_height.load(Ordering::Relaxed)).await;
+        if let &Ok(AccountState { ref account, height, has_log }) = &result {
+            let (head_id, mut snapshot) = (account.manifest, Snapshot::clone(&old_snapshot));
+            if head_id != snapshot.head_id
+                || !snapshot.is_complete()
+                || head_id.is_some() && snapshot.file_ids.is_empty()
+            {
+                let empty_snapshot = Snapshot { head_id, ..Snapshot::default() };
+                snapshot = self.load_snapshot(empty_snapshot, account.catalog_log.last_commit).await;
+            }
+            if has_log {
+                self.apply_log(&mut snapshot, account).await;
+            }
+            *self.snapshot.lock() = Arc::new(Snapshot { height, has_log, ..snapshot });
         }
         last_refresh.insert((start_time, result.map(drop))).1.clone()
-    }
-
-    /// Moves to the head that this process has just published, unless a refresh has moved past `previous_id`.
-    async fn adopt_own_head(&self, head_id: FileId, previous_id: Option<FileId>) {
-        let _guard = self.last_refresh.lock().await;
-        if self.snapshot.lock().head_id == previous_id {
-            let new_snapshot = self.load_snapshot(Some(head_id)).await;
-            *self.snapshot.lock() = Arc::new(new_snapshot);
-        }
     }
 }

@@ -11,12 +11,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use zinvault_fs::append_log::{LogWriter, scan_log};
 use zinvault_fs::{OWNER_ONLY_MODE, commit_file, create_temporary_file, list_own_files, lock_path};
 use zinvault_ledger::{Hash, codec};
 
-use super::tree::{Record, Table};
+use super::tree::{PROVISIONAL_TIME_FLAG, Record, Table, replace_time};
 use crate::{ClientError, run_blocking};
 
 const LOG_SUFFIX: &str = ".outbox";
@@ -52,13 +52,15 @@ impl Logs {
             };
             let scan = scan_log(&path, &file)?;
             scan.integrity.log_fault(&path);
-            let (table, logs) = match file.metadata()?.permissions().readonly() {
-                true => (&tables.frozen, &mut self.frozen),
-                false => (&tables.active, &mut self.closed),
+            // Newer changes may have been published since, so the records keep the times of their writer's clock.
+            let (table, logs, time_mask) = match file.metadata()?.permissions().readonly() {
+                true => (&tables.frozen, &mut self.frozen, u64::MAX),
+                false => (&tables.active, &mut self.closed, !PROVISIONAL_TIME_FLAG),
             };
             for record in scan.records {
                 let records = codec::decode::<Vec<Record>>(&record.payload, usize::MAX);
-                table.insert_records(records.map_err(io::Error::other)?);
+                let convert_record = |(key, value)| (key, replace_time(&value, |time_ms| time_ms & time_mask));
+                table.insert_records(records.map_err(io::Error::other)?.into_iter().map(convert_record));
             }
             logs.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records() });
         }
@@ -98,13 +100,17 @@ struct Tables {
     active: Arc<Table>,
     /// The records that are being published.
     frozen: Arc<Table>,
+    is_frozen_adopted: bool,
 }
 
 /// The records of one publication.
+#[derive(Default)]
 pub(super) struct Batch {
     pub table: Arc<Table>,
     /// Set if an earlier attempt froze them. It may have published them, and newer records may wait behind them.
     pub is_resumed: bool,
+    /// Set if that attempt was another process's.
+    pub is_adopted: bool,
 }
 
 #[derive(Default)]
@@ -113,19 +119,19 @@ pub(super) struct Outbox {
     /// The changes that wait for the next group commit.
     queue: Mutex<Vec<Append>>,
     logs: Arc<tokio::sync::Mutex<Logs>>,
-    change_signal: Notify,
 }
 
 impl Outbox {
     /// Adopts the abandoned logs in `directory`. Blocks the thread.
     pub fn open(directory: Option<PathBuf>) -> Result<Arc<Self>, ClientError> {
-        let (mut logs, tables) = (Logs { directory, ..Logs::default() }, Tables::default());
+        let (mut logs, mut tables) = (Logs { directory, ..Logs::default() }, Tables::default());
         logs.adopt_logs(&tables).map_err(|cause| logs.build_error(cause))?;
+        tables.is_frozen_adopted = !tables.frozen.is_empty();
         Ok(Arc::new(Self { tables: tables.into(), logs: Arc::new(logs.into()), ..Self::default() }))
     }
 
     pub fn list_tables(&self) -> Vec<Arc<Table>> {
-        let Tables { active, frozen } = self.tables.lock().clone();
+        let Tables { active, frozen, .. } = self.tables.lock().clone();
         vec![active, frozen]
     }
 
@@ -133,16 +139,13 @@ impl Outbox {
         self.list_tables().iter().map(|table| table.count_records()).sum()
     }
 
-    pub async fn wait_for_records(&self) {
-        while self.count_records() == 0 {
-            self.change_signal.notified().await;
-        }
+    pub fn has_adopted_batch(&self) -> bool {
+        self.tables.lock().is_frozen_adopted
     }
 
     /// Adds `records` in memory only.
     pub fn insert_records(&self, records: impl IntoIterator<Item = Record>) {
         self.tables.lock().active.insert_records(records);
-        self.change_signal.notify_one();
     }
 
     /// Adds `records` durably. After an error they are in memory only.
@@ -179,13 +182,14 @@ impl Outbox {
         };
         // Without the mark, a crash at worst publishes the records twice.
         logs.frozen.iter().for_each(|log| drop(log.file.set_permissions(Permissions::from_mode(FROZEN_MODE))));
-        Batch { table, is_resumed }
+        Batch { table, is_resumed, is_adopted: self.has_adopted_batch() }
     }
 
     /// Forgets the published batch.
     pub async fn remove_batch(&self) {
         let mut logs = self.logs.lock().await;
         self.tables.lock().frozen = Arc::default();
+        self.tables.lock().is_frozen_adopted = false;
         let frozen_logs = std::mem::take(&mut logs.frozen);
         let remove_log = |LockedLog { path, is_damaged, .. }: &LockedLog| {
             if *is_damaged { zinvault_fs::set_damaged_file_aside(path) } else { std::fs::remove_file(path) }

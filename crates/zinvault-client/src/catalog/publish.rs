@@ -3,31 +3,46 @@
 //! The account's nonce makes the second step a compare-and-swap. A writer that loses builds on the winner's head.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use zinvault_ledger::catalog_log::LogPosition;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{Credits, FileId};
 use zinvault_ledger::records::AccountAction;
 
 use super::outbox::Batch;
-use super::records::{NAME_SECTION, Rank};
+use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, WRITE_SECTION, build_key, to_released_key};
 use super::snapshot::Snapshot;
-use super::tree::{Commit, Head, Secret, Sources, Table};
-use super::{Catalog, Change};
+use super::tree::{
+    Charge, Commit, Head, PROVISIONAL_TIME_FLAG, Record, Run, RunOrder, RunTime, Secret, Sources, Table, UnreadFile,
+    replace_time, split_time,
+};
+use super::writer::QueuedWrite;
+use super::{Catalog, Change, compute_next_time};
 use crate::ClientError;
 
 /// Bounds the parts in memory.
 const MAX_CONCURRENT_FILES: usize = 32;
 const MAX_HEAD_CHARGES: usize = 16;
+/// Keeps the sum of the absorbed entries' prices apart from their commit's own charge, which has the same time.
+const ENTRY_CHARGE_ID: FileId = zinvault_ledger::Hash([u8::MAX; 32]);
 const MAX_ROOT_NAMES: usize = 4;
 /// The cache is cleaned after about one in this many commits.
 const COMMITS_PER_CLEANUP: u32 = 16;
-/// The delay after repeated failures grows to this many time units.
-const MAX_RETRY_TIME_UNITS: u32 = 6;
+
+/// What makes a commit necessary beside unpublished changes. Every commit absorbs the log.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose<'a> {
+    Changes,
+    /// The log still has the location at this position.
+    Compaction(LogPosition),
+    Rotation(&'a Keyring),
+}
 
 /// Changes whose price is being computed.
 #[derive(Default)]
@@ -50,7 +65,7 @@ fn summarize_records(table: &Table, head: &mut Head) -> Rank {
     let mut max_rank = Rank::default();
     for (key, value) in table.list_records() {
         let (rank, _) = Rank::split_value(&value).unwrap_or_default();
-        max_rank.time_ms = max_rank.time_ms.max(rank.time_ms);
+        max_rank.time_ms = max_rank.time_ms.max(rank.time_ms & !PROVISIONAL_TIME_FLAG);
         max_rank.expiry_ms = max_rank.expiry_ms.max(rank.expiry_ms);
         if let [NAME_SECTION, path @ ..] = &key[..] {
             let root_name = path.split(|&byte| byte == b'/').next().unwrap_or_default().to_vec();
@@ -63,17 +78,24 @@ fn summarize_records(table: &Table, head: &mut Head) -> Rank {
     max_rank
 }
 
+/// Builds the record by which a batch with provisional times is recognized once it is published.
+fn build_batch_marker(table: &Table) -> Option<Record> {
+    let mut hasher = blake3::Hasher::new();
+    for record in table.list_records().filter(|(_, value)| split_time(value).0 >= PROVISIONAL_TIME_FLAG) {
+        hasher.update(&zinvault_ledger::codec::encode(&record));
+    }
+    let key = build_key(WRITE_SECTION, hasher.finalize().as_bytes());
+    (hasher.count() > 0).then(|| (key.into(), Bytes::new()))
+}
+
 impl Catalog {
     /// Returns once every change that was applied before the call is in the catalog that the ledger names.
     ///
     /// It waits out an outage of the network, so apply a timeout if you need one. Dropping the future loses nothing.
     pub async fn publish_changes(&self) -> Result<(), ClientError> {
         while self.outbox.count_records() > 0 {
-            let paid_prices = self.publication_lock.lock().await;
-            let batch = self.outbox.freeze_batch().await;
-            let is_resumed = batch.is_resumed;
-            match self.publish_batch(batch, None, &paid_prices).await {
-                Ok(_) if is_resumed => {}
+            match self.publish_batch(Purpose::Changes).await {
+                Ok(Batch { is_resumed: true, .. }) => {}
                 Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
                 result => return result.map(drop),
             }
@@ -81,22 +103,9 @@ impl Catalog {
         Ok(())
     }
 
-    /// Publishes changes as they are applied, in batches of about one time unit. It never returns.
-    pub async fn run_publisher(&self) {
-        let mut time_unit_count = 1;
-        loop {
-            self.outbox.wait_for_records().await;
-            // A writer that lost retries at once, so this delay also lets it win the next time.
-            let delay = self.store.time_unit() * time_unit_count;
-            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            time_unit_count = match Box::pin(self.publish_changes()).await {
-                Ok(()) => 1,
-                Err(error) => {
-                    tracing::warn!(%error, account_id = %self.account.id, "cannot publish the catalog yet");
-                    MAX_RETRY_TIME_UNITS.min(2 * time_unit_count)
-                }
-            };
-        }
+    /// Finishes the commit of a process that ended during it. Later views then show where its changes stand.
+    pub async fn finish_adopted_commit(&self) -> Result<(), ClientError> {
+        if self.outbox.has_adopted_batch() { self.publish_batch(Purpose::Changes).await.map(drop) } else { Ok(()) }
     }
 
     /// Computes what [`Catalog::publish_changes`] would cost now if `draft` were applied first.
@@ -105,8 +114,13 @@ impl Catalog {
         if draft.0.is_empty() {
             return Ok(0);
         }
-        let (snapshot, (sender, receiver)) = (self.refresh_snapshot().await?, mpsc::channel(0));
-        let commit = self.build_commit(&snapshot, &draft.0, self.secret, HashMap::new(), sender);
+        self.quote_commit(draft.0).await
+    }
+
+    pub(super) async fn quote_commit(&self, table: Arc<Table>) -> Result<Credits, ClientError> {
+        let (snapshot, (sender, receiver)) = (self.fetch_base().await?, mpsc::channel(0));
+        let batch = self.prepare_batch(&snapshot, &Batch { table, ..Batch::default() }, &[]).await?;
+        let commit = self.build_commit(&snapshot, &batch, self.secret, HashMap::new(), sender);
         Ok(tokio::join!(commit, receiver.count()).0.1)
     }
 
@@ -114,58 +128,106 @@ impl Catalog {
     ///
     /// The old key cannot read the changes that follow.
     pub async fn rotate_key(&self, new_keyring: &Keyring) -> Result<(), ClientError> {
-        let (new_key, mut readable_head_id) = (new_keyring.public_key(), None);
-        loop {
-            let account = self.store.read_account(&self.account).await?;
-            if account.key == new_key {
-                return Ok(());
-            } else if account.manifest == readable_head_id {
-                self.store.submit_action(&self.account, account.nonce, AccountAction::RotateKey { new_key }).await?;
-            } else {
-                let paid_prices = self.publication_lock.lock().await;
-                let batch = self.outbox.freeze_batch().await;
-                readable_head_id = self.publish_batch(batch, Some(new_keyring.into()), &paid_prices).await?;
-            }
-        }
+        self.publish_batch(Purpose::Rotation(new_keyring)).await.map(drop)
     }
 
-    /// Returns the new head. With `next_secret`, it writes one even without changes.
-    async fn publish_batch(
+    /// Returns the current snapshot, with a table of log records that no refresh extends.
+    async fn fetch_base(&self) -> Result<Snapshot, ClientError> {
+        self.refresh_snapshot().await?;
+        let _guard = self.last_refresh.lock().await;
+        let mut snapshot = Snapshot::clone(&self.snapshot.lock());
+        let shared_records = std::mem::take(&mut snapshot.log.records);
+        snapshot.log.records.insert_records(shared_records.list_records());
+        Ok(snapshot)
+    }
+
+    /// Commits the outbox's next batch and the queued writes, unless neither they nor `purpose` need it.
+    pub(super) async fn publish_batch(&self, purpose: Purpose<'_>) -> Result<Batch, ClientError> {
+        self.publish_locked(purpose, &*self.publication_lock.lock().await).await
+    }
+
+    pub(super) async fn publish_locked(
         &self,
-        batch: Batch,
-        next_secret: Option<Secret>,
+        purpose: Purpose<'_>,
         paid_prices: &Mutex<HashMap<FileId, Credits>>,
-    ) -> Result<Option<FileId>, ClientError> {
-        let head_id = loop {
-            let snapshot = self.refresh_snapshot().await?;
-            let is_done =
-                batch.table.is_empty() || (batch.is_resumed && self.is_published(&snapshot, &batch.table).await);
-            if is_done && next_secret.is_none() {
-                break None;
+    ) -> Result<Batch, ClientError> {
+        let batch = self.outbox.freeze_batch().await;
+        let new_keyring = if let Purpose::Rotation(keyring) = purpose { Some(keyring) } else { None };
+        let mut is_published = batch.table.is_empty();
+        loop {
+            let is_queued = |write: &Weak<QueuedWrite>| write.upgrade().is_some_and(|it| it.is_applied.get().is_none());
+            self.queued_writes.lock().retain(is_queued);
+            if is_published && matches!(purpose, Purpose::Changes) && self.queued_writes.lock().is_empty() {
+                break;
             }
-            let next_secret = next_secret.unwrap_or(self.secret);
-            let head_id = self.store_commit(&snapshot, &batch.table, next_secret, paid_prices).await?;
-            if self.replace_head(snapshot.head_id, head_id).await? {
-                paid_prices.lock().clear();
-                self.adopt_own_head(head_id, snapshot.head_id).await;
-                break Some(head_id);
+            let snapshot = self.fetch_base().await?;
+            let writes = Vec::from_iter(self.queued_writes.lock().iter().filter_map(Weak::upgrade));
+            let writes = if snapshot.has_log { Vec::new() } else { writes };
+            is_published = is_published || (batch.is_resumed && self.is_published(&snapshot, &batch.table).await);
+            let is_done = match purpose {
+                Purpose::Changes => true,
+                Purpose::Compaction(position) => snapshot.ledger_log.start_position > position,
+                Purpose::Rotation(keyring) => self.rotate_without_commit(keyring, None).await?,
+            };
+            if is_done && (is_published && writes.is_empty() || new_keyring.is_some()) {
+                break;
             }
-            tracing::debug!("another writer has changed the catalog; building on its head");
-        };
-        self.outbox.remove_batch().await;
+            if matches!(purpose, Purpose::Compaction(_)) {
+                snapshot.error.clone().or(snapshot.log.error.clone()).map_or(Ok(()), Err)?;
+            }
+            let prepared = self.prepare_batch(&snapshot, &batch, &writes).await?;
+            let next_secret = new_keyring.map_or(self.secret, Secret::from);
+            let head_id = self.store_commit(&snapshot, &prepared, next_secret, paid_prices).await?;
+            if !self.replace_head(&snapshot, head_id, new_keyring).await? {
+                tracing::debug!("another writer has changed the catalog; building on its head");
+                continue;
+            }
+            paid_prices.lock().clear();
+            is_published = true;
+            let sources = Sources::new(&self.reader, [], vec![prepared.table]);
+            for write in writes {
+                let last_write = write.entry.stamped.stamp.series_id.find_last_write(&sources).await;
+                let _ = write.is_applied.set(last_write.is_none_or(|(_, time_ms)| time_ms.is_some()));
+            }
+            match new_keyring {
+                Some(keyring) if !self.rotate_without_commit(keyring, Some(head_id)).await? => {}
+                _ => break,
+            }
+        }
+        if is_published && !batch.table.is_empty() {
+            // Views must not lack the batch between the outbox and the snapshot.
+            self.refresh_snapshot().await?;
+            self.outbox.remove_batch().await;
+        }
         if rand::random_ratio(1, COMMITS_PER_CLEANUP) {
             let snapshot = self.get_local_view().snapshot;
             if let Err(error) = self.reader.remove_unused_files(&snapshot.head, snapshot.file_ids.clone()).await {
                 tracing::debug!(%error, "cannot clean the catalog's cache");
             }
         }
-        Ok(head_id)
+        Ok(batch)
+    }
+
+    /// Rotates the key if the catalog consists of the head `readable_id` alone. Returns whether the account has the key.
+    async fn rotate_without_commit(&self, keyring: &Keyring, readable_id: Option<FileId>) -> Result<bool, ClientError> {
+        let new_key = keyring.public_key();
+        loop {
+            let account = self.store.read_account(&self.account, 0).await?.account;
+            if account.key == new_key || account.manifest != readable_id || account.catalog_log.count_locations() > 0 {
+                return Ok(account.key == new_key);
+            }
+            self.store.submit_action(&self.account, account.nonce, AccountAction::RotateKey { new_key }).await?;
+        }
     }
 
     /// Only a whole batch counts as published, because a renewal repeats published records on purpose.
     async fn is_published(&self, snapshot: &Snapshot, table: &Table) -> bool {
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), Vec::new());
+        if let Some((key, _)) = build_batch_marker(table) {
+            return sources.get_value(key.to_vec()).await.is_some();
+        }
         for (key, value) in table.list_records() {
+            let key = if snapshot.has_log { key } else { to_released_key(key) };
             if sources.get_value(key.to_vec()).await.is_none_or(|published_value| published_value < value) {
                 return false;
             }
@@ -173,11 +235,65 @@ impl Catalog {
         true
     }
 
+    async fn has_newer_change(&self, snapshot: &Snapshot, table: &Table) -> bool {
+        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), vec![snapshot.log.records.clone()]);
+        for (key, value) in table.list_records() {
+            let own_time_ms = split_time(&value).0 & !PROVISIONAL_TIME_FLAG;
+            if sources.get_value(key.to_vec()).await.is_some_and(|value| split_time(&value).0 > own_time_ms) {
+                return true;
+            }
+        }
+        !snapshot.is_complete() || sources.first_error.get().is_some()
+    }
+
+    /// Returns the records that a commit on `snapshot` adds for `batch` and `writes`.
+    ///
+    /// Without a log, nothing can come between `snapshot` and the commit. The writes are then evaluated here, and each
+    /// change gets a time after that of the value that it replaces, in the format of release 0.2.0.
+    async fn prepare_batch(
+        &self,
+        snapshot: &Snapshot,
+        batch: &Batch,
+        writes: &[Arc<QueuedWrite>],
+    ) -> Result<Batch, ClientError> {
+        batch.table.insert_records(build_batch_marker(&batch.table));
+        if snapshot.has_log {
+            // Unless it would replace a newer change, an adopted batch gets the same head again, which is paid for.
+            let is_adopted = batch.is_adopted && self.has_newer_change(snapshot, &batch.table).await;
+            return Ok(Batch { table: batch.table.clone(), is_adopted, ..*batch });
+        }
+        let order = RunOrder { max_height: u64::MAX, ..RunOrder::default() };
+        let runs = Vec::from_iter(snapshot.head.list_runs().map(|run| Run { order, ..run }));
+        let published = Sources::new(&self.reader, runs, vec![snapshot.migrated_records.clone()]);
+        let (write_records, mut sources, mut time_ms) = (Arc::<Table>::default(), published.clone(), 0);
+        sources.tables.push(write_records.clone());
+        for write in writes {
+            time_ms = compute_next_time(Some(time_ms));
+            write_records.insert_records(write.entry.evaluate_at(&sources, time_ms).await.0);
+        }
+        let table = Arc::<Table>::default();
+        for (key, value) in batch.table.list_records().chain(write_records.list_records()) {
+            let is_new = split_time(&value).0 >= PROVISIONAL_TIME_FLAG
+                && (!batch.is_adopted || write_records.find_first_record(&key) == Some((key.clone(), value.clone())));
+            let mut min_time_ms = 0;
+            if is_new && [BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION].contains(&key[0]) {
+                min_time_ms = published.get_value(key.to_vec()).await.map_or(0, |value| split_time(&value).0 + 1);
+            }
+            let value = replace_time(&value, |time_ms| min_time_ms.max(time_ms & !PROVISIONAL_TIME_FLAG));
+            table.insert_records([(to_released_key(key), value)]);
+        }
+        let has_guard = writes.iter().any(|write| write.entry.stamped.write.guard.is_some());
+        match snapshot.error.as_ref().or(sources.first_error.get()).filter(|_| has_guard) {
+            Some(error) => Err(ClientError::Unavailable(error.to_string())),
+            None => Ok(Batch { table, ..*batch }),
+        }
+    }
+
     /// Returns the head's id once every file of the commit has a receipt.
     async fn store_commit(
         &self,
         snapshot: &Snapshot,
-        table: &Arc<Table>,
+        batch: &Batch,
         next_secret: Secret,
         paid_prices: &Mutex<HashMap<FileId, Credits>>,
     ) -> Result<FileId, ClientError> {
@@ -188,7 +304,7 @@ impl Catalog {
             self.reader.cache_file(file_id, bytes).await;
             Ok::<_, ClientError>(())
         };
-        let commit = async { Ok(self.build_commit(snapshot, table, next_secret, earlier_prices, sender).await) };
+        let commit = async { Ok(self.build_commit(snapshot, batch, next_secret, earlier_prices, sender).await) };
         let uploads = receiver.map(store_file).buffer_unordered(MAX_CONCURRENT_FILES).try_collect::<()>().boxed();
         Ok(tokio::try_join!(Box::pin(commit), uploads)?.0.0)
     }
@@ -196,35 +312,94 @@ impl Catalog {
     async fn build_commit(
         &self,
         snapshot: &Snapshot,
-        table: &Arc<Table>,
+        batch: &Batch,
         next_secret: Secret,
         earlier_prices: HashMap<FileId, Credits>,
         files: mpsc::Sender<(FileId, Bytes)>,
     ) -> (FileId, Credits) {
         let mut head = Head { previous_id: snapshot.head_id, ..snapshot.head.clone() };
-        let max_rank = summarize_records(table, &mut head);
-        let max_expiry_ms = head.list_runs().map(|run| run.max_expiry_ms).fold(max_rank.expiry_ms, u64::max);
-        // Charges form a run of their own, so that the parts of `table` are the same in every attempt.
+        let (mut log, mut migrated_records) = (snapshot.log.clone(), snapshot.migrated_records.clone());
+        if snapshot.has_log && !snapshot.is_complete() {
+            // The positions so far have no certain times, so the new head only names the old one.
+            let mark = snapshot.ledger_log.last_commit;
+            let unread_files = Vec::from_iter(snapshot.head_id.map(|file_id| UnreadFile { file_id, depth: 0, mark }));
+            head = Head { previous_id: snapshot.head_id, unread_files, log_state: head.log_state, ..Head::default() };
+            head.log_state.get_or_insert_default().clock_ms = 0;
+            (log, migrated_records) = Default::default();
+        }
+        if let Some(state) = head.log_state.as_mut().filter(|_| next_secret != self.secret) {
+            state.former_secrets.push(self.secret);
+        }
+        if let Some(&(time_ms, _)) = log.charges.last() {
+            head.charges.push(Charge {
+                time_ms,
+                previous_id: Some(ENTRY_CHARGE_ID),
+                price: log.charges.iter().map(|it| it.1).sum(),
+            });
+        }
+        let [log_rank, own_rank] = [&log.records, &batch.table].map(|table| summarize_records(table, &mut head));
+        let max_expiry_ms = head.list_runs().map(|run| run.max_expiry_ms);
+        let max_expiry_ms = max_expiry_ms.fold(log_rank.expiry_ms.max(own_rank.expiry_ms), u64::max);
+        // Charges form a run of their own, so that the parts of `batch` are the same in every attempt.
         let (mut charges, charge_table) = (Change::default(), Arc::<Table>::default());
         if head.charges.len() >= MAX_HEAD_CHARGES {
             head.charges.drain(..).for_each(|charge| charges.add_charge(&charge));
             charge_table.insert_records(charges.0);
         }
         let mut commit = Commit::new(head, [self.secret, next_secret], &*self.store, &self.reader, files);
-        commit.add_run(vec![table.clone(), snapshot.migrated_records.clone()], max_expiry_ms).await;
-        commit.add_run(vec![charge_table], max_expiry_ms).await;
-        commit.finish(max_rank.time_ms, earlier_prices).await
+        let log_order = RunOrder { time: RunTime::Stored, max_height: log.max_height };
+        let own_time = snapshot.has_log.then_some(RunTime::Commit { time_ms: None, is_late: batch.is_adopted });
+        let own_order = RunOrder { time: own_time.unwrap_or_default(), max_height: 0 };
+        commit.add_run(vec![batch.table.clone()], max_expiry_ms, own_order).await;
+        commit.add_run(vec![log.records, migrated_records], max_expiry_ms, log_order).await;
+        commit.add_run(vec![charge_table], max_expiry_ms, RunOrder::default()).await;
+        commit.finish(log_rank.time_ms.max(own_rank.time_ms), earlier_prices).await
     }
 
-    /// Returns `false` if another writer replaced `previous_id` first.
-    async fn replace_head(&self, previous_id: Option<FileId>, head_id: FileId) -> Result<bool, ClientError> {
-        loop {
-            let account = self.store.read_account(&self.account).await?;
-            if account.manifest != previous_id {
-                return Ok(account.manifest == Some(head_id));
+    /// Returns `false` if another writer replaced the head of `snapshot` first, or if the network has been upgraded.
+    async fn replace_head(
+        &self,
+        snapshot: &Snapshot,
+        manifest: FileId,
+        new_keyring: Option<&Keyring>,
+    ) -> Result<bool, ClientError> {
+        let log = &snapshot.ledger_log;
+        let absorbed_end = if snapshot.is_complete() { log.end_position() } else { log.start_position };
+        let action = match snapshot.has_log {
+            true => {
+                AccountAction::CommitCatalog { manifest, absorbed_end, new_key: new_keyring.map(Keyring::public_key) }
             }
-            let action = AccountAction::SetManifest { manifest: head_id };
-            self.store.submit_action(&self.account, account.nonce, action).await?;
+            false => AccountAction::SetManifest { manifest },
+        };
+        loop {
+            // An error must not hide a commit that has succeeded, since queued writes would be evaluated again.
+            match self.store.read_account(&self.account, 0).await {
+                Ok(state) if state.account.manifest == snapshot.head_id && state.has_log == snapshot.has_log => {
+                    match self.store.submit_action(&self.account, state.account.nonce, action.clone()).await {
+                        Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
+                        result => result?,
+                    }
+                }
+                Ok(state) => {
+                    self.min_height.fetch_max(state.height, Ordering::Relaxed);
+                    return Ok(self.is_ancestor(manifest, state.account.manifest, snapshot.head_id).await);
+                }
+                Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
+                Err(error) => return Err(error),
+            }
         }
+    }
+
+    /// Returns whether `head_id` is `current_id` or one of its predecessors after `base_id`.
+    async fn is_ancestor(&self, head_id: FileId, mut current_id: Option<FileId>, base_id: Option<FileId>) -> bool {
+        while let Some(file_id) = current_id.filter(|&id| id != head_id && Some(id) != base_id) {
+            self.reader.clear_errors();
+            match self.read_revision(file_id).await {
+                Ok(revision) => current_id = revision.previous_id,
+                Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
+                Err(_) => return false,
+            }
+        }
+        current_id == Some(head_id)
     }
 }

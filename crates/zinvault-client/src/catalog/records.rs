@@ -4,11 +4,15 @@
 //! | --- | --- |
 //! | `B` name | whether the bucket exists |
 //! | `C` time, previous head | the price of one commit |
+//! | `D` nonce, path | nothing; the path was deleted |
 //! | `F` file id, 0, height | a [`ListedDeal`] |
-//! | `F` file id, 1, path | the file's size; the path has or had this content |
+//! | `F` file id, 1, path | as with 3, in a catalog of release 0.2.0 |
 //! | `F` file id, 2 | the proofs of the first receipt |
+//! | `F` file id, 3, nonce, path | the file's size; the path got this content |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
+//! | `W` series | the counter of the series' last write, and its time if it was applied |
+//! | `W` hash | nothing; the batch of changes with that hash is published |
 //!
 //! A value starts with a [`Rank`], which decides between concurrent writers.
 
@@ -22,19 +26,38 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId, Height};
 use zinvault_ledger::{Hash, codec};
 
-use super::tree::{Charge, Record};
+use super::tree::{Charge, PROVISIONAL_TIME_FLAG, Record};
 use crate::FileDigest;
 use crate::receipt::ReceiptProofs;
 use crate::time::format_timestamp;
 
 pub(super) const BUCKET_SECTION: u8 = b'B';
 pub(super) const CHARGE_SECTION: u8 = b'C';
+pub(super) const DELETION_SECTION: u8 = b'D';
 pub(super) const FILE_SECTION: u8 = b'F';
 pub(super) const NAME_SECTION: u8 = b'N';
 pub(super) const RENEWAL_SECTION: u8 = b'R';
+pub(super) const WRITE_SECTION: u8 = b'W';
 const DEAL_TAG: u8 = 0;
 const PATH_TAG: u8 = 1;
 const RECEIPT_TAG: u8 = 2;
+const VERSION_TAG: u8 = 3;
+/// The low bytes of a change's first time keep it apart from other changes of the same path.
+pub(super) const NONCE_LENGTH: usize = 4;
+
+fn add_nonce(path: &[u8], time_ms: u64) -> Vec<u8> {
+    [&time_ms.to_le_bytes()[..NONCE_LENGTH], path].concat()
+}
+
+/// Converts `key` for a catalog that release 0.2.0 may read. It keeps one version for each path and content.
+pub(super) fn to_released_key(key: bytes::Bytes) -> bytes::Bytes {
+    match ListedFile::split_key(&key).filter(|_| key[0] == FILE_SECTION) {
+        Some((file_id, [VERSION_TAG, suffix @ ..])) => {
+            build_file_key(&file_id, PATH_TAG, &suffix[NONCE_LENGTH..]).into()
+        }
+        _ => key,
+    }
+}
 
 pub(super) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
     [&[section], name].concat()
@@ -67,7 +90,7 @@ impl Rank {
 
 pub(super) fn decode_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T)> {
     let (rank, body) = Rank::split_value(value)?;
-    Some((rank, codec::decode(body, body.len()).ok()?))
+    Some((Rank { time_ms: rank.time_ms & !PROVISIONAL_TIME_FLAG, ..rank }, codec::decode(body, body.len()).ok()?))
 }
 
 /// How a path got its content.
@@ -187,7 +210,7 @@ impl From<&DealEntry> for ListedDeal {
 }
 
 /// A path that has or had a file's content.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PathVersion {
     pub path: Vec<u8>,
     /// See [`Entry::modified_at_ms`].
@@ -201,7 +224,10 @@ pub struct ListedFile {
     pub size: u64,
     /// Oldest first. Empty for a file that only a manifest listed.
     pub deals: Vec<ListedDeal>,
+    /// The last time at which each path got this content, in the order of the paths.
     pub versions: Vec<PathVersion>,
+    /// Every time at which a path got this content, in the order of the paths and then of the times.
+    pub history: Vec<PathVersion>,
     /// Kept from the first renewal on, since holders keep it only for the first term.
     pub(crate) first_receipt: Option<Box<ReceiptProofs>>,
 }
@@ -229,6 +255,14 @@ impl ListedFile {
         key.get(1..)?.split_first_chunk().map(|(file_id, suffix)| (Hash(*file_id), suffix))
     }
 
+    /// Call it after the last record.
+    pub(super) fn sort_versions(&mut self) {
+        self.history.sort();
+        self.history.dedup();
+        let histories = self.history.chunk_by(|left, right| left.path == right.path);
+        self.versions = histories.filter_map(|history| history.last().cloned()).collect();
+    }
+
     pub(super) fn add_record(&mut self, key_suffix: &[u8], value: &[u8]) -> Option<()> {
         match key_suffix.split_first()? {
             (&DEAL_TAG, _) => {
@@ -236,9 +270,10 @@ impl ListedFile {
                 self.deals.push(ListedDeal { recorded_at_ms: time_ms, expires_at_ms: expiry_ms, ..deal });
                 self.size = deal.size;
             }
-            (&PATH_TAG, path) => {
+            (&tag @ (PATH_TAG | VERSION_TAG), suffix) => {
+                let path = if tag == PATH_TAG { suffix } else { suffix.get(NONCE_LENGTH..)? };
                 let (rank, size) = decode_value(value)?;
-                self.versions.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                self.history.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
                 self.size = size;
             }
             (&RECEIPT_TAG, _) => self.first_receipt = Some(decode_value::<([u8; 8], _)>(value)?.1.1),
@@ -248,12 +283,12 @@ impl ListedFile {
     }
 }
 
-/// Records that reach a catalog together.
-#[derive(Clone, Default)]
+/// Records that reach a catalog together. The time of a new one is [`compute_next_time`](super::compute_next_time).
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Change(pub(super) Vec<Record>);
 
 impl Change {
-    fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
+    pub(super) fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
         let value = [&time_ms.to_be_bytes()[..], &expiry_ms.to_be_bytes(), &codec::encode(body)].concat();
         self.0.push((key.into(), value.into()));
     }
@@ -261,6 +296,16 @@ impl Change {
     /// Returns whether the change has no records.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Adds the records of `other`.
+    pub fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// Returns the length of the change in a catalog entry.
+    pub fn count_bytes(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
     }
 
     /// Lists a deal that has a receipt.
@@ -282,12 +327,13 @@ impl Change {
     }
 
     pub(super) fn add_version(&mut self, file_id: FileId, size: u64, path: &[u8], time_ms: u64) {
-        self.add_record(build_file_key(&file_id, PATH_TAG, path), time_ms, 0, &size);
+        self.add_record(build_file_key(&file_id, VERSION_TAG, &add_nonce(path, time_ms)), time_ms, 0, &size);
     }
 
     /// Deletes the name `path`. Its versions stay stored and listed.
     pub fn remove_entry(&mut self, path: &[u8], time_ms: u64) {
         self.add_record(build_key(NAME_SECTION, path), time_ms, 0, &None::<()>);
+        self.add_record(build_key(DELETION_SECTION, &add_nonce(path, time_ms)), time_ms, 0, &());
     }
 
     /// Creates or deletes a bucket, which is a first path component that exists without any path below it.

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::catalog_log::{CatalogLog, CommitMark};
+use zinvault_ledger::ids::{FileId, Height};
 
+use super::log::AppliedLog;
 use super::manifest::{ManifestEntry, ManifestReader};
-use super::tree::{Head, Table, UnreadFile};
+use super::tree::{Head, Run, RunTime, Secret, Table, UnreadFile};
 use super::{Attributes, Catalog, Change, Entry, Origin, build_read_error};
 use crate::{ClientError, run_blocking};
 
@@ -13,7 +15,7 @@ use crate::{ClientError, run_blocking};
 const NEWEST_MANIFEST_TIME_MS: u64 = u32::MAX as u64;
 
 /// All that is reachable from one value of the account's pointer.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Snapshot {
     pub head_id: Option<FileId>,
     /// The union of all heads that were read. `unread_files` has the files that were not.
@@ -24,6 +26,22 @@ pub(super) struct Snapshot {
     pub file_ids: Vec<FileId>,
     /// Why an unread file that may still exist was not read.
     pub error: Option<ClientError>,
+    /// The commits' own changes whose positions the log has not reached, newest first.
+    pub unplaced_runs: Vec<(CommitMark, Run)>,
+    /// Whether a head is from before the network had catalog logs, and the clock does not account for it yet.
+    pub has_writer_times: bool,
+    /// Whether the network has catalog logs.
+    pub has_log: bool,
+    pub ledger_log: CatalogLog,
+    pub log: AppliedLog,
+    /// The block whose state it shows.
+    pub height: Height,
+}
+
+impl Snapshot {
+    pub fn is_complete(&self) -> bool {
+        self.error.is_none() && self.log.error.is_none()
+    }
 }
 
 /// Describes one state of a catalog, or one manifest.
@@ -60,7 +78,8 @@ fn migrate_manifest(reader: ManifestReader, depth: u32, table: &Table) -> std::i
 impl Catalog {
     /// Reads the description of the head or manifest `file_id`.
     pub async fn read_revision(&self, file_id: FileId) -> Result<Revision, ClientError> {
-        Ok(match self.read_revision_file(file_id).await? {
+        let snapshot = self.snapshot.lock().clone();
+        Ok(match self.read_revision_file(&snapshot, file_id).await? {
             RevisionFile::Head(Head { previous_id, root_names, changed_path_count, .. }) => {
                 Revision { file_id, previous_id, root_names, changed_path_count }
             }
@@ -73,19 +92,25 @@ impl Catalog {
         })
     }
 
-    async fn read_revision_file(&self, file_id: FileId) -> Result<RevisionFile, ClientError> {
+    /// Lists the secret of this process's key, and those of the earlier keys that `snapshot` passes on.
+    pub(super) fn list_secrets(&self, snapshot: &Snapshot) -> Vec<Secret> {
+        let former_secrets = snapshot.head.log_state.iter().flat_map(|state| &state.former_secrets);
+        [&self.secret].into_iter().chain(former_secrets).copied().collect()
+    }
+
+    async fn read_revision_file(&self, snapshot: &Snapshot, file_id: FileId) -> Result<RevisionFile, ClientError> {
         let bytes = self.reader.read_file(file_id).await?;
         let result = if Head::has_magic(&bytes) {
-            Head::decode_file(file_id, &bytes, &self.secret).map(RevisionFile::Head)
+            Head::decode_file(file_id, &bytes, &self.list_secrets(snapshot)).map(RevisionFile::Head)
         } else {
             ManifestReader::new(bytes).map(RevisionFile::Manifest)
         };
         result.map_err(|error| build_read_error(file_id, error))
     }
 
-    pub(super) async fn load_snapshot(&self, head_id: Option<FileId>) -> Snapshot {
-        let mut snapshot = Snapshot { head_id, ..Snapshot::default() };
-        let mut queue = Vec::from_iter(head_id.map(|file_id| UnreadFile { file_id, depth: 0 }));
+    /// Completes `snapshot`, which has a `head_id` whose commit has `mark`, with everything but the log.
+    pub(super) async fn load_snapshot(&self, mut snapshot: Snapshot, mark: CommitMark) -> Snapshot {
+        let mut queue = Vec::from_iter(snapshot.head_id.map(|file_id| UnreadFile { file_id, depth: 0, mark }));
         while let Some(file) = queue.pop() {
             match self.absorb_file(&mut snapshot, file).await {
                 Ok(next_files) => queue.extend(next_files),
@@ -108,10 +133,19 @@ impl Catalog {
 
     /// Adds the content of `file` to `snapshot`, and returns the files that it names but does not include.
     async fn absorb_file(&self, snapshot: &mut Snapshot, file: UnreadFile) -> Result<Vec<UnreadFile>, ClientError> {
-        let content = self.read_revision_file(file.file_id).await?;
+        let content = self.read_revision_file(snapshot, file.file_id).await?;
         snapshot.file_ids.push(file.file_id);
         match content {
-            RevisionFile::Head(head) => {
+            RevisionFile::Head(mut head) => {
+                let is_unplaced = |run: &mut Run| matches!(run.order.time, RunTime::Commit { time_ms: None, .. });
+                snapshot.unplaced_runs.extend(head.idle_runs.extract_if(.., is_unplaced).map(|run| (file.mark, run)));
+                snapshot.has_writer_times |= head.log_state.is_none();
+                if let Some(mut state) = head.log_state {
+                    let union = snapshot.head.log_state.get_or_insert_default();
+                    state.former_secrets.retain(|secret| !union.former_secrets.contains(secret));
+                    union.former_secrets.extend(state.former_secrets);
+                    union.clock_ms = union.clock_ms.max(state.clock_ms);
+                }
                 snapshot.head.idle_runs.extend(head.idle_runs);
                 snapshot.head.merges.extend(head.merges);
                 snapshot.head.charges.extend(head.charges);
@@ -122,7 +156,7 @@ impl Catalog {
                 let (previous_id, table) = (reader.header.previous_manifest_id, snapshot.migrated_records.clone());
                 let result = run_blocking(move || migrate_manifest(reader, file.depth, &table)).await;
                 result.map_err(|error| build_read_error(file.file_id, error))?;
-                Ok(Vec::from_iter(previous_id.map(|file_id| UnreadFile { file_id, depth: file.depth + 1 })))
+                Ok(Vec::from_iter(previous_id.map(|file_id| UnreadFile { file_id, depth: file.depth + 1, ..file })))
             }
         }
     }

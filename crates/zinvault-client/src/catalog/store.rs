@@ -7,16 +7,66 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_ledger::account::Account;
-use zinvault_ledger::ids::{Credits, FileId};
+use zinvault_ledger::catalog_log::{LogLocation, STANDALONE_ENTRY_SEQUENCE};
+use zinvault_ledger::ids::{Credits, FileId, Height, VolumeId};
 use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::rules::Rules;
 
+use super::log_reader::LocationResult;
+use crate::chain::StateOrigin;
+use crate::receipt::Receipt;
+use crate::wire::CatalogChangeRequest;
 use crate::{AccountKey, Client, ClientError, Network, UploadRequest};
 
-/// Files by their ids, and one account's entry on the ledger.
+/// A wait for the state of some height ends after this many reads, which take six time units.
+const MAX_STATE_READS: usize = 120;
+
+/// An account in the state of a final block.
+#[derive(Clone)]
+pub struct AccountState {
+    pub account: Account,
+    pub height: Height,
+    /// Whether the network has catalog logs at that block.
+    pub has_log: bool,
+}
+
+/// Where a saved catalog entry lies.
+#[derive(Clone, Copy)]
+pub struct SavedEntry {
+    pub volume_id: VolumeId,
+    /// The index of its file's leaf, or of its own if it has no file.
+    pub first_deal_index: u32,
+    pub recorded_height: Height,
+    /// The log has the entry in the state of this block.
+    pub log_height: Height,
+}
+
+impl From<&Receipt> for SavedEntry {
+    fn from(receipt: &Receipt) -> Self {
+        Self {
+            volume_id: receipt.saved().volume_id,
+            first_deal_index: receipt.deal_index(),
+            recorded_height: receipt.entry().height,
+            log_height: receipt.get_chain_request().outcome_height,
+        }
+    }
+}
+
+/// Files by their ids, and one account's entry and log on the ledger.
 #[async_trait]
 pub trait CatalogStore: Send + Sync {
-    /// Reads the account's final state. Its nonce is never below that of an earlier result.
-    async fn read_account(&self, account: &AccountKey) -> Result<Account, ClientError>;
+    /// Reads the account's final state. Its height is at least `min_height` and that of any earlier result.
+    async fn read_account(&self, account: &AccountKey, min_height: Height) -> Result<AccountState, ClientError>;
+    /// Returns a hint of the last block, final or not, that changed the account's catalog.
+    async fn find_last_change(&self, account: &AccountKey) -> Height;
+    /// Returns the height of some final block, without any I/O.
+    fn get_final_height(&self) -> Height;
+    /// Returns whether the network is known to have catalog logs.
+    async fn has_log(&self) -> bool;
+    /// Reads and verifies the entries of `locations`. An expired location has none.
+    async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult>;
+    /// Returns once the standalone `entry` is saved.
+    async fn write_entry(&self, account: &Arc<AccountKey>, entry: Bytes) -> Result<SavedEntry, ClientError>;
     /// Returns once `action` or another record has used `nonce`.
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError>;
     /// Reads and verifies a whole file.
@@ -35,7 +85,7 @@ pub(super) struct NetworkStore {
     /// The client owns its catalogs.
     pub client: Weak<Client>,
     pub network: Network,
-    pub newest_account: Mutex<Option<Account>>,
+    pub newest_account: Mutex<Option<AccountState>>,
 }
 
 impl NetworkStore {
@@ -46,11 +96,63 @@ impl NetworkStore {
 
 #[async_trait]
 impl CatalogStore for NetworkStore {
-    async fn read_account(&self, account: &AccountKey) -> Result<Account, ClientError> {
-        let entry = self.get_client()?.check_account_id(account).await?;
-        let mut newest_account = self.newest_account.lock();
-        *newest_account = newest_account.take().into_iter().chain(entry).max_by_key(|entry| entry.nonce);
-        Ok(newest_account.clone().unwrap_or_else(|| Account::new(account.keyring.public_key())))
+    async fn read_account(&self, account: &AccountKey, min_height: Height) -> Result<AccountState, ClientError> {
+        let client = self.get_client()?;
+        for _ in 0..MAX_STATE_READS {
+            let (StateOrigin { height, protocol_version }, entry) = client.state.accounts.run_query(account.id).await?;
+            if entry.is_none() {
+                client.check_account_id(account).await?;
+            }
+            let account = entry.unwrap_or_else(|| Account::new(account.keyring.public_key()));
+            let state = AccountState { account, height, has_log: Rules::for_version(protocol_version).has_catalog_log };
+            let state = {
+                let mut newest_state = self.newest_account.lock();
+                newest_state.take_if(|newest_state| newest_state.height < height);
+                newest_state.get_or_insert(state).clone()
+            };
+            if state.height >= min_height {
+                return Ok(state);
+            }
+            tokio::time::sleep(self.time_unit() / 20).await;
+        }
+        Err(ClientError::Unavailable(format!("no node has proven the state of height {min_height}")))
+    }
+
+    async fn find_last_change(&self, account: &AccountKey) -> Height {
+        let (Ok(client), true) = (self.get_client(), self.has_log().await) else { return 0 };
+        let request = &CatalogChangeRequest { account_id: account.id };
+        let mut hedge = client.light_client.hedge_across_nodes(|node| async move { node.send_request(request).await });
+        hedge.start_calls(2);
+        let heights = [hedge.wait_for_response().await, hedge.wait_for_response().await];
+        heights.into_iter().flatten().map(|(_, height)| height).max().unwrap_or(0)
+    }
+
+    fn get_final_height(&self) -> Height {
+        self.get_client().map_or(0, |client| client.light_client.get_finalized_height())
+    }
+
+    async fn has_log(&self) -> bool {
+        let is_known =
+            || self.network.has_catalog_log() || self.newest_account.lock().as_ref().is_some_and(|state| state.has_log);
+        if let (false, Ok(client)) = (is_known(), self.get_client()) {
+            drop(client.light_client.refresh_prices().await);
+        }
+        is_known()
+    }
+
+    async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {
+        match self.get_client() {
+            Ok(client) => client.read_log(account.id, locations).await,
+            Err(error) => locations.iter().map(|location| (*location, Err(error.clone()))).collect(),
+        }
+    }
+
+    async fn write_entry(&self, account: &Arc<AccountKey>, entry: Bytes) -> Result<SavedEntry, ClientError> {
+        let request = UploadRequest {
+            min_sequence: STANDALONE_ENTRY_SEQUENCE,
+            ..UploadRequest::from_bytes(account.clone(), entry)
+        };
+        Ok((&self.get_client()?.save_deal(&request).await?).into())
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {

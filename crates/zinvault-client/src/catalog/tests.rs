@@ -1,5 +1,7 @@
 //! Catalogs of several processes over one store in memory.
 
+mod log;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -45,7 +47,7 @@ impl Fixture {
             path: ArchivePath::new(path.into()).unwrap(),
             digest: (&make_deal(number)).into(),
         };
-        let account = self.store.read_account(&self.account).await.unwrap();
+        let account = self.store.read_account(&self.account, 0).await.unwrap().account;
         let bytes = encode_manifest(account.manifest, &Vec::from_iter(files.iter().map(build_entry))).unwrap();
         let manifest = blake3::hash(&bytes).into();
         self.store.write_file(&self.account, bytes.into()).await.unwrap();
@@ -140,8 +142,10 @@ async fn concurrent_writers_lose_no_entry_and_store_no_plaintext() {
 
 #[tokio::test(start_paused = true)]
 async fn writer_that_is_killed_at_any_step_is_resumed_and_pays_once() {
-    for kill_time_ms in [0, 500, 1500] {
+    for (kill_time_ms, lacks_log) in [0, 500, 1500].into_iter().flat_map(|time_ms| [(time_ms, false), (time_ms, true)])
+    {
         let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+        fixture.store.0.lock().lacks_log = lacks_log;
         fixture.store.0.lock().write_delay = Duration::from_secs(1);
         let catalog = fixture.open_catalog_in(&directory);
         add_file(&catalog, "a", &make_deal(1)).await;
@@ -242,6 +246,7 @@ async fn renewed_files_keep_their_paths_when_the_old_catalog_files_expire() {
 #[tokio::test(start_paused = true)]
 async fn rotation_beside_a_writer_keeps_every_entry_and_hides_later_ones_from_the_old_key() {
     let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
+    fixture.store.0.lock().lacks_log = true;
     fixture.publish_file("a", &make_deal(1)).await;
     fixture.store.0.lock().write_delay = Duration::from_secs(1);
     let catalog = fixture.open_catalog();

@@ -1,19 +1,37 @@
 //! A client's open catalogs, and the uploads that it lists in them.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use hashlink::LruCache;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::ids::{AccountId, Credits, OperatorId, VolumeId};
 
 use super::store::NetworkStore;
-use super::{Catalog, Change, Naming};
+use super::{Catalog, Change, Naming, PendingWrite, Write};
 use crate::receipt::Receipt;
 use crate::{AccountKey, Client, ClientError, UploadRequest};
+
+const MAX_EARLIER_WRITE_POLLS: usize = 60;
+const MAX_CACHED_VOLUMES: usize = 256;
+/// About the size of a commit for one file.
+const SMALL_COMMIT_BYTES: u64 = 5_000;
+
+/// The encoded length of a [`DealEntry`].
+const DEAL_ENTRY_BYTES: u64 = 148;
+
+/// What an upload does if its account has stored the file before, and the catalog has it under the same name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Repetition {
+    /// It writes and costs nothing.
+    Skip,
+    /// It writes the name again, which gets a new time.
+    Write,
+}
 
 struct OpenCatalog {
     catalog: Arc<Catalog>,
@@ -25,11 +43,18 @@ pub(crate) struct Catalogs {
     client: Weak<Client>,
     data_directory: Option<PathBuf>,
     by_account: Mutex<HashMap<AccountId, OpenCatalog>>,
+    /// The operators that last had the volumes of recently read log entries.
+    pub(super) source_ids: Mutex<LruCache<VolumeId, BTreeSet<OperatorId>>>,
 }
 
 impl Catalogs {
     pub fn new(client: Weak<Client>, data_directory: Option<PathBuf>) -> Self {
-        Self { client, data_directory, by_account: Mutex::default() }
+        Self {
+            client,
+            data_directory,
+            by_account: Mutex::default(),
+            source_ids: Mutex::new(LruCache::new(MAX_CACHED_VOLUMES)),
+        }
     }
 
     pub fn find_catalog(&self, account_id: &AccountId) -> Option<Arc<Catalog>> {
@@ -42,7 +67,7 @@ impl Catalogs {
         self.data_directory.as_ref().map(|directory| directory.join("catalog").join(name))
     }
 
-    fn start_publisher(&self, account_id: &AccountId) {
+    pub fn start_publisher(&self, account_id: &AccountId) {
         if let Some(OpenCatalog { catalog, publisher: publisher @ None }) = self.by_account.lock().get_mut(account_id) {
             let catalog = catalog.clone();
             *publisher = Some(AbortOnDropHandle::new(tokio::spawn(async move { catalog.run_publisher().await })));
@@ -76,22 +101,47 @@ impl Client {
     ///
     /// If the account has stored it before, nothing is charged. Temporary failures are retried without limit, so apply
     /// a timeout if you need one. Dropping the future is safe: the deal may still be recorded, and a later call finds
-    /// it. An error means that the account was not charged.
-    ///
-    /// With a data directory, the catalog's entry is on disk on return and is published in the background; see
-    /// [`Client::publish_catalogs`]. Without one, this call waits for the publication.
+    /// it. On return the network has the file and its name.
     pub async fn upload_named_file(&self, request: &UploadRequest, naming: Naming) -> Result<Receipt, ClientError> {
         let catalog = self.open_catalog(&request.account)?;
-        let load_catalog = async {
-            Box::pin(catalog.get_recent_view()).await;
-            std::future::pending().await
-        };
-        let receipt = tokio::select! {
-            result = self.upload_unlisted_file(request) => result?,
-            never = load_catalog => never,
-        };
-        Box::pin(self.list_upload(&catalog, receipt.entry(), naming)).await;
-        Ok(receipt)
+        self.catalogs.start_publisher(&request.account.id);
+        let write = catalog.begin_write(naming.into());
+        let receipt = self.upload_with_write(&catalog, request, &write).await?;
+        catalog.finish_upload(&write, &receipt, Repetition::Skip).await.map(|_| receipt)
+    }
+
+    /// Stores a file with the entry of `write` in its deal. Call [`Catalog::finish_upload`] next.
+    ///
+    /// An error means that the account was not charged.
+    pub async fn upload_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> Result<Receipt, ClientError> {
+        Box::pin(crate::secrets::check_content(&request.content, request.digest.size)).await?;
+        self.save_with_write(catalog, request, write).await
+    }
+
+    /// Like [`Client::upload_with_write`], without a check of the content.
+    pub(crate) async fn save_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> Result<Receipt, ClientError> {
+        let catalog_entry = catalog.store.has_log().await.then(|| catalog.start_entry(write, None)).transpose()?;
+        let request = UploadRequest { catalog_entry, ..request.clone() };
+        catalog.compaction.watch_write(Box::pin(self.save_deal(&request))).await
+    }
+
+    /// Estimates the price of `write` for a file that is new if `is_new_file`, and otherwise stored already.
+    pub fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError> {
+        let size = catalog.measure_entry(write.clone())? + if is_new_file { 0 } else { DEAL_ENTRY_BYTES };
+        Ok(match self.network().has_catalog_log() {
+            true => self.network().compute_entry_price(size, is_new_file),
+            false => self.network().compute_price(SMALL_COMMIT_BYTES),
+        })
     }
 
     /// Like [`Client::upload_named_file`], for a caller that lists the deal itself.
@@ -100,21 +150,11 @@ impl Client {
         self.save_deal(request).await
     }
 
-    async fn list_upload(&self, catalog: &Catalog, deal: &DealEntry, naming: Naming) {
-        let change = catalog.get_local_view().describe_upload(deal, naming).await;
-        let is_durable = catalog.apply_change(change).await.is_ok() && catalog.has_directory();
-        self.catalogs.start_publisher(&deal.account_id);
-        if !is_durable && let Err(error) = catalog.publish_changes().await {
-            tracing::error!(%error, file_id = %deal.file_id, "a saved file is not in the published catalog yet");
-        }
-    }
-
-    /// Waits until other clients can see every upload of this one. Call it before the program ends.
-    ///
-    /// Otherwise the next upload, `put` or `renew` with the same data directory publishes the remaining entries.
+    /// Publishes all applied changes, and finishes the compactions that are due. Call it before the program ends.
     pub async fn publish_catalogs(&self) -> Result<(), ClientError> {
         let catalogs: Vec<_> = self.catalogs.by_account.lock().values().map(|open| open.catalog.clone()).collect();
-        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.publish_changes())).await.map(drop)
+        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.publish_changes())).await?;
+        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.compact_if_due())).await.map(drop)
     }
 
     /// Lists `deal`, which the ledger has refunded, with the account's next changes.
@@ -124,5 +164,49 @@ impl Client {
             change.add_refund(deal);
             catalog.outbox.insert_records(change.0);
         }
+    }
+}
+
+impl Catalog {
+    /// Returns once the network has `write` for the file of `receipt`. The result is `false` if its guard has failed.
+    ///
+    /// That takes no time if the receipt proves the write's entry. Otherwise the file was stored before, or the network
+    /// has no catalog logs.
+    pub async fn finish_upload(
+        &self,
+        write: &PendingWrite,
+        receipt: &Receipt,
+        repetition: Repetition,
+    ) -> Result<bool, ClientError> {
+        let (deal, stamped) = (receipt.entry(), write.as_stamped());
+        if receipt.catalog_entry_id() == Some(blake3::hash(&self.encrypt_entry(stamped.clone(), None)?).into()) {
+            self.finish_entry(write, receipt.into());
+            return Box::pin(self.read_outcome(write)).await;
+        }
+        let is_listed = async {
+            // An earlier write may still replace the name. That of an identical request ends within moments.
+            for _ in 0..MAX_EARLIER_WRITE_POLLS {
+                if !self.series.lock().has_earlier_write(stamped) {
+                    break;
+                }
+                tokio::time::sleep(self.store.time_unit() / 20).await;
+            }
+            if self.series.lock().has_earlier_write(stamped) {
+                return false;
+            }
+            let Ok(view) = self.fetch_view().await else { return false };
+            // Unpublished changes do not count.
+            let view = self.build_view(view.snapshot, Vec::new());
+            let is_listed = match &stamped.write.naming {
+                Some(naming) => view.has_upload(deal, naming).await,
+                None => view.has_deal(deal).await,
+            };
+            is_listed && stamped.write.change.is_empty() && view.check_complete().is_ok()
+        };
+        if repetition == Repetition::Skip && Box::pin(is_listed).await {
+            write.mark_settled();
+            return Ok(true);
+        }
+        Box::pin(self.apply_write(write, Some(*deal))).await
     }
 }

@@ -1,23 +1,20 @@
 //! Queries of a catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId};
 
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, build_deal_key, build_key,
-    decode_value,
+    BUCKET_SECTION, CHARGE_SECTION, DELETION_SECTION, FILE_SECTION, NAME_SECTION, NONCE_LENGTH, RENEWAL_SECTION, Rank,
+    build_deal_key, build_key, decode_value,
 };
 use super::snapshot::Snapshot;
-use super::tree::{Cursor, Sources};
-use super::{Attributes, Change, Entry, ListedFile, Origin};
+use super::tree::{Cursor, PROVISIONAL_TIME_FLAG, Sources};
+use super::{Attributes, Change, Entry, Guard, ListedFile, Naming, Origin, PathVersion};
 use crate::ClientError;
 use crate::time::get_current_time_ms;
-
-/// The directory of the uploads that have no name. Each is named by its file id.
-const UNNAMED_DIRECTORY: &str = "unnamed";
 
 /// One published state of a catalog, with this process's unpublished changes.
 ///
@@ -26,18 +23,6 @@ const UNNAMED_DIRECTORY: &str = "unnamed";
 pub struct View {
     pub(super) snapshot: Arc<Snapshot>,
     pub(super) sources: Sources,
-}
-
-/// The name of an upload.
-#[derive(Debug, Clone, Default)]
-pub struct Naming {
-    /// `None` lists a new deal as `unnamed/FILE_ID`.
-    pub path: Option<Vec<u8>>,
-    pub attributes: Attributes,
-    /// The position among the path's versions. `None` is after all known ones.
-    pub time_ms: Option<u64>,
-    /// Adds a version even if the path has this content, because another version may still arrive before it.
-    pub is_contended: bool,
 }
 
 /// When a setting changed last, and its value.
@@ -65,9 +50,10 @@ impl RenewalRules {
     }
 }
 
-/// Returns the local time, or a later one if that is needed to replace a change at `previous_time_ms`.
+/// Returns the time for a new change, which its position in the log then replaces. Among unpublished changes, it
+/// follows that at `previous_time_ms`.
 pub fn compute_next_time(previous_time_ms: Option<u64>) -> u64 {
-    get_current_time_ms().max(previous_time_ms.map_or(0, |time_ms| time_ms + 1))
+    get_current_time_ms().max(previous_time_ms.map_or(0, |time_ms| time_ms + 1)) | PROVISIONAL_TIME_FLAG
 }
 
 /// Returns whether `path` equals `tree_path` or lies below it. Every path lies below the empty one.
@@ -127,6 +113,7 @@ impl FileCursor {
             file.add_record(key_suffix, &value);
             self.0.skip_to_key(super::tree::get_next_key(&key));
         }
+        file.sort_versions();
         Some(file)
     }
 }
@@ -144,7 +131,7 @@ impl View {
 
     /// Like [`View::check_complete`], but accepts a head or manifest that is unreadable, which may be permanent.
     pub fn check_runs_readable(&self) -> Result<(), ClientError> {
-        self.sources.first_error.get().cloned().map_or(Ok(()), Err)
+        self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
     }
 
     /// Lists the current entries whose paths start with `prefix`.
@@ -164,8 +151,25 @@ impl View {
 
     /// Like [`View::find_entry`], and returns the time for a change that replaces the entry or its deletion.
     pub async fn find_entry_to_replace(&self, path: &[u8]) -> (Option<Entry>, u64) {
+        let (entry, guard) = self.find_guarded_entry(path).await;
+        (entry, compute_next_time(Some(guard.time_ms)))
+    }
+
+    /// Like [`View::find_entry`], and returns the guard for a write that depends on the result.
+    pub async fn find_guarded_entry(&self, path: &[u8]) -> (Option<Entry>, Guard) {
         let value = self.sources.get_value(build_key(NAME_SECTION, path)).await.unwrap_or_default();
-        (Entry::decode(path, &value), compute_next_time(Rank::split_value(&value).map(|(rank, _)| rank.time_ms)))
+        let time_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.time_ms);
+        (Entry::decode(path, &value), Guard { path: path.to_vec(), time_ms })
+    }
+
+    /// Lists every deletion of a path, in the order of the paths and then of the times.
+    pub async fn list_deletions(&self) -> Vec<PathVersion> {
+        let decode_deletion = |(key, value): &(bytes::Bytes, bytes::Bytes)| {
+            let modified_at_ms = decode_value::<()>(value)?.0.time_ms;
+            Some(PathVersion { path: key.get(1 + NONCE_LENGTH..)?.to_vec(), modified_at_ms })
+        };
+        let records = self.copy_records(&[vec![DELETION_SECTION]]).await.0;
+        BTreeSet::from_iter(records.iter().filter_map(decode_deletion)).into_iter().collect()
     }
 
     /// Lists every file with its deals and paths.
@@ -198,49 +202,35 @@ impl View {
         settings
     }
 
-    /// Lists the time of each commit, and what it paid for the catalog's own files.
+    /// Lists the time of each commit, and what it paid for the catalog's own files. Log entries are listed one by one,
+    /// and as one sum once a commit has absorbed them.
     pub async fn list_charges(&self) -> Vec<(u64, Credits)> {
         let mut charges: Vec<_> = self.snapshot.head.charges.iter().map(|it| (it.time_ms, it.price)).collect();
         let mut cursor = self.sources.open_cursor(vec![CHARGE_SECTION]);
         while let Some((_, value)) = cursor.read_record().await {
             charges.extend(decode_value(&value).map(|(rank, price)| (rank.time_ms, price)));
         }
+        charges.extend(&self.snapshot.log.charges);
         charges
     }
 
     /// Builds the change that lists the saved `deal` under `naming`. It is empty if the catalog says so already.
     pub async fn describe_upload(&self, deal: &DealEntry, naming: Naming) -> Change {
-        let Naming { path, attributes, time_ms, is_contended } = naming;
         let mut change = Change::default();
-        let entry = match path {
-            None if self.has_deal(deal).await => return change,
-            None => {
-                let path = format!("{UNNAMED_DIRECTORY}/{}", deal.file_id);
-                Entry::new(path.into(), deal, attributes, deal.recorded_at_ms)
-            }
-            Some(path) => {
-                let (current_entry, next_time_ms) = self.find_entry_to_replace(&path).await;
-                if !is_contended && current_entry.is_some_and(|entry| is_unchanged(&entry, deal, &attributes)) {
-                    return change;
-                }
-                Entry::new(path, deal, attributes, time_ms.unwrap_or(next_time_ms))
-            }
-        };
-        change.add_deal(deal);
-        change.set_entry(&entry);
+        if !self.has_upload(deal, &naming).await {
+            let (_, time_ms) = self.find_entry_to_replace(naming.path.as_deref().unwrap_or_default()).await;
+            change.add_deal(deal);
+            change.set_entry(&naming.into_entry(deal, time_ms));
+        }
         change
     }
 
-    /// Builds the change that sets `entry`. It is empty if the path has that content, or has changed since.
-    pub async fn describe_entry(&self, entry: &Entry) -> Change {
-        let value = self.sources.get_value(build_key(NAME_SECTION, &entry.path)).await.unwrap_or_default();
-        let is_replaced = Rank::split_value(&value).is_some_and(|(rank, _)| rank.time_ms >= entry.modified_at_ms);
-        let has_content = |current: Entry| (current.digest, &current.attributes) == (entry.digest, &entry.attributes);
-        let mut change = Change::default();
-        if !is_replaced && !Entry::decode(&entry.path, &value).is_some_and(has_content) {
-            change.set_entry(entry);
+    /// Returns whether the catalog lists `deal` under `naming` now.
+    pub async fn has_upload(&self, deal: &DealEntry, naming: &Naming) -> bool {
+        match &naming.path {
+            Some(path) => self.find_entry(path).await.is_some_and(|it| is_unchanged(&it, deal, &naming.attributes)),
+            None => self.has_deal(deal).await,
         }
-        change
     }
 
     /// Returns whether `deal` is listed. For a new deal it reads no file, since older runs cannot contain it.
@@ -249,9 +239,9 @@ impl View {
         Sources { runs, ..self.sources.clone() }.get_value(build_deal_key(deal)).await.is_some()
     }
 
-    /// Builds the change that repeats all buckets and renewal rules, so that they last as long as renewed files.
+    /// Builds the change that repeats all buckets, deletions and renewal rules, so that they last as long as renewed files.
     pub async fn copy_settings(&self) -> Change {
-        self.copy_records(&[vec![BUCKET_SECTION], vec![RENEWAL_SECTION]]).await
+        self.copy_records(&[vec![BUCKET_SECTION], vec![DELETION_SECTION], vec![RENEWAL_SECTION]]).await
     }
 
     async fn copy_records(&self, prefixes: &[Vec<u8>]) -> Change {

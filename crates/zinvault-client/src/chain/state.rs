@@ -25,9 +25,16 @@ use crate::wire::{ErrorCode, MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateR
 pub(crate) const MAX_STATE_LAG_BLOCKS: u64 = 1;
 const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The block whose state was read.
+#[derive(Clone, Copy)]
+pub(crate) struct StateOrigin {
+    pub height: zinvault_ledger::ids::Height,
+    pub protocol_version: ProtocolVersion,
+}
+
 /// Batches concurrent reads of the state.
 pub(crate) struct StateReader {
-    pub accounts: Batcher<AccountId, Option<Account>>,
+    pub accounts: Batcher<AccountId, (StateOrigin, Option<Account>)>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
 }
 
@@ -42,10 +49,14 @@ impl StateReader {
     }
 }
 
-async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, Option<Account>>) {
+async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (StateOrigin, Option<Account>)>) {
     let ids = list_distinct_keys(&batch);
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
-    let result = light_client.fetch_state(request, |root, response| verify_entries(root, &ids, &response.accounts));
+    let result = light_client.fetch_state(request, |header, response| {
+        let origin = StateOrigin { height: header.height, protocol_version: header.protocol_version };
+        let accounts = verify_entries(&header.state_root, &ids, &response.accounts)?;
+        Ok(Vec::from_iter(accounts.into_iter().map(|account| (origin, account))))
+    });
     // A balance is compared with prices.
     send_results(batch, &ids, tokio::try_join!(result, light_client.refresh_prices()).map(|(accounts, ())| accounts));
 }
@@ -53,7 +64,8 @@ async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, O
 async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {
     let ids = list_distinct_keys(&batch);
     let request = StateRequest { volume_ids: ids.clone(), ..StateRequest::default() };
-    let result = light_client.fetch_state(request, |root, response| verify_entries(root, &ids, &response.volumes));
+    let result = light_client
+        .fetch_state(request, |header, response| verify_entries(&header.state_root, &ids, &response.volumes));
     send_results(batch, &ids, result.await);
 }
 
@@ -85,7 +97,7 @@ impl LightClient {
     async fn fetch_state<T: Send>(
         &self,
         mut request: StateRequest,
-        verify_proofs: impl Fn(&Hash, &StateResponse) -> Result<T, CallError> + Sync,
+        verify_proofs: impl Fn(&Header, &StateResponse) -> Result<T, CallError> + Sync,
     ) -> Result<T, ClientError> {
         let known_block = self.get_recent_final_block().await;
         request.known_anchor_hash = known_block.hash;
@@ -93,7 +105,7 @@ impl LightClient {
         let call_node = |node: Arc<Node>| async move {
             let response = node.send_request(request).await?;
             let header = self.verify_state_anchor(&node, &response.anchor, known_block).await?;
-            verify_proofs(&header.state_root, &response)
+            verify_proofs(header, &response)
         };
         self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
     }
@@ -153,7 +165,7 @@ impl LightClient {
     /// Reads one operator.
     pub async fn fetch_operator(&self, operator_id: OperatorId) -> Result<Option<Operator>, ClientError> {
         let request = StateRequest { operator_ids: vec![operator_id], ..StateRequest::default() };
-        let verify_proof = |state_root: &Hash, response: &StateResponse| {
+        let verify_proof = |Header { state_root, .. }: &Header, response: &StateResponse| {
             let (_, proof) = response.operators.first().ok_or(CallError::from_invalid("the proof is missing"))?;
             Ok(proof.verify(state_root, &operator_id).map_err(CallError::from_invalid)?.cloned())
         };
@@ -169,7 +181,7 @@ impl LightClient {
         let known_urls = self.directory.get_operator_urls();
         let operator_ids = known_urls.keys().copied().take(MAX_BATCH_LENGTH).collect();
         let request = StateRequest { operator_ids, include_all_operators: true, ..StateRequest::default() };
-        let urls = self.fetch_state(request, |state_root, response| {
+        let urls = self.fetch_state(request, |Header { state_root, .. }, response| {
             let mut urls = known_urls.clone();
             for (operator_id, proof) in &response.operators {
                 let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;

@@ -65,6 +65,7 @@ pub(crate) enum DealState {
 #[derive(Debug, Clone)]
 pub(crate) struct UnverifiedReceipt {
     deal: DealProof,
+    catalog_entry: Option<Box<DealProof>>,
     volume: Arc<UnverifiedVolumeProof>,
 }
 
@@ -91,12 +92,15 @@ impl UnverifiedReceipt {
     pub async fn verify(self: Box<Self>, proofs: &ProofCache) -> Result<Receipt, ClientError> {
         let (seal_height, outcome_height) = (self.seal_height(), self.volume.proof.outcome_height);
         let chain = proofs.get_proof(ChainProofRequest { seal_height, outcome_height }).await?;
-        let Self { deal, volume } = *self;
+        let Self { deal, catalog_entry, volume } = *self;
         let verification = volume.verification.get_or_init(|| VolumeProof::verify(volume.proof.clone(), chain));
-        verification.clone().and_then(|verified| Receipt::new(deal, verified)).map_err(|error| {
-            volume.source.record_error(&CallError::from_invalid(&error));
-            ClientError::Unavailable(format!("{} sent an invalid receipt: {error}", volume.source.url))
-        })
+        verification
+            .clone()
+            .and_then(|verified| Receipt::new(deal, verified)?.with_catalog_entry(catalog_entry.as_deref()))
+            .map_err(|error| {
+                volume.source.record_error(&CallError::from_invalid(&error));
+                ClientError::Unavailable(format!("{} sent an invalid receipt: {error}", volume.source.url))
+            })
     }
 }
 
@@ -196,7 +200,12 @@ fn parse_response(
         .map(|proof| Arc::new(UnverifiedVolumeProof { proof, source: source.clone(), verification: OnceLock::new() }))
         .collect();
     let parse_deals = |query, deals: Vec<StoredDeal>| {
-        deals.into_iter().take(MAX_QUERY_DEALS).map(|deal| parse_deal(query, deal, &volume_proofs)).collect()
+        let mut deals = deals.into_iter().peekable();
+        let parse_next_deal = || {
+            let (deal, entry) = (deals.next()?, deals.next_if(|next| matches!(next, StoredDeal::AttachedEntry(_))));
+            Some(parse_deal(query, deal, entry, &volume_proofs))
+        };
+        std::iter::from_fn(parse_next_deal).take(MAX_QUERY_DEALS).collect()
     };
     (queries.iter().zip(response.results))
         .map(|(query, deals)| deals.map(|deals| parse_deals(query, deals)).transpose())
@@ -206,15 +215,18 @@ fn parse_response(
 fn parse_deal(
     query: &DealQuery,
     deal: StoredDeal,
+    next_deal: Option<StoredDeal>,
     volume_proofs: &[Arc<UnverifiedVolumeProof>],
 ) -> Result<FoundDeal, CallError> {
+    let catalog_entry = if let Some(StoredDeal::AttachedEntry(proof)) = next_deal { Some(proof.into()) } else { None };
     let (entry, state) = match deal {
+        StoredDeal::AttachedEntry(_) => return Err(CallError::from_invalid("a catalog entry follows no deal")),
         StoredDeal::Pending(entry) => (entry, DealState::Pending),
         StoredDeal::Voided(entry) => (entry, DealState::Voided),
         StoredDeal::Saved { proof, saved_proof_index } => {
             let volume = (volume_proofs.get(saved_proof_index as usize).cloned())
                 .ok_or_else(|| CallError::Invalid(format!("saved_proof_index {saved_proof_index} is out of range")))?;
-            (proof.entry, DealState::Saved(Box::new(UnverifiedReceipt { deal: proof, volume })))
+            (proof.entry, DealState::Saved(Box::new(UnverifiedReceipt { deal: proof, catalog_entry, volume })))
         }
     };
     if entry.file_id != query.file_id || query.account_id.is_some_and(|account_id| account_id != entry.account_id) {

@@ -120,13 +120,31 @@ pub(crate) struct ReceiptProofs {
 pub struct Receipt {
     deal: Arc<DealProof>,
     volume: Arc<VolumeProof>,
+    catalog_entry_id: Option<Hash>,
 }
 
 impl Receipt {
     /// Checks that the three copies of `volume` cover `deal`.
     pub fn new(deal: DealProof, volume: Arc<VolumeProof>) -> Result<Self, SavedError> {
         volume.verified.verify_deal(&deal)?;
-        Ok(Self { deal: Arc::new(deal), volume })
+        Ok(Self { deal: Arc::new(deal), volume, catalog_entry_id: None })
+    }
+
+    /// Checks that the three copies also cover the catalog entry of `proof`, if there is one.
+    pub(crate) fn with_catalog_entry(self, proof: Option<&DealProof>) -> Result<Self, SavedError> {
+        let is_attached = |it: &&DealProof| it.entry.is_attached_entry() && it.deal_index == self.deal.deal_index + 1;
+        let Some(proof) = proof.filter(is_attached) else { return Ok(self) };
+        self.volume.verified.verify_deal(proof)?;
+        Ok(Self { catalog_entry_id: Some(proof.entry.file_id), ..self })
+    }
+
+    /// Returns the hash of the catalog entry that is proven to be saved with the file.
+    pub(crate) fn catalog_entry_id(&self) -> Option<Hash> {
+        self.catalog_entry_id
+    }
+
+    pub(crate) fn deal_index(&self) -> u32 {
+        self.deal.deal_index
     }
 
     /// Returns the recorded deal.

@@ -23,7 +23,12 @@ impl Client {
     /// Fails if a final state shows that `account` cannot sign or pay for a file of `size` bytes. The network is asked
     /// only if the estimated balance is short.
     pub async fn check_funds(&self, account: &AccountKey, size: u64) -> Result<(), WireError> {
-        let (account_id, key, price) = (account.id, account.keyring.public_key(), self.network().compute_price(size));
+        self.check_price(account, self.network().compute_price(size)).await
+    }
+
+    /// Like [`Client::check_funds`], for a payment of `price`.
+    pub async fn check_price(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
+        let (account_id, key) = (account.id, account.keyring.public_key());
         let estimates = &self.sender.balance_estimates.0;
         if let Some(estimate) = estimates.lock().get_mut(&(account_id, key)).filter(|estimate| **estimate >= price) {
             *estimate -= price;

@@ -12,7 +12,7 @@ mod transfer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinvault_ledger::catalog_log::AttachedEntry;
+use zinvault_ledger::catalog_log::{AttachedEntry, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
 use zinvault_upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
@@ -51,6 +51,15 @@ impl UploadRequest {
     /// Describes the first upload of `content`, whose digest is `digest`.
     pub fn new(account: Arc<AccountKey>, digest: FileDigest, content: Content) -> Self {
         Self { account, digest, content, catalog_entry: None, min_sequence: 0, is_resumed: false, observer: None }
+    }
+
+    fn compute_price(&self, network: &crate::Network) -> zinvault_ledger::ids::Credits {
+        let entry_price =
+            network.compute_entry_price(self.catalog_entry.as_ref().map_or(0, |it| it.len() as u64), true);
+        match self.min_sequence {
+            STANDALONE_ENTRY_SEQUENCE => network.compute_entry_price(self.digest.size, false),
+            _ => network.compute_price(self.digest.size).saturating_add(entry_price),
+        }
     }
 
     /// Describes the first upload of `bytes`.
@@ -140,7 +149,12 @@ impl Driver<'_> {
             }
         });
         let funds = match std::mem::replace(&mut self.has_checked_funds, true) {
-            false => Box::pin(self.client.check_funds(&self.request.account, self.request.digest.size)).await,
+            false => {
+                Box::pin(
+                    self.client.check_price(&self.request.account, self.request.compute_price(self.client.network())),
+                )
+                .await
+            }
             true => Ok(()),
         };
         let pass = match funds {

@@ -142,11 +142,20 @@ impl Chain {
                 recorded_at_ms,
                 expires_at_ms,
             };
-            self.deal_tree.push(entry.compute_leaf());
-            self.entries.push(entry);
+            let catalog_entry = deal.to_entry_deal().map(|Deal { file_id, size, sequence, .. }| DealEntry {
+                file_id,
+                size,
+                sequence,
+                first_chunk: entry.end_chunk(),
+                ..entry
+            });
+            for leaf in [entry].into_iter().chain(catalog_entry) {
+                self.deal_tree.push(leaf.compute_leaf());
+                self.entries.push(leaf);
+            }
             events.push(DealEvent { deal_id: deal.compute_id(), volume_id: 0, end_chunk: entry.end_chunk() });
         }
-        if let Some(&DealEvent { end_chunk: chunk_count, .. }) = events.last() {
+        if let Some(chunk_count) = events.last().and(self.entries.last()).map(DealEntry::end_chunk) {
             let prefix = VolumePrefix {
                 deal_root: self.deal_tree.compute_root(),
                 deal_count: self.entries.len() as u32,
@@ -174,15 +183,20 @@ impl Chain {
         for query in queries {
             let deals = self.list_final_deals(query.file_id);
             let deals = deals.filter(|(_, entry)| query.account_id.is_none_or(|id| id == entry.account_id));
-            let deals = deals.map(|(deal_index, entry)| {
+            let deals = deals.flat_map(|(deal_index, entry)| {
                 let (saved, outcome_height) = (self.saved_by_deal_height[&entry.height], entry.height + 3);
                 if outcome_height > self.get_finalized_height() {
-                    return StoredDeal::Pending(entry);
+                    return vec![StoredDeal::Pending(entry)];
                 }
-                let path = self.deal_tree.build_path_at(deal_index.into(), saved.prefix.deal_count.into()).unwrap();
+                let build_proof = |deal_index: u32| {
+                    let path = self.deal_tree.build_path_at(deal_index.into(), saved.prefix.deal_count.into())?;
+                    Some(DealProof { entry: *self.entries.get(deal_index as usize)?, deal_index, path })
+                };
                 let saved_proof_index = response.saved_proofs.len() as u32;
                 response.saved_proofs.push(SavedProof { saved, outcome_height, outcome_index: 0, path: Vec::new() });
-                StoredDeal::Saved { proof: DealProof { entry, deal_index, path }, saved_proof_index }
+                let deal = StoredDeal::Saved { proof: build_proof(deal_index).unwrap(), saved_proof_index };
+                let catalog_entry = build_proof(deal_index + 1).filter(|proof| proof.entry.is_attached_entry());
+                [deal].into_iter().chain(catalog_entry.map(StoredDeal::AttachedEntry)).collect()
             });
             response.results.push(Some(deals.collect()));
         }

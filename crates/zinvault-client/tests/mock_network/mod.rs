@@ -93,7 +93,7 @@ impl MockNetwork {
 
     /// Counts the deals that were charged.
     pub fn count_deals(&self) -> usize {
-        self.chain.lock().entries.len()
+        self.chain.lock().entries.iter().filter(|entry| !entry.is_catalog_entry()).count()
     }
 }
 

@@ -113,9 +113,10 @@ async fn filter_request(
 async fn accept_upload(
     State(operator): State<Operator>,
     headers: HeaderMap,
-    body: Bytes,
+    mut body: Bytes,
 ) -> Result<Encoded<UploadResponse>, WireError> {
     let (deal, mut chain) = (decode_deal_header(&headers)?.deal, operator.network.chain.lock());
+    let body = body.split_off(deal.entry_size() as usize);
     if FileDigest::from_bytes(&body) != (FileDigest { file_id: deal.file_id, sha256: deal.sha256, size: deal.size }) {
         return Err(WireError::new(ErrorCode::DigestMismatch, "mock digest mismatch"));
     }

@@ -55,6 +55,7 @@ pub struct History<'a> {
     /// For each height, the first unpruned block seen at depth k or more.
     buried_blocks: BTreeMap<u64, &'a Block>,
     deals: BTreeMap<&'a str, Vec<Deal<'a>>>,
+    catalog_entries: Vec<Deal<'a>>,
     /// Each receipt with its arrival time.
     receipts: BTreeMap<&'a str, Vec<(u64, &'a Receipt)>>,
     /// The times at which each process went down or up. All start up.
@@ -70,8 +71,16 @@ impl<'a> History<'a> {
             bail!("the history has no `faults_ended` event");
         };
         let (buried_blocks, deals, receipts, transitions) = Default::default();
-        let mut history =
-            Self { entries, setup, faults_end_ms: faults_end.end_ms, buried_blocks, deals, receipts, transitions };
+        let mut history = Self {
+            catalog_entries: Vec::new(),
+            entries,
+            setup,
+            faults_end_ms: faults_end.end_ms,
+            buried_blocks,
+            deals,
+            receipts,
+            transitions,
+        };
         for Entry { end_ms, event, .. } in entries {
             match event {
                 Event::Block { block, .. } if block.depth >= setup.confirmation_depth && !block.pruned => {
@@ -99,11 +108,15 @@ impl<'a> History<'a> {
                     Record::DealsReleased { volume_id, deal_count } => {
                         *released_counts.entry(*volume_id).or_default() += deal_count
                     }
-                    &Record::Deal { ref file_id, ref account_id, price, volume_id } => {
+                    &(Record::Deal { ref account_id, price, volume_id, .. }
+                    | Record::CatalogEntry { ref account_id, price, volume_id }) => {
                         let released_count = released_counts.entry(volume_id).or_default();
                         let deal = Deal { height, account_id, price, volume_id, is_released: *released_count > 0 };
                         *released_count = released_count.saturating_sub(1);
-                        self.deals.entry(file_id).or_default().insert(0, deal);
+                        match record {
+                            Record::Deal { file_id, .. } => self.deals.entry(file_id).or_default().insert(0, deal),
+                            _ => self.catalog_entries.push(deal),
+                        }
                     }
                     _ => {}
                 }

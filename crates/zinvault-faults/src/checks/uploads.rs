@@ -78,7 +78,7 @@ pub fn check_results(history: &History) -> Vec<String> {
 }
 
 /// An account has one unreleased deal for a file, and its balance changes by exactly its deposits, the prices of its
-/// receipts, and the deals of its catalog up to some block.
+/// receipts, and the deals and entries of its catalog up to some block.
 pub fn check_charges(history: &History) -> Vec<String> {
     let (mut balances, mut violations) = (BTreeMap::<&String, Vec<u64>>::new(), Vec::new());
     let mut deposits = BTreeMap::<&String, u64>::new();
@@ -125,7 +125,8 @@ fn list_catalog_charges(history: &History, account_id: &str) -> Vec<u64> {
         }
         _ => None,
     });
-    let mut deals: Vec<_> = first_deals.collect();
+    let mut deals: Vec<_> =
+        first_deals.chain(history.catalog_entries.iter().filter(|it| it.is_charged_to(account_id))).collect();
     deals.sort_by_key(|deal| deal.height);
     (0..=deals.len()).map(|count| deals[..count].iter().map(|deal| deal.price).sum()).collect()
 }

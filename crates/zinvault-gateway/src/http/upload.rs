@@ -16,9 +16,8 @@ use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::receipt::{build_pending_response, build_timed_response};
-use crate::uploads::Submission;
+use crate::uploads::{Commitment, Listing, ListingReceiver, Upload, build_write};
 
-const MAX_NAMING_WAIT_MS: u64 = 1000;
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 
 #[derive(Deserialize)]
@@ -42,7 +41,7 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (parameters, Submission { upload, naming_task }) =
+    let (parameters, upload, listing_receiver) =
         match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -53,15 +52,16 @@ pub(super) async fn post_file(
     // These share the connection's read buffer, which a waiting request should not keep alive.
     drop((uri, headers, body));
     let (file_id, deadline) = (upload.file_id, compute_deadline(parameters.wait_ms));
+    let wait_for_result = async {
+        let receipt = upload.result.wait().await.clone()?;
+        // The sender is dropped if the request has nothing to list.
+        listing_receiver.await.unwrap_or(Ok(true)).map(|_| receipt)
+    };
     if parameters.wait
-        && let Ok(result) = tokio::time::timeout_at(deadline, upload.result.wait()).await
+        && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
     {
-        if let Some(naming_task) = naming_task {
-            // A listing that follows the response should have the name.
-            let _ = tokio::time::timeout_at(deadline.min(compute_deadline(MAX_NAMING_WAIT_MS)), naming_task).await;
-        }
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
-        return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result.clone()?)).into_response());
+        return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result?)).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
     if services.uploads.list_uploads(&file_id).len() > 1 {
@@ -76,7 +76,7 @@ async fn accept_upload(
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Parameters, Submission), WireError> {
+) -> Result<(Parameters, Arc<Upload>, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
     let mut parameters: Parameters = parse_query(uri)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
@@ -84,8 +84,10 @@ async fn accept_upload(
     }
     let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
     let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
-    let listing = services.uploads.build_listing(&account_id, parameters.name.take(), get_content_type(headers));
-    Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?))
+    let catalog = services.uploads.get_catalog(&account_id);
+    let write = catalog.begin_write(build_write(parameters.name.take(), get_content_type(headers)));
+    let (listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
+    Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?, listing_receiver))
 }
 
 /// Ignores the types that HTTP clients send when their user states none.

@@ -1,138 +1,158 @@
-//! Lists each saved upload in its account's catalog. The spool keeps the upload until that is durable.
+//! Lists each upload in its account's catalog. The spool keeps the upload until the network has that entry.
 
-use std::collections::HashMap;
-use std::collections::hash_map;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
-use zinvault_client::catalog::{Attributes, Catalog, Change, Entry, Naming, compute_next_time};
+use tokio::sync::oneshot;
+use zinvault_client::catalog::{Attributes, Catalog, Naming, PendingWrite, Repetition, StampedWrite, Write};
+use zinvault_client::receipt::Receipt;
+use zinvault_client::wire::WireError;
+use zinvault_client::{Client, ClientError, UploadRequest};
 use zinvault_ledger::codec;
-use zinvault_ledger::deal::DealEntry;
 
-const DISK_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// Another writer's earlier change is expected within this many time units.
-const WATCH_TIME_UNITS: u32 = 30;
+/// After this time without a waiting client, the name of a [`Commitment::WhileAwaited`] upload is no longer sent.
+const ABANDONMENT_TIME_UNITS: u32 = 3;
+const RETRY_TIME_UNITS: u32 = 6;
 
-/// How the catalog lists an upload.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Listing {
-    Unnamed {
-        content_type: Option<String>,
-    },
-    /// Versions of a path are ordered by `accepted_at_ms`, whichever is saved first.
-    Named {
-        path: String,
-        content_type: Option<String>,
-        accepted_at_ms: u64,
-    },
-    /// The request's handler adds the path, if it still waits when the receipt arrives.
+/// A spool record's metadata. Release 0.2.0 wrote the first three variants.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredListing {
+    Unnamed { content_type: Option<String> },
+    Named { path: String, content_type: Option<String>, accepted_at_ms: u64 },
     DealOnly,
+    Write(Box<StampedWrite>),
+}
+
+/// How long the gateway pursues an upload's name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Commitment {
+    /// Beyond a disconnect and a restart, as status 202 promises.
+    Durable,
+    /// While its client waits. Otherwise the file is saved without the name, unless that has been sent already.
+    WhileAwaited,
+}
+
+/// Gives `false` if the write's guard has failed. After an error, a write that was not sent yet is given up.
+pub(crate) type ListingReceiver = oneshot::Receiver<Result<bool, WireError>>;
+
+/// The write of one upload.
+pub(crate) struct Listing {
+    catalog: Arc<Catalog>,
+    write: PendingWrite,
+    commitment: Commitment,
+    result_sender: oneshot::Sender<Result<bool, WireError>>,
+}
+
+/// Builds the write of `POST /v1/files`.
+pub(crate) fn build_write(path: Option<String>, content_type: Option<String>) -> Write {
+    Naming { path: path.map(Vec::from), attributes: Attributes { content_type, ..Attributes::default() } }.into()
 }
 
 impl Listing {
-    /// Decodes a spool record's metadata. Records of release 0.1.0 have none.
-    pub fn decode(metadata: &[u8]) -> Self {
-        codec::decode(metadata, metadata.len()).unwrap_or(Self::Unnamed { content_type: None })
-    }
-}
-
-/// One account's catalog, with the paths that pending uploads are about to set.
-pub(crate) struct Lister {
-    pub catalog: Arc<Catalog>,
-    time_unit: Duration,
-    pending_counts: Mutex<HashMap<String, usize>>,
-    last_accepted_at_ms: AtomicU64,
-}
-
-impl Lister {
-    pub fn new(catalog: Arc<Catalog>, time_unit: Duration) -> Arc<Self> {
-        Arc::new(Self { catalog, time_unit, pending_counts: Mutex::default(), last_accepted_at_ms: AtomicU64::new(0) })
+    pub fn new(catalog: Arc<Catalog>, write: PendingWrite, commitment: Commitment) -> (Self, ListingReceiver) {
+        let (result_sender, result_receiver) = oneshot::channel();
+        (Self { catalog, write, commitment, result_sender }, result_receiver)
     }
 
-    /// Returns the current time, which is later than every earlier result.
-    pub fn allocate_time(&self) -> u64 {
-        self.last_accepted_at_ms.fetch_max(compute_next_time(None), Ordering::Relaxed);
-        self.last_accepted_at_ms.fetch_add(1, Ordering::Relaxed)
-    }
-
-    /// Handles a write of the content that its path already has, which is not recorded so that it costs nothing.
-    ///
-    /// If another writer's earlier change of the path arrives later, this write must still replace it.
-    pub fn watch_unchanged_entry(&self, entry: Entry) {
-        let (catalog, time_unit) = (Arc::downgrade(&self.catalog), self.time_unit);
-        tokio::spawn(async move {
-            for _ in 0..WATCH_TIME_UNITS {
-                tokio::time::sleep(time_unit).await;
-                let Some(catalog) = catalog.upgrade() else { return };
-                let repeat_entry = async { catalog.get_recent_view().await.describe_entry(&entry).await };
-                if let Err(error) = catalog.apply_change(Box::pin(repeat_entry).await).await {
-                    tracing::error!(%error, "cannot record a repeated write");
-                }
-            }
-        });
-    }
-
-    pub fn register_listing(self: &Arc<Self>, listing: Listing) -> PendingListing {
-        if let Listing::Named { path, .. } = &listing {
-            *self.pending_counts.lock().entry(path.clone()).or_default() += 1;
-        }
-        PendingListing { lister: self.clone(), listing }
-    }
-}
-
-/// The listing of an upload that has no result yet.
-pub(crate) struct PendingListing {
-    lister: Arc<Lister>,
-    listing: Listing,
-}
-
-impl PendingListing {
-    /// Returns once the entry for `deal` is on the gateway's disk.
-    pub async fn list_deal(&self, deal: &DealEntry) {
-        let naming = self.build_naming();
-        let (view, mut change) = (self.lister.catalog.get_recent_view().await, Change::default());
-        match naming {
-            Some(naming) => {
-                change = view.describe_upload(deal, naming.clone()).await;
-                if let Some((path, time_ms)) = naming.path.zip(naming.time_ms).filter(|_| change.is_empty()) {
-                    self.lister.watch_unchanged_entry(Entry::new(path, deal, naming.attributes, time_ms));
-                }
-            }
-            None if !view.has_deal(deal).await => change.add_deal(deal),
-            None => {}
-        }
-        while let Err(error) = self.lister.catalog.apply_change(change.clone()).await {
-            tracing::error!(%error, "cannot list a saved file yet");
-            tokio::time::sleep(DISK_RETRY_DELAY).await;
-        }
-    }
-
-    fn build_naming(&self) -> Option<Naming> {
-        let (content_type, naming) = match self.listing.clone() {
-            Listing::DealOnly => return None,
-            Listing::Unnamed { content_type } => (content_type, Naming::default()),
-            Listing::Named { path, content_type, accepted_at_ms } => {
-                let is_contended = self.lister.pending_counts.lock().get(&path).is_some_and(|&count| count > 1);
-                let (path, time_ms) = (Some(path.into()), Some(accepted_at_ms));
-                (content_type, Naming { path, time_ms, is_contended, ..Naming::default() })
-            }
-        };
-        Some(Naming { attributes: Attributes { content_type, ..Attributes::default() }, ..naming })
-    }
-}
-
-impl Drop for PendingListing {
-    fn drop(&mut self) {
-        if let Listing::Named { path, .. } = &mut self.listing
-            && let hash_map::Entry::Occupied(mut count) = self.lister.pending_counts.lock().entry(std::mem::take(path))
+    /// Restores the listing of a spool record. Records of release 0.1.0 have no `metadata`.
+    pub(super) fn resume(catalog: &Arc<Catalog>, metadata: &[u8]) -> Self {
+        let write = match codec::decode(metadata, metadata.len())
+            .unwrap_or(StoredListing::Unnamed { content_type: None })
         {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+            StoredListing::Write(stamped) => catalog.resume_write(*stamped),
+            StoredListing::DealOnly => catalog.begin_write(Write::default()),
+            StoredListing::Unnamed { content_type } => catalog.begin_write(build_write(None, content_type)),
+            StoredListing::Named { path, content_type, accepted_at_ms } => catalog
+                .begin_write(Write { accepted_at_ms: Some(accepted_at_ms), ..build_write(Some(path), content_type) }),
+        };
+        Self::new(catalog.clone(), write, Commitment::Durable).0
+    }
+
+    pub(super) fn encode_metadata(&self) -> Vec<u8> {
+        codec::encode(&match self.commitment {
+            Commitment::Durable => StoredListing::Write(self.write.as_stamped().clone().into()),
+            Commitment::WhileAwaited => StoredListing::DealOnly,
+        })
+    }
+
+    pub(super) fn has_path(&self) -> bool {
+        self.write.as_stamped().write.naming.as_ref().is_some_and(|naming| naming.path.is_some())
+    }
+
+    /// Estimates what the write adds to the price of a new file.
+    pub(super) fn quote_price(&self, client: &Client) -> Result<u64, ClientError> {
+        client.quote_write(&self.catalog, &self.write.as_stamped().write, true)
+    }
+
+    fn remove_name(&mut self) {
+        (self.write, self.commitment) = (self.catalog.begin_write(Write::default()), Commitment::Durable);
+    }
+
+    /// Stores the file, with the write's entry in its deal.
+    pub(super) async fn upload_file(
+        &mut self,
+        client: &Client,
+        request: &UploadRequest,
+    ) -> Result<Receipt, ClientError> {
+        let upload = Box::pin(client.upload_with_write(&self.catalog, request, &self.write));
+        if let Some(result) = run_while_committed(client, self.commitment, &mut self.result_sender, upload).await {
+            return result;
         }
+        self.remove_name();
+        let request = UploadRequest { is_resumed: true, ..request.clone() };
+        Box::pin(client.upload_with_write(&self.catalog, &request, &self.write)).await
+    }
+
+    /// Returns once the network has the write, or once the client has been told that it failed.
+    ///
+    /// A client whose upload has just been paid for is not told, since an error promises that nothing was charged.
+    pub(super) async fn finish_write(mut self, client: &Client, receipt: &Receipt, is_sender: bool) {
+        loop {
+            let is_durable = self.commitment == Commitment::Durable;
+            let repetition = if is_durable { Repetition::Skip } else { Repetition::Write };
+            let write = Box::pin(self.catalog.finish_upload(&self.write, receipt, repetition));
+            let error = match run_while_committed(client, self.commitment, &mut self.result_sender, write).await {
+                Some(Ok(is_applied)) => return drop(self.result_sender.send(Ok(is_applied))),
+                Some(Err(error)) => error,
+                None => {
+                    self.remove_name();
+                    continue;
+                }
+            };
+            tracing::warn!(%error, file_id = %receipt.entry().file_id, "cannot list a saved file yet");
+            let is_paid = is_sender && !client.network().has_catalog_log();
+            if !(is_paid && is_durable) {
+                let is_told =
+                    std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.into())).is_ok();
+                if is_told && !is_paid {
+                    return;
+                } else if !is_durable {
+                    self.remove_name();
+                }
+            }
+            tokio::time::sleep(RETRY_TIME_UNITS * client.network().time_unit()).await;
+        }
+    }
+}
+
+/// Returns `None` if `operation` was dropped because its client has left.
+async fn run_while_committed<T>(
+    client: &Client,
+    commitment: Commitment,
+    result_sender: &mut oneshot::Sender<Result<bool, WireError>>,
+    operation: impl Future<Output = T>,
+) -> Option<T> {
+    if commitment == Commitment::Durable {
+        return Some(operation.await);
+    } else if result_sender.is_closed() {
+        return None;
+    }
+    let abandonment = async {
+        result_sender.closed().await;
+        tokio::time::sleep(ABANDONMENT_TIME_UNITS * client.network().time_unit()).await;
+    };
+    tokio::select! {
+        result = operation => Some(result),
+        () = abandonment => None,
     }
 }

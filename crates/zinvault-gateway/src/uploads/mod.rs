@@ -11,16 +11,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
+use zinvault_client::catalog::Catalog;
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, FileDigest, StageTimer, UploadRequest};
-use zinvault_ledger::codec;
 use zinvault_ledger::ids::{AccountId, FileId};
 
-use listing::PendingListing;
-pub(crate) use listing::{Lister, Listing};
+pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use registry::Registry;
 pub(crate) use registry::Upload;
 
@@ -53,13 +52,6 @@ pub(crate) struct ReceivedUpload {
     pub buffer_bytes: Reservation,
 }
 
-/// An upload that is durable in the spool, or already saved.
-pub(crate) struct Submission {
-    pub upload: Arc<Upload>,
-    /// Ends when the catalog has the upload's name, or when the upload has failed.
-    pub naming_task: Option<JoinHandle<()>>,
-}
-
 /// The upload pipeline of a gateway.
 pub(crate) struct Uploads {
     pub spool: Spool,
@@ -67,7 +59,7 @@ pub(crate) struct Uploads {
     pub unsent_quota: Arc<Quota>,
     pub spool_quota: Arc<Quota>,
     client: Arc<Client>,
-    listers: HashMap<AccountId, Arc<Lister>>,
+    catalogs: HashMap<AccountId, Arc<Catalog>>,
     failures: FailureStore,
     /// The uploads that have a marker in `failures`.
     failure_keys: Mutex<HashSet<(FileId, AccountId)>>,
@@ -98,12 +90,10 @@ impl Uploads {
     ) -> io::Result<Arc<Self>> {
         let (spool, records) = Spool::open(&data_directory.join("spool"))?;
         let (failure_store, failures) = FailureStore::open(&data_directory.join("failures"))?;
-        let time_unit = client.network().time_unit();
-        let open_lister =
-            |key: &Arc<AccountKey>| client.open_catalog(key).map(|it| (key.id, Lister::new(it, time_unit)));
-        let listers = accounts.list_keys().map(open_lister).collect::<Result<_, _>>().map_err(io::Error::other)?;
+        let open_catalog = |key: &Arc<AccountKey>| client.open_catalog(key).map(|catalog| (key.id, catalog));
+        let catalogs = accounts.list_keys().map(open_catalog).collect::<Result<_, _>>().map_err(io::Error::other)?;
         let uploads = Arc::new(Self {
-            listers,
+            catalogs,
             spool,
             pending_quota: Quota::new("pending upload slots", limits.max_pending_uploads as u64),
             unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
@@ -127,13 +117,14 @@ impl Uploads {
                     unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
                     stage_timer: StageTimer::start(),
                 };
-                uploads.start_upload(account.key.clone(), record, admission, true);
+                let listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
+                uploads.start_upload(account.key.clone(), record, listing, admission, true);
             } else {
                 tracing::warn!(%file_id, %account_id, "an upload stays in the spool until its account is configured");
             }
         }
-        for lister in uploads.listers.values() {
-            let catalog = lister.catalog.clone();
+        for catalog in uploads.catalogs.values() {
+            let catalog = catalog.clone();
             uploads.spawn_task(async move { catalog.run_publisher().await });
         }
         Ok(uploads)
@@ -163,29 +154,19 @@ impl Uploads {
         let _ = self.stop_signal.set(());
     }
 
-    fn spawn_task(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+    fn spawn_task(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let (uploads, task) = (self.clone(), Box::pin(task));
         tokio::spawn(async move {
             tokio::select! {
                 () = task => {}
                 _ = uploads.stop_signal.wait() => {}
             }
-        })
+        });
     }
 
     /// Returns the catalog of a configured account.
-    pub fn get_lister(&self, account_id: &AccountId) -> &Arc<Lister> {
-        &self.listers[account_id]
-    }
-
-    /// Describes an upload of `account_id` that becomes the newest version of `path`, if it has one.
-    pub fn build_listing(&self, account_id: &AccountId, path: Option<String>, content_type: Option<String>) -> Listing {
-        match path {
-            Some(path) => {
-                Listing::Named { path, content_type, accepted_at_ms: self.listers[account_id].allocate_time() }
-            }
-            None => Listing::Unnamed { content_type },
-        }
+    pub fn get_catalog(&self, account_id: &AccountId) -> &Arc<Catalog> {
+        &self.catalogs[account_id]
     }
 
     /// Lists the uploads of `file_id`, oldest first.
@@ -214,26 +195,26 @@ impl Uploads {
         account: &Account,
         ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
         listing: Listing,
-    ) -> Result<Submission, WireError> {
+    ) -> Result<Arc<Upload>, WireError> {
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
         match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
-            Some(_) if matches!(listing, Listing::Named { .. }) => {}
-            Some(upload) => return Ok(Submission { upload, naming_task: None }),
-            None => account.check_balance(&self.client, &digest).await?,
+            Some(_) if listing.has_path() => {}
+            Some(upload) => return Ok(upload),
+            None => account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?,
         }
         let (uploads, account) = (self.clone(), account.key.clone());
         // A separate task, so that a disconnect cannot leave a spool record without an upload.
         let task = tokio::spawn(async move {
             let account_id = account.id;
             uploads.clear_failure(digest.file_id, account_id).await?;
-            let attributes = UploadAttributes { metadata: codec::encode(&listing), ..UploadAttributes::default() };
+            let attributes = UploadAttributes { metadata: listing.encode_metadata(), ..UploadAttributes::default() };
             let header = UploadHeader { account_id, digest, attributes };
             let record = match body {
                 ReceivedBody::Memory(bytes) => uploads.spool.append(header, bytes).await.map_err(to_disk_error),
                 ReceivedBody::File(writer) => run_blocking(move || writer.commit(header)).await,
             };
             drop(buffer_bytes);
-            Ok(uploads.start_upload(account, record?, admission, false))
+            Ok(uploads.start_upload(account, record?, listing, admission, false))
         });
         task.await.map_err(|error| to_disk_error(error.into()))?
     }
@@ -243,13 +224,11 @@ impl Uploads {
         self: &Arc<Self>,
         account: Arc<AccountKey>,
         record: SpoolRecord,
+        listing: Listing,
         admission: Admission,
         is_resumed: bool,
-    ) -> Submission {
+    ) -> Arc<Upload> {
         let (file_id, mut registry) = (record.digest.file_id, self.registry.lock());
-        let listing = Listing::decode(&record.attributes.metadata);
-        let is_named = matches!(listing, Listing::Named { .. });
-        let listing = self.listers[&account.id].register_listing(listing);
         // If the running upload failed while this one was being spooled, its marker applies to both.
         let has_marker = self.failure_keys.lock().contains(&(file_id, account.id));
         let earlier_upload = registry.find_upload(&file_id, &account.id);
@@ -274,21 +253,22 @@ impl Uploads {
         };
         let Admission { pending_slot, spool_bytes, .. } = admission;
         let task = UploadTask { upload: upload.clone(), request, listing, record, pending_slot, spool_bytes };
-        let task = self.spawn_task(self.clone().run_upload(Box::new(task)));
-        Submission { upload, naming_task: is_named.then_some(task) }
+        self.spawn_task(self.clone().run_upload(Box::new(task)));
+        upload
     }
 
-    async fn run_upload(self: Arc<Self>, task: Box<UploadTask>) {
+    /// Clients get the receipt only once the network also has the sender's write.
+    async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
         if let Some(request) = &task.request {
-            let result = self.client.upload_unlisted_file(request).await.map_err(WireError::from);
-            if let Err(error) = &result {
-                Box::pin(self.record_failure(&task.upload, error)).await;
+            let result = task.listing.upload_file(&self.client, request).await.map_err(WireError::from);
+            match &result {
+                Ok(receipt) => Box::pin(task.listing.finish_write(&self.client, receipt, true)).await,
+                Err(error) => Box::pin(self.record_failure(&task.upload, error)).await,
             }
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
-        }
-        if let Ok(receipt) = task.upload.result.wait().await {
-            Box::pin(task.listing.list_deal(receipt.entry())).await;
+        } else if let Ok(receipt) = task.upload.result.wait().await {
+            Box::pin(task.listing.finish_write(&self.client, receipt, false)).await;
         }
         self.spool.release_record(task.record);
         drop(task.spool_bytes);
@@ -323,7 +303,7 @@ struct UploadTask {
     upload: Arc<Upload>,
     /// `None` if another task sends the same bytes.
     request: Option<UploadRequest>,
-    listing: PendingListing,
+    listing: Listing,
     record: SpoolRecord,
     pending_slot: Reservation,
     spool_bytes: Reservation,

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::deal::{DealEntry, DealProof};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
@@ -42,7 +42,21 @@ impl SavedProofTable {
     }
 }
 
-fn is_match(query: &DealQuery, entry: &DealEntry) -> bool {
+/// Lists a saved deal and, for a query of its own account, its catalog entry. `build_proof` takes a deal index.
+pub(crate) fn describe_saved_deal(
+    query: &DealQuery,
+    proof: DealProof,
+    saved_proof_index: u32,
+    build_proof: impl FnOnce(u32) -> Option<DealProof>,
+) -> Vec<StoredDeal> {
+    let next_proof = query.account_id.and_then(|_| build_proof(proof.deal_index + 1));
+    let is_attached =
+        |next: &DealProof| next.entry.is_attached_entry() && next.entry.account_id == proof.entry.account_id;
+    let entry = next_proof.filter(is_attached).map(StoredDeal::AttachedEntry);
+    [StoredDeal::Saved { proof, saved_proof_index }].into_iter().chain(entry).collect()
+}
+
+pub(crate) fn is_match(query: &DealQuery, entry: &DealEntry) -> bool {
     entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id)
 }
 
@@ -63,7 +77,7 @@ impl Catalog {
             let mut prover = LazyCell::new(|| self.recent_saves.find_prover(queries[0].volume_id));
             for query in queries {
                 let mut result = match &copy {
-                    Some(copy) => copy.describe_deals(final_state, &self.list_matches(copy, query)?, &mut table),
+                    Some(copy) => copy.describe_deals(final_state, query, &self.list_matches(copy, query)?, &mut table),
                     None => is_removed.then(Vec::new),
                 };
                 if result.is_none()
@@ -91,12 +105,13 @@ impl Catalog {
         let deals: Vec<_> = (self.index.look_up(&query.file_id)?.iter().rev())
             .filter(|candidate| candidate.volume_id == query.volume_id)
             .take(MAX_QUERY_DEALS)
-            .filter_map(|candidate| prover.prove_deal(candidate.deal_index, read_block))
-            .filter(|(proof, _)| is_match(query, &proof.entry))
-            .map(|(proof, saved_proof)| StoredDeal::Saved {
-                proof,
-                saved_proof_index: table.insert_proof(&saved_proof),
+            .filter_map(|candidate| {
+                let proofs = prover.prove_deal(candidate.deal_index, read_block);
+                let (proof, saved_proof) = proofs.filter(|(proof, _)| is_match(query, &proof.entry))?;
+                let build_proof = |deal_index| Some(prover.prove_deal(deal_index, read_block)?.0);
+                Some(describe_saved_deal(query, proof, table.insert_proof(&saved_proof), build_proof))
             })
+            .flatten()
             .collect();
         Ok((!deals.is_empty()).then_some(deals))
     }
@@ -130,6 +145,7 @@ impl FinalCopy<'_> {
     fn describe_deals(
         &self,
         final_state: &State,
+        query: &DealQuery,
         matches: &[(u32, DealEntry)],
         table: &mut SavedProofTable,
     ) -> Option<Vec<StoredDeal>> {
@@ -140,8 +156,9 @@ impl FinalCopy<'_> {
             if deal_index < self.volume.saved_prefix.deal_count {
                 // Without the proofs there is no answer, because `Pending` would keep the client from other holders.
                 let saved_proof = self.stored.find_saved_proof(entry.end_chunk())?;
-                let proof = self.version.deals().build_proof(deal_index, saved_proof.saved.prefix.deal_count)?;
-                deals.push(StoredDeal::Saved { proof, saved_proof_index: table.insert_proof(saved_proof) });
+                let build_proof = |index| self.version.deals().build_proof(index, saved_proof.saved.prefix.deal_count);
+                let (proof, saved_proof_index) = (build_proof(deal_index)?, table.insert_proof(saved_proof));
+                deals.extend(describe_saved_deal(query, proof, saved_proof_index, build_proof));
             } else if deal_index < self.final_deal_count {
                 deals.push(StoredDeal::Pending(entry));
             } else if has_voided_deals && deal_index >= self.volume.prefix.deal_count {

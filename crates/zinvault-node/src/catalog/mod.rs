@@ -21,6 +21,7 @@ use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 
+pub(crate) use self::deals::{describe_saved_deal, is_match};
 use self::recent_saves::RecentSaves;
 
 /// A final state up to which the indexer has processed every block that the node has.

@@ -4,6 +4,7 @@
 //! the catalog with final blocks, and `backfill` fills what no retained block covers.
 
 mod backfill;
+mod catalog_log;
 mod events;
 mod history_sync;
 mod index_copy;

@@ -12,11 +12,12 @@ use zinvault_seal::content::count_segments;
 use zinvault_seal::merkle::{Accumulator, MerkleTree};
 use zinvault_wire::{
     DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest, Segment,
-    SegmentRequest, StoredDeal, WireError,
+    SegmentRequest, WireError,
 };
 
 use super::QueryService;
 use super::routes::check_batch_length;
+use crate::catalog::{describe_saved_deal, is_match};
 use crate::context::report_store_error;
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};
@@ -27,15 +28,15 @@ const MAX_CONCURRENT_RECOVERIES: usize = 4;
 const MAX_TRIED_VOLUMES: usize = 3;
 
 /// The saved part of one volume.
-struct RemoteVolume {
+pub(super) struct RemoteVolume {
     prefix: VolumePrefix,
-    source: VolumeSource,
-    entries: Vec<DealEntry>,
+    pub source: VolumeSource,
+    pub entries: Vec<DealEntry>,
     tree: MerkleTree,
 }
 
 pub(super) struct Recovery {
-    permits: Semaphore,
+    pub permits: Semaphore,
     /// The newest is first.
     volumes: Mutex<VecDeque<Arc<RemoteVolume>>>,
 }
@@ -51,7 +52,13 @@ fn build_error(cause: impl std::fmt::Display) -> WireError {
 }
 
 impl Recovery {
-    async fn open_volume(
+    /// Forgets `remote`, whose sources may have been replaced.
+    pub fn report_failure(&self, remote: &RemoteVolume, cause: impl std::fmt::Display) -> WireError {
+        self.volumes.lock().retain(|cached| cached.prefix != remote.prefix);
+        build_error(cause)
+    }
+
+    pub async fn open_volume(
         &self,
         context: &NodeContext,
         state: &State,
@@ -94,11 +101,11 @@ pub(super) async fn handle_segment(
             let entry = remote.entries.get(candidate.deal_index as usize).filter(|entry| entry.file_id == file_id);
             let entry = entry.ok_or_else(|| build_error(format_args!("volume {} lacks file {file_id}", volume.id)))?;
             let segment_index = segment_index.min(count_segments(entry.size) - 1);
-            remote.source.fetch_proven_segment(candidate.deal_index, *entry, segment_index).await.map_err(|error| {
-                // The operators of the cached sources may have been replaced.
-                recovery.volumes.lock().retain(|cached| cached.prefix != remote.prefix);
-                build_error(error)
-            })
+            remote
+                .source
+                .fetch_proven_segment(candidate.deal_index, *entry, segment_index)
+                .await
+                .map_err(|error| recovery.report_failure(&remote, error))
         };
         result = fetch_segment.await;
         if result.is_ok() {
@@ -123,16 +130,17 @@ pub(super) async fn handle_deals(
     let prove_deals = move |service: &QueryService| {
         let mut results = Vec::new();
         for query in request.queries {
-            let prove_deal = |deal_index: u32| {
+            let build_proof = |deal_index: u32| {
                 let entry = *remote.entries.get(deal_index as usize)?;
-                let proof = DealProof { entry, deal_index, path: remote.tree.build_path(deal_index.into())? };
-                let is_match =
-                    entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id);
-                (is_match && query.volume_id == volume_id).then_some(StoredDeal::Saved { proof, saved_proof_index: 0 })
+                Some(DealProof { entry, deal_index, path: remote.tree.build_path(deal_index.into())? })
+            };
+            let prove_deal = |deal_index: u32| {
+                let proof = build_proof(deal_index).filter(|proof| is_match(&query, &proof.entry))?;
+                Some(describe_saved_deal(&query, proof, 0, build_proof))
             };
             let candidates = service.context.catalog.index.look_up(&query.file_id).map_err(report_store_error)?;
             let indices = candidates.iter().filter(|it| it.volume_id == volume_id).map(|it| it.deal_index);
-            let deals = Vec::from_iter(indices.filter_map(prove_deal).take(MAX_QUERY_DEALS));
+            let deals = Vec::from_iter(indices.filter_map(prove_deal).take(MAX_QUERY_DEALS).flatten());
             results.push((!deals.is_empty()).then_some(deals));
         }
         Ok(DealsResponse { saved_proofs: vec![Arc::unwrap_or_clone(saved_proof)], results })

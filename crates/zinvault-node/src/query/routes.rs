@@ -38,6 +38,8 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_parameters)
         .route_request(handle_transfers)
         .route_request(handle_key_owner)
+        .route_request(super::catalog_log::handle_log)
+        .route_request(super::catalog_log::handle_change)
         .route_request(handle_lookup)
         .route_request(handle_deals)
         .route_request(handle_segment)

@@ -104,8 +104,7 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     assert_eq!(block["hash"], receipt["block_hash"]);
     assert!(block["depth"].as_u64().unwrap() >= 6);
     assert!(get_time_ms(height + 6) - get_time_ms(height) < 4 * idle_interval_ms);
-    // The last work of `put` is the record that names its catalog.
-    let names_catalog =
-        |&height: &u64| get_block(height)["records"].as_array().unwrap().iter().any(|it| it["type"] == "manifest");
-    assert!(is_idle_after((height..=devnet.get_tip_height(0)).find(names_catalog).unwrap() + 7));
+    let saves_file =
+        |&height: &u64| get_block(height)["records"].as_array().unwrap().iter().any(|it| it["type"] == "saved");
+    assert!(is_idle_after((height..=devnet.get_tip_height(0)).find(saves_file).unwrap() + 7));
 }

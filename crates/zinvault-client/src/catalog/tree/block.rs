@@ -13,8 +13,10 @@ use zinvault_ledger::{Hash, codec};
 
 use super::Record;
 
+const ENTRY_SALT_LENGTH: usize = 16;
+
 /// The secret from which an account's key derives the keys of blocks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Secret([u8; 32]);
 
 impl From<&Keyring> for Secret {
@@ -24,6 +26,18 @@ impl From<&Keyring> for Secret {
 }
 
 impl Secret {
+    /// Encrypts a catalog entry. The result starts with a keyed hash of the plaintext, from which its key derives.
+    pub fn encrypt_entry(&self, plaintext: Vec<u8>) -> Vec<u8> {
+        let salt = &self.derive_key("catalog-entry-salt", &plaintext).0[..ENTRY_SALT_LENGTH];
+        [salt, &encrypt_bytes(&self.derive_key("catalog-entry", salt), plaintext)].concat()
+    }
+
+    /// Reverses [`Secret::encrypt_entry`], unless another secret has encrypted `entry`.
+    pub fn decrypt_entry(&self, entry: &[u8]) -> Option<Vec<u8>> {
+        let (salt, ciphertext) = entry.split_at_checked(ENTRY_SALT_LENGTH)?;
+        decrypt_bytes(&self.derive_key("catalog-entry", salt), ciphertext.to_vec()).ok()
+    }
+
     pub(super) fn derive_key(&self, domain: &'static str, message: &[u8]) -> Hash {
         blake3::keyed_hash(&codec::hash_value(domain, &self.0).0, message).into()
     }
@@ -41,12 +55,17 @@ pub(super) fn encrypt_bytes(key: &Hash, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-/// Reverses [`encrypt_bytes`] and [`codec::encode`].
-pub(super) fn decrypt_value<T: BorshDeserialize>(key: &Hash, mut bytes: Vec<u8>) -> io::Result<T> {
+fn decrypt_bytes(key: &Hash, mut bytes: Vec<u8>) -> io::Result<Vec<u8>> {
     let (cipher, nonce) = build_cipher(key);
     let plaintext = cipher.open_in_place(nonce, Aad::empty(), &mut bytes);
-    let plaintext = plaintext.map_err(|_| io::Error::other("it is damaged or encrypted to another key"))?;
-    codec::decode(plaintext, plaintext.len()).map_err(io::Error::other)
+    let length = plaintext.map_err(|_| io::Error::other("it is damaged or encrypted to another key"))?.len();
+    bytes.truncate(length);
+    Ok(bytes)
+}
+
+/// Reverses [`encrypt_bytes`] and [`codec::encode`].
+pub(super) fn decrypt_value<T: BorshDeserialize>(key: &Hash, bytes: Vec<u8>) -> io::Result<T> {
+    codec::decode(&decrypt_bytes(key, bytes)?, usize::MAX).map_err(io::Error::other)
 }
 
 /// Where a block is, and its key.

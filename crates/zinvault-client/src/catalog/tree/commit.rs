@@ -13,7 +13,7 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::block::{Block, BlockPointer, Child};
 use super::head::{MAGIC, Merge};
-use super::{BlockReader, Charge, Cursor, Head, Record, Run, Secret, Sources, Table, get_next_key};
+use super::{BlockReader, Charge, Cursor, Head, Record, Run, RunOrder, RunTime, Secret, Sources, Table, get_next_key};
 use crate::ClientError;
 use crate::catalog::CatalogStore;
 
@@ -44,6 +44,7 @@ struct RunWriter {
     parts: Vec<Child>,
     run: Option<Run>,
     max_expiry_ms: u64,
+    order: RunOrder,
 }
 
 fn get_record_length((key, value): &Record) -> u64 {
@@ -78,9 +79,9 @@ impl<'a> Commit<'a> {
     }
 
     /// Adds the records of `tables` as one run.
-    pub async fn add_run(&mut self, tables: Vec<Arc<Table>>, max_expiry_ms: u64) {
+    pub async fn add_run(&mut self, tables: Vec<Arc<Table>>, max_expiry_ms: u64, order: RunOrder) {
         let input = Sources::new(self.reader, [], tables).open_cursor(Vec::new());
-        let mut writer = RunWriter { input, parts: Vec::new(), run: None, max_expiry_ms };
+        let mut writer = RunWriter { input, parts: Vec::new(), run: None, max_expiry_ms, order };
         while let Some(leaves) = self.read_part(&mut writer).await {
             self.head.merge_allowance += MERGE_BYTES_PER_BYTE * self.write_part(&mut writer, leaves).await;
         }
@@ -138,8 +139,15 @@ impl<'a> Commit<'a> {
         }
         let sources = Sources::new(self.reader, merge.inputs.clone(), Vec::new());
         let max_expiry_ms = merge.inputs.iter().map(|run| run.max_expiry_ms).max().unwrap_or(0);
-        let mut writer =
-            RunWriter { input: sources.open_cursor(Vec::new()), parts: Vec::new(), run: merge.output, max_expiry_ms };
+        let max_height = merge.inputs.iter().map(|run| run.order.max_height).max().unwrap_or(0);
+        let order = RunOrder { time: RunTime::Stored, max_height };
+        let mut writer = RunWriter {
+            input: sources.open_cursor(Vec::new()),
+            parts: Vec::new(),
+            run: merge.output,
+            max_expiry_ms,
+            order,
+        };
         if let Some(Run { root, part_count, .. }) = merge.output {
             let block = self.reader.read_block(root).await?;
             writer.input.skip_to_key(get_next_key(&block.get_last_key()));
@@ -213,6 +221,7 @@ impl<'a> Commit<'a> {
             part_count: writer.parts.len() as u32,
             byte_count: byte_count + writer.run.map_or(0, |run| run.byte_count),
             max_expiry_ms: writer.max_expiry_ms,
+            order: writer.order,
         });
         byte_count
     }

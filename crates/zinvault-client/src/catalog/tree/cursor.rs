@@ -1,12 +1,13 @@
 //! Reads runs and tables as one sorted sequence.
 
+use std::cmp::Reverse;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::join_all;
 
 use super::block::Block;
-use super::{BlockReader, Record, Run, Table, get_next_key};
+use super::{BlockReader, Record, Run, Table, get_next_key, replace_time, split_time};
 use crate::ClientError;
 use crate::catalog::build_read_error;
 
@@ -131,8 +132,12 @@ impl Cursor {
         let new_positions = join_all(exhausted_indices.iter().map(|&index| sources.find_position(index, key))).await;
         exhausted_indices.into_iter().zip(new_positions).for_each(|(index, position)| positions[index] = position);
 
-        let records = self.positions.insert(positions).iter().filter_map(Position::get_record);
-        let first_record = records.min_by(|left, right| left.0.cmp(&right.0).then_with(|| right.1.cmp(&left.1)));
-        first_record.filter(|(key, _)| key.starts_with(&self.prefix)).cloned()
+        let records = self.positions.insert(positions).iter().enumerate().filter_map(|(index, position)| {
+            let ((key, value), run) = (position.get_record()?, sources.runs.get(index));
+            let (time_ms, rest) = split_time(value);
+            Some((key, Reverse((run.map_or(time_ms, |run| run.order.time.convert_time(time_ms)), rest)), value))
+        });
+        let (key, Reverse((time_ms, _)), value) = records.min().filter(|(key, ..)| key.starts_with(&self.prefix))?;
+        Some((key.clone(), replace_time(value, |_| time_ms)))
     }
 }

@@ -5,9 +5,11 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zinvault_ledger::ids::{Credits, FileId};
+use zinvault_ledger::catalog_log::CommitMark;
+use zinvault_ledger::ids::{Credits, FileId, Height};
 use zinvault_ledger::{Hash, codec};
 
+use super::RunTime;
 use super::block::{BlockPointer, Secret, decrypt_value, encrypt_bytes};
 
 /// Starts every file of a catalog.
@@ -24,6 +26,25 @@ pub struct Run {
     pub byte_count: u64,
     /// No deal in the run expires later. Its files were stored after those deals, so they do not expire earlier.
     pub max_expiry_ms: u64,
+    #[borsh(skip)]
+    pub order: RunOrder,
+}
+
+/// Where a run's records stand in the account's log.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunOrder {
+    pub time: RunTime,
+    /// No log entry in the run was recorded in a later block.
+    pub max_height: Height,
+}
+
+/// What a head has on a network with catalog logs. Without it, the head has the format of release 0.2.0.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    /// The time of the last position that the head has absorbed.
+    pub clock_ms: u64,
+    /// The secrets of the account's earlier keys.
+    pub former_secrets: Vec<Secret>,
 }
 
 /// A merge that continues over many commits. Readers use `inputs` until it is complete.
@@ -39,6 +60,9 @@ pub struct UnreadFile {
     pub file_id: FileId,
     /// The number of newer manifests.
     pub depth: u32,
+    /// The position of that head's commit.
+    #[borsh(skip)]
+    pub mark: CommitMark,
 }
 
 /// What one commit paid for its files.
@@ -64,6 +88,35 @@ pub struct Head {
     pub unread_files: Vec<UnreadFile>,
     /// The charges that are in no run yet.
     pub charges: Vec<Charge>,
+    #[borsh(skip)]
+    pub log_state: Option<LogState>,
+}
+
+/// A head, followed by all of its skipped fields if it has a `log_state`.
+struct StoredHead(Head);
+
+impl BorshSerialize for StoredHead {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(head) = self;
+        head.serialize(writer)?;
+        let Some(log_state) = &head.log_state else { return Ok(()) };
+        let marks = Vec::from_iter(head.unread_files.iter().map(|file| file.mark));
+        (log_state, Vec::from_iter(head.list_runs().map(|run| run.order)), marks).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for StoredHead {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut head, mut extension) = (Head::deserialize_reader(reader)?, Vec::new());
+        if reader.read_to_end(&mut extension)? > 0 {
+            let (log_state, orders, marks): (_, Vec<_>, Vec<_>) = borsh::from_slice(&extension)?;
+            head.log_state = Some(log_state);
+            let runs = head.idle_runs.iter_mut().chain(head.merges.iter_mut().flat_map(|merge| &mut merge.inputs));
+            runs.zip(orders).for_each(|(run, order)| run.order = order);
+            head.unread_files.iter_mut().zip(marks).for_each(|(file, mark)| file.mark = mark);
+        }
+        Ok(Self(head))
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -90,7 +143,7 @@ impl Head {
 
     /// Completes `file`. Its length does not depend on the values of integers.
     pub(super) fn encode_file(&self, mut file: Vec<u8>, secrets: &[Secret; 2]) -> Vec<u8> {
-        let pointer = BlockPointer::append_value(&mut file, &secrets[0], self);
+        let pointer = BlockPointer::append_value(&mut file, &secrets[0], &StoredHead(self.clone()));
         let key_slots = secrets.map(|secret| {
             let slot_key = derive_slot_key(&secret, &file[pointer.offset as usize..]);
             encrypt_bytes(&slot_key, codec::encode(&pointer.key)).try_into().expect("a key slot has a fixed length")
@@ -99,14 +152,15 @@ impl Head {
         file
     }
 
-    /// Decrypts the head in `file`, whose id is `file_id`.
-    pub fn decode_file(file_id: FileId, file: &[u8], secret: &Secret) -> io::Result<Self> {
+    /// Decrypts the head in `file`, whose id is `file_id`, with any of `secrets`.
+    pub fn decode_file(file_id: FileId, file: &[u8], secrets: &[Secret]) -> io::Result<Self> {
         let (body, trailer) = file.split_last_chunk::<TRAILER_LENGTH>().ok_or(io::ErrorKind::UnexpectedEof)?;
         let Trailer { head_offset, key_slots } = borsh::from_slice(trailer)?;
         let encrypted_head = body.get(head_offset as usize..).ok_or(io::ErrorKind::UnexpectedEof)?;
-        let [first, second] =
-            key_slots.map(|slot| decrypt_value(&derive_slot_key(secret, encrypted_head), slot.into()));
-        let mut head: Self = decrypt_value(&first.or(second)?, encrypted_head.to_vec())?;
+        let mut slot_keys = secrets.iter().map(|secret| derive_slot_key(secret, encrypted_head));
+        let key = slot_keys.find_map(|key| key_slots.iter().find_map(|slot| decrypt_value(&key, slot.into()).ok()));
+        let key = key.ok_or_else(|| io::Error::other("it is damaged or encrypted to another key"))?;
+        let StoredHead(mut head) = decrypt_value(&key, encrypted_head.to_vec())?;
         head.idle_runs.iter_mut().for_each(|run| run.root = run.root.resolve_file(Some(file_id)));
         Ok(head)
     }

@@ -9,15 +9,17 @@ mod cursor;
 mod head;
 mod reader;
 mod table;
+mod time;
 
 use bytes::Bytes;
 
 pub(super) use block::Secret;
 pub(super) use commit::Commit;
 pub(super) use cursor::{Cursor, Sources};
-pub(super) use head::{Charge, Head, Run, UnreadFile};
+pub(super) use head::{Charge, Head, Run, RunOrder, UnreadFile};
 pub(super) use reader::BlockReader;
 pub(super) use table::Table;
+pub(super) use time::{PROVISIONAL_TIME_FLAG, RunTime, replace_time, split_time};
 
 /// A key and its value.
 pub(super) type Record = (Bytes, Bytes);

@@ -9,6 +9,7 @@ use zinvault_client::catalog::{Change, Setting, compute_next_time};
 
 use super::object::to_timestamp;
 use super::session::{Session, is_live};
+use super::to_s3_error;
 
 const MAX_PAGE_LENGTH: i32 = 10_000;
 
@@ -18,14 +19,16 @@ impl Session<'_> {
     }
 
     /// Succeeds for an existing bucket too, as S3 does in its default region.
-    pub async fn create_bucket(&self, bucket: &str) -> S3Result {
+    pub async fn create_bucket(mut self, bucket: &str) -> S3Result {
+        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?;
         if self.find_bucket_setting(bucket).await.is_some_and(|setting| setting.is_enabled) {
             return Ok(());
         }
         self.set_bucket(bucket, true).await
     }
 
-    pub async fn delete_bucket(&self, bucket: &str) -> S3Result {
+    pub async fn delete_bucket(mut self, bucket: &str) -> S3Result {
+        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?;
         if self.has_objects(bucket).await {
             return Err(s3_error!(BucketNotEmpty));
         }
@@ -38,9 +41,12 @@ impl Session<'_> {
     }
 
     async fn set_bucket(&self, bucket: &str, exists: bool) -> S3Result {
-        let (mut change, setting) = (Change::default(), self.find_bucket_setting(bucket).await);
-        change.set_bucket(bucket, exists, compute_next_time(setting.map(|setting| setting.time_ms)));
-        self.apply_change(change).await
+        let mut change = Change::default();
+        change.set_bucket(bucket, exists, compute_next_time(None));
+        self.apply_write(change.into()).await?;
+        // Writes of objects look for their bucket in the last known state.
+        self.catalog.get_recent_view().await;
+        Ok(())
     }
 
     pub async fn list_buckets(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {

@@ -154,7 +154,7 @@ impl Session<'_> {
         headers: HeaderMap,
     ) -> S3Result<Entry> {
         let (input, mut attributes) = (&completion.input, upload.description.attributes.clone());
-        let write = self.begin_detached_write(build_path(&input.bucket, &input.key), &headers).await?;
+        let write = self.begin_write(build_path(&input.bucket, &input.key), &headers).await?;
         let parts = get_stated_parts(input);
         let (received, checksums) =
             assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers).await?;

@@ -79,7 +79,7 @@ impl S3 for Backend {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        self.open_bucket(&request, &request.input.bucket).await?.put_object(request).await
+        self.open_bucket_to_write(&request, &request.input.bucket).await?.put_object(request).await
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
@@ -87,12 +87,12 @@ impl S3 for Backend {
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
-        let session = self.open_bucket(&request, &request.input.bucket).await?;
+        let session = self.open_bucket_to_write(&request, &request.input.bucket).await?;
         session.delete_object(request).await.map(build_empty_response)
     }
 
     async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
-        let session = self.open_bucket(&request, &request.input.bucket).await?;
+        let session = self.open_bucket_to_write(&request, &request.input.bucket).await?;
         session.delete_objects(request).await.map(S3Response::new)
     }
 

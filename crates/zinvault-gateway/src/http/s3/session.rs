@@ -1,23 +1,18 @@
 //! One authenticated request with its account's catalog.
 
 use std::collections::HashSet;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use s3s::dto::Owner;
 use s3s::{S3Request, S3Result, s3_error};
-use zinvault_client::catalog::{Change, Entry, View};
+use zinvault_client::catalog::{Catalog, Entry, Guard, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::ids::AccountId;
 
 use super::object::get_header;
 use super::{Backend, to_s3_error};
 use crate::accounts::Account;
-use crate::uploads::Lister;
-
-/// Paths that share a lock wait for each other's disk syncs, so there are about as many as parallel transfers.
-const PATH_LOCK_COUNT: usize = 4096;
 
 pub(super) fn build_path(bucket: &str, key: &str) -> Vec<u8> {
     format!("{bucket}/{key}").into()
@@ -36,19 +31,10 @@ pub(super) fn check_version_id(version_id: Option<&str>) -> S3Result {
     }
 }
 
-/// Orders this gateway's writes to one path.
+/// The paths with a conditional upload that has no receipt yet.
+#[derive(Default)]
 pub(super) struct PathLocks {
-    hasher: RandomState,
-    locks: Vec<tokio::sync::Mutex<()>>,
-    /// The paths with a conditional upload that has no receipt yet.
     claimed_paths: Mutex<HashSet<(AccountId, Vec<u8>)>>,
-}
-
-impl Default for PathLocks {
-    fn default() -> Self {
-        let locks = (0..PATH_LOCK_COUNT).map(|_| Default::default()).collect();
-        Self { hasher: RandomState::new(), locks, claimed_paths: Mutex::default() }
-    }
 }
 
 /// Keeps a second conditional upload to a path from paying for a file whose condition would then fail.
@@ -61,10 +47,6 @@ impl Drop for PathClaim<'_> {
 }
 
 impl PathLocks {
-    pub async fn lock_path(&self, path: &[u8]) -> tokio::sync::MutexGuard<'_, ()> {
-        self.locks[self.hasher.hash_one(path) as usize % PATH_LOCK_COUNT].lock().await
-    }
-
     pub fn claim_path(&self, account_id: AccountId, path: &[u8]) -> S3Result<PathClaim<'_>> {
         if !self.claimed_paths.lock().insert((account_id, path.to_vec())) {
             return Err(s3_error!(ConditionalRequestConflict, "another conditional upload to this key is pending"));
@@ -76,16 +58,23 @@ impl PathLocks {
 pub(super) struct Session<'a> {
     pub backend: &'a Backend,
     pub account: &'a Arc<Account>,
-    pub lister: &'a Arc<Lister>,
+    pub catalog: &'a Arc<Catalog>,
     /// The catalog at the start of the request.
     pub view: View,
 }
 
 impl Backend {
-    pub(super) async fn open_session<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
+    fn find_account<T>(&self, request: &S3Request<T>) -> S3Result<&Arc<Account>> {
         let access_key_id = request.credentials.as_ref().map(|credentials| &credentials.access_key);
         let account = access_key_id.and_then(|id| self.services.accounts.find_by_access_key(id));
-        let session = self.open_account(account.ok_or_else(|| s3_error!(AccessDenied))?).await;
+        account.ok_or_else(|| s3_error!(AccessDenied))
+    }
+
+    pub(super) async fn open_session<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
+        self.check_host(request, self.open_account(self.find_account(request)?).await).await
+    }
+
+    async fn check_host<'a, T>(&self, request: &S3Request<T>, session: Session<'a>) -> S3Result<Session<'a>> {
         let host = get_header(&request.headers, "host").unwrap_or_default();
         for bucket in self.domains.list_possible_buckets(host) {
             if session.has_bucket(&bucket).await? {
@@ -97,8 +86,21 @@ impl Backend {
     }
 
     pub(super) async fn open_account<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
-        let lister = self.services.uploads.get_lister(&account.key.id);
-        Session { backend: self, account, lister, view: lister.catalog.get_recent_view().await }
+        let catalog = self.services.uploads.get_catalog(&account.key.id);
+        Session { backend: self, account, catalog, view: catalog.get_recent_view().await }
+    }
+
+    /// Like [`Backend::open_bucket`], for a request that reads nothing else from the session's view. If the last
+    /// known state has the bucket, it does not wait for the network.
+    pub(super) async fn open_bucket_to_write<T>(&self, request: &S3Request<T>, bucket: &str) -> S3Result<Session<'_>> {
+        let account = self.find_account(request)?;
+        let catalog = self.services.uploads.get_catalog(&account.key.id);
+        let mut session = Session { backend: self, account, catalog, view: catalog.get_local_view() };
+        if session.check_bucket(bucket).await.and_then(|()| session.check_view()).is_err() {
+            session.view = Box::pin(catalog.fetch_view()).await.map_err(to_s3_error)?;
+        }
+        let session = self.check_host(request, session).await?;
+        session.check_bucket(bucket).await.map(|()| session)
     }
 
     /// Like [`Backend::open_session`], and fails unless `bucket` exists.
@@ -161,8 +163,22 @@ impl Session<'_> {
         }
     }
 
-    /// Returns once `change` survives a crash of the gateway.
-    pub async fn apply_change(&self, change: Change) -> S3Result {
-        self.lister.catalog.apply_change(change).await.map_err(to_s3_error)
+    /// Returns once the network has `write`. The result is `false` if its guard has failed.
+    pub async fn apply_write(&self, write: Write) -> S3Result<bool> {
+        Box::pin(self.catalog.apply_write(&self.catalog.begin_write(write), None)).await.map_err(to_s3_error)
+    }
+
+    /// Returns the guard of a write to `path`, if `check_entry` accepts its current object.
+    ///
+    /// A view that lags can only make the guard fail. A refusal needs one with every acknowledged change.
+    pub async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
+        let mut view = self.catalog.get_recent_view().await;
+        let (mut entry, mut guard) = view.find_guarded_entry(path).await;
+        if check_entry(entry.as_ref().filter(|entry| is_live(entry))).is_err() {
+            view = Box::pin(self.catalog.fetch_view()).await.map_err(to_s3_error)?;
+            (entry, guard) = view.find_guarded_entry(path).await;
+        }
+        view.check_complete().map_err(to_s3_error)?;
+        check_entry(entry.filter(is_live).as_ref()).map(|()| guard)
     }
 }

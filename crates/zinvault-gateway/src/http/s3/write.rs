@@ -3,42 +3,61 @@
 use axum::http::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_client::catalog::{Attributes, Change, Condition, Entry, Origin};
+use zinvault_client::catalog::{
+    Attributes, Change, Condition, Entry, Naming, Origin, PendingWrite, Write, compute_next_time,
+};
+use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::deal::DealEntry;
 
 use super::checksums::{CHECKSUM_PREFIX, CheckedBody};
 use super::conditions::{check_condition, evaluate_read_conditions, parse_condition};
 use super::object::{ETAG_HEADER, build_file_id_header, build_headers, get_etag, parse_attributes, to_timestamp};
-use super::session::{PathClaim, Session, build_path, is_live};
+use super::session::{PathClaim, Session, build_path};
 use super::to_s3_error;
 use crate::http::body::receive_upload;
-use crate::uploads::{Listing, ReceivedUpload};
+use crate::uploads::{Commitment, Listing, ReceivedUpload};
 
 /// A write whose conditions held when it started.
-pub(super) struct PendingWrite<'a> {
+pub(super) struct ObjectWrite<'a> {
     path: Vec<u8>,
     condition: Condition,
-    /// The time that orders the write, if that is not the time of its receipt.
-    time_ms: Option<u64>,
+    /// It begins with the request, so it replaces no write that its client sends after leaving.
+    pending: PendingWrite,
     _claim: Option<PathClaim<'a>>,
 }
 
 impl<'a> Session<'a> {
     /// Evaluates the conditions in `headers`, before anything is paid.
-    pub async fn begin_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<PendingWrite<'a>> {
-        let (condition, mut claim) = (parse_condition(headers, "")?, None);
-        if !condition.is_empty() {
-            claim = Some(self.backend.path_locks.claim_path(self.account_id(), &path)?);
-            check_condition(&condition, self.find_object(&path).await?.as_ref())?;
-        }
-        Ok(PendingWrite { path, condition, time_ms: None, _claim: claim })
+    pub async fn begin_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<ObjectWrite<'a>> {
+        let condition = parse_condition(headers, "")?;
+        let claim_path = || self.backend.path_locks.claim_path(self.account_id(), &path);
+        let claim = (!condition.is_empty()).then(claim_path).transpose()?;
+        let write = Naming { path: Some(path.clone()), ..Naming::default() }.into();
+        Ok(ObjectWrite { pending: self.guard_write(&path, &condition, write).await?, path, condition, _claim: claim })
     }
 
-    /// Begins a write that continues after its client has left, and so must not replace the client's later writes.
-    pub async fn begin_detached_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<PendingWrite<'a>> {
-        let (_, time_ms) = self.view.find_entry_to_replace(&path).await;
-        let write = self.begin_write(path, headers).await?;
-        Ok(PendingWrite { time_ms: write.condition.is_empty().then_some(time_ms), ..write })
+    /// Begins `write` if `condition` holds for `path`.
+    async fn guard_write(&self, path: &[u8], condition: &Condition, mut write: Write) -> S3Result<PendingWrite> {
+        if !condition.is_empty() {
+            write.guard = Some(Box::pin(self.guard_path(path, |entry| check_condition(condition, entry))).await?);
+        }
+        Ok(self.catalog.begin_write(write))
+    }
+
+    /// Applies `write` for a saved file. After another writer's change of `path`, it evaluates `condition` again.
+    async fn write_object(
+        &self,
+        path: &[u8],
+        condition: &Condition,
+        write: Write,
+        deal: Option<DealEntry>,
+    ) -> S3Result {
+        loop {
+            let pending = self.guard_write(path, condition, write.clone()).await?;
+            if self.catalog.apply_write(&pending, deal).await.map_err(to_s3_error)? {
+                return Ok(());
+            }
+        }
     }
 
     pub fn open_request_body<T>(&self, request: &S3Request<T>, body: Option<StreamingBlob>) -> S3Result<CheckedBody> {
@@ -46,41 +65,26 @@ impl<'a> Session<'a> {
         CheckedBody::new(request, body, reservation)
     }
 
-    /// Waits for the receipt of `received`, and then names it.
+    /// Returns once the network has `received` and its name.
     ///
-    /// If the client leaves first, the file is still saved and keeps no name. A retry joins that upload.
+    /// If the client leaves first, the file is still saved. A retry joins that upload.
     pub async fn save_object(
         &self,
-        write: PendingWrite<'_>,
+        ObjectWrite { path, condition, mut pending, _claim }: ObjectWrite<'_>,
         received: ReceivedUpload,
         attributes: Attributes,
     ) -> S3Result<Entry> {
-        let submission = self.backend.services.uploads.submit_upload(self.account, received, Listing::DealOnly);
-        let upload = submission.await.map_err(to_s3_error)?.upload;
+        pending.set_attributes(attributes.clone());
+        let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
+        let upload = self.backend.services.uploads.submit_upload(self.account, received, listing);
+        let upload = upload.await.map_err(to_s3_error)?;
+        let is_applied = listing_receiver.await.unwrap_or(Ok(false)).map_err(to_s3_error)?;
         let deal = *upload.result.wait().await.as_ref().map_err(|error| to_s3_error(error.clone()))?.entry();
-        Box::pin(self.finish_write(write, Entry::new(Vec::new(), &deal, attributes, 0), Some(deal))).await
-    }
-
-    /// Gives `content` the path of `write` and the next time.
-    async fn finish_write(&self, write: PendingWrite<'_>, content: Entry, deal: Option<DealEntry>) -> S3Result<Entry> {
-        let _guard = self.backend.path_locks.lock_path(&write.path).await;
-        let view = self.lister.catalog.get_local_view();
-        let (current_entry, next_time_ms) = view.find_entry_to_replace(&write.path).await;
-        let modified_at_ms = write.time_ms.unwrap_or(next_time_ms);
-        let (current_entry, entry) =
-            (current_entry.filter(is_live), Entry { path: write.path, modified_at_ms, ..content });
-        if !write.condition.is_empty() {
-            view.check_complete().map_err(to_s3_error)?;
-            check_condition(&write.condition, current_entry.as_ref())?;
+        if !is_applied {
+            let naming = Naming { path: Some(path.clone()), attributes: attributes.clone() };
+            Box::pin(self.write_object(&path, &condition, naming.into(), Some(deal))).await?;
         }
-        if let Some(current_entry) = current_entry.filter(|it| Entry { modified_at_ms, ..it.clone() } == entry) {
-            self.lister.watch_unchanged_entry(entry);
-            return Ok(current_entry);
-        }
-        let mut change = Change::default();
-        deal.iter().for_each(|deal| change.add_deal(deal));
-        change.set_entry(&entry);
-        self.apply_change(change).await.map(|()| entry)
+        Ok(Entry::new(path, &deal, attributes, get_current_time_ms()))
     }
 
     pub async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
@@ -137,8 +141,13 @@ impl<'a> Session<'a> {
         {
             return Err(s3_error!(NotImplemented, "a copy cannot add the checksum {algorithm}"));
         }
+        let (entry, mut change) =
+            (Entry { path, attributes, modified_at_ms: compute_next_time(None), ..source }, Change::default());
+        change.set_entry(&entry);
+        Box::pin(self.write_object(&entry.path, &parse_condition(headers, "")?, change.into(), None)).await?;
+        let listed_entry = self.catalog.get_recent_view().await.find_entry(&entry.path).await;
         let entry =
-            self.finish_write(self.begin_write(path, headers).await?, Entry { attributes, ..source }, None).await?;
+            Entry { modified_at_ms: listed_entry.map_or_else(get_current_time_ms, |it| it.modified_at_ms), ..entry };
         let (e_tag, last_modified) = (Some(get_etag(&entry)), Some(to_timestamp(entry.modified_at_ms)));
         let copy_object_result = Some(CopyObjectResult { e_tag, last_modified, ..Default::default() });
         Ok(S3Response::with_headers(

@@ -1,0 +1,253 @@
+//! Writes, in the log and on a network without one.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+
+use super::super::compaction::COMPACTION_THRESHOLD;
+use super::super::publish::Purpose;
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn build_write(path: &str) -> Write {
+    Naming { path: Some(path.into()), ..Naming::default() }.into()
+}
+
+async fn write_file(catalog: &Catalog, path: &str, number: u64) {
+    assert!(catalog.apply_write(&catalog.begin_write(build_write(path)), Some(make_deal(number))).await.unwrap());
+}
+
+async fn begin_guarded_write(catalog: &Catalog, path: &str) -> PendingWrite {
+    let (_, guard) = catalog.fetch_view().await.unwrap().find_guarded_entry(path.as_bytes()).await;
+    catalog.begin_write(Write { guard: Some(guard), ..build_write(path) })
+}
+
+/// Adds a change at `time_ms` to the next commit.
+async fn add_timed_file(catalog: &Catalog, path: &str, number: u64, time_ms: u64) {
+    let mut change = Change::default();
+    change.set_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
+    catalog.apply_change(change).await.unwrap();
+}
+
+impl Fixture {
+    fn with_log(has_log: bool) -> Self {
+        let fixture = Self::new();
+        fixture.store.0.lock().lacks_log = !has_log;
+        fixture
+    }
+
+    fn get_account(&self) -> zinvault_ledger::account::Account {
+        self.store.0.lock().account.clone().unwrap()
+    }
+
+    async fn compact_log(&self) {
+        let purpose = Purpose::Compaction(self.get_account().catalog_log.start_position);
+        self.open_catalog().publish_batch(purpose).await.unwrap();
+        assert_eq!(self.get_account().catalog_log.locations, []);
+    }
+
+    /// Checks the listing before and after a compaction.
+    async fn assert_listing(&self, expected: &str) {
+        assert_eq!(self.describe_catalog().await, expected);
+        self.compact_log().await;
+        assert_eq!(self.describe_catalog().await, expected, "after a compaction");
+    }
+}
+
+#[tokio::test]
+async fn later_change_wins_whatever_the_clocks_say_also_across_the_upgrade() {
+    let fixture = Fixture::with_log(false);
+    let (catalog, now_ms) = (fixture.open_catalog(), compute_next_time(None));
+    for path in ["a", "b", "c", "d"] {
+        add_timed_file(&catalog, path, 1, now_ms + HOUR_MS).await;
+    }
+    // These commits move the time of the first one out of the head.
+    for number in 0..20 {
+        write_file(&catalog, "e", number).await;
+    }
+    write_file(&catalog, "a", 2).await;
+    add_timed_file(&catalog, "b", 3, now_ms - HOUR_MS).await;
+    catalog.publish_changes().await.unwrap();
+    assert!(catalog.get_local_view().snapshot.head.log_state.is_none(), "release 0.2.0 cannot read the head");
+
+    fixture.store.0.lock().lacks_log = false;
+    write_file(&catalog, "c", 4).await;
+    add_timed_file(&catalog, "d", 5, now_ms - HOUR_MS).await;
+    add_timed_file(&catalog, "e", 6, now_ms + 9 * HOUR_MS).await;
+    catalog.publish_changes().await.unwrap();
+    write_file(&catalog, "e", 7).await;
+    fixture.assert_listing("a=2 b=3 c=4 d=5 e=7").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn exactly_one_of_racing_guarded_writes_applies() {
+    for fixture in [true, false].map(Fixture::with_log) {
+        fixture.store.0.lock().write_delay = Duration::from_secs(1);
+        let catalogs = [(); 4].map(|()| fixture.open_catalog());
+        let writes = join_all(catalogs.iter().map(|catalog| begin_guarded_write(catalog, "lock"))).await;
+        let apply_write = |index: usize| catalogs[index].apply_write(&writes[index], Some(make_deal(index as u64)));
+        let results = join_all((0..4).map(apply_write)).await;
+        let winners = Vec::from_iter((0..4).filter(|&index| results[index].clone().unwrap()));
+        assert_eq!(winners.len(), 1, "{results:?}");
+        fixture.assert_listing(&format!("lock={}", winners[0])).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_follows_the_entries_that_it_did_not_absorb() {
+    let fixture = Fixture::new();
+    let (committer, writer) = (fixture.open_catalog(), fixture.open_catalog());
+    let (early_write, late_write) = (begin_guarded_write(&writer, "a").await, begin_guarded_write(&writer, "b").await);
+    add_file(&committer, "a", &make_deal(1)).await;
+    add_file(&committer, "b", &make_deal(2)).await;
+    fixture.store.0.lock().write_delay = Duration::from_secs(1);
+    let write_during_commit = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fixture.store.0.lock().write_delay = Duration::ZERO;
+        assert!(writer.apply_write(&early_write, Some(make_deal(3))).await.unwrap());
+        write_file(&writer, "c", 4).await;
+    };
+    tokio::join!(committer.publish_changes(), write_during_commit).0.unwrap();
+    assert_eq!(fixture.get_account().catalog_log.locations.len(), 2);
+    assert!(!writer.apply_write(&late_write, Some(make_deal(5))).await.unwrap());
+    assert!(fixture.open_catalog().read_outcome(&early_write).await.unwrap(), "the commit has changed an outcome");
+    fixture.assert_listing("a=1 b=2 c=4").await;
+}
+
+#[tokio::test]
+async fn repeated_or_superseded_entry_changes_no_name() {
+    for (has_log, is_compacted) in [(true, false), (true, true), (false, false)] {
+        let fixture = Fixture::with_log(has_log);
+        let (crashed, restarted) = (fixture.open_catalog(), fixture.open_catalog());
+        let [repeated, late, spooled] = ["a", "b", "c"].map(|path| crashed.begin_write(build_write(path)));
+        crashed.apply_write(&repeated, Some(make_deal(1))).await.unwrap();
+        write_file(&fixture.open_catalog(), "a", 4).await;
+        write_file(&crashed, "b", 5).await;
+        let resumed = [repeated, late, spooled].map(|write| restarted.resume_write(write.as_stamped().clone()));
+        write_file(&restarted, "c", 6).await;
+        if is_compacted {
+            fixture.compact_log().await;
+        }
+        for (write, number) in resumed.iter().zip(1..) {
+            restarted.apply_write(write, Some(make_deal(number))).await.unwrap();
+        }
+        fixture.assert_listing("a=4 b=5 c=6").await;
+        let file = restarted.fetch_view().await.unwrap().find_file(&make_deal(2).file_id).await.unwrap();
+        assert_eq!((file.deals.len(), &file.versions[0].path[..]), (1, &b"b"[..]));
+    }
+}
+
+#[tokio::test]
+async fn changes_of_a_killed_command_replace_nothing_newer() {
+    for (has_log, is_frozen) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (fixture, directory) = (Fixture::with_log(has_log), tempfile::tempdir().unwrap());
+        let killed = fixture.open_catalog_in(&directory);
+        for path in ["a", "b"] {
+            add_timed_file(&killed, path, 1, compute_next_time(None) - HOUR_MS).await;
+        }
+        if is_frozen {
+            killed.outbox.freeze_batch().await;
+        }
+        drop(killed);
+        write_file(&fixture.open_catalog(), "a", 2).await;
+        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+        fixture.assert_listing("a=2 b=1").await;
+    }
+}
+
+#[tokio::test]
+async fn withheld_entry_is_reported_and_no_commit_drops_it() {
+    let fixture = Fixture::new();
+    fixture.publish_file("a", &make_deal(1)).await;
+    for (path, number) in [("a", 2), ("b", 3), ("c", 4)] {
+        write_file(&fixture.open_catalog(), path, number).await;
+    }
+    let withheld_id = fixture.store.0.lock().entries[1].leaves.entry.file_id;
+    fixture.store.0.lock().unavailable_ids.insert(withheld_id);
+    assert!(fixture.open_catalog().publish_batch(Purpose::Compaction(0)).await.is_err());
+    fixture.publish_file("c", &make_deal(5)).await;
+    assert_eq!(fixture.describe_catalog().await, "a=2 c=5!");
+    fixture.store.0.lock().unavailable_ids.clear();
+    fixture.assert_listing("a=2 b=3 c=5").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_key_reads_an_entry_that_is_saved_after_the_rotation() {
+    let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
+    let (writer, rotator) = (fixture.open_catalog(), fixture.open_catalog());
+    fixture.store.0.lock().write_delay = Duration::from_secs(9);
+    let rotate_key = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fixture.store.0.lock().write_delay = Duration::ZERO;
+        rotator.rotate_key(&new_keyring).await.unwrap();
+    };
+    tokio::join!(write_file(&writer, "a", 1), rotate_key);
+    let rotated =
+        Fixture { store: fixture.store.clone(), account: AccountKey::new(new_keyring, Some(fixture.account.id)) };
+    write_file(&rotated.open_catalog(), "b", 2).await;
+    assert_eq!(fixture.describe_catalog().await, "a=1!");
+    rotated.assert_listing("a=1 b=2").await;
+}
+
+#[tokio::test]
+async fn history_has_every_write_and_deletion_in_order() {
+    let (fixture, mut deletion) = (Fixture::new(), Change::default());
+    let catalog = fixture.open_catalog();
+    deletion.remove_entry(b"a", compute_next_time(None));
+    write_file(&catalog, "a", 1).await;
+    catalog.apply_write(&catalog.begin_write(deletion.into()), None).await.unwrap();
+    fixture.publish_file("a", &make_deal(1)).await;
+    let view = catalog.fetch_view().await.unwrap();
+    let (file, deletions) = (view.find_file(&make_deal(1).file_id).await.unwrap(), view.list_deletions().await);
+    assert_eq!((file.history.len(), file.versions.len(), deletions.len()), (2, 1, 1));
+    assert!(file.history[0] < deletions[0] && deletions[0] < file.history[1]);
+}
+
+/// Three writers fill four locations in each block of 0.47 s, and each of a commit's two steps takes 8 s.
+#[tokio::test(start_paused = true)]
+async fn busy_account_never_finds_its_log_full() {
+    const WRITE_COUNT: u64 = 3000;
+    let (fixture, max_length) = (Fixture::new(), Cell::new(0));
+    *fixture.store.0.lock() = memory_store::MemoryState { write_delay: Duration::from_secs(8), ..Default::default() };
+    let catalogs = [(); 3].map(|()| fixture.open_catalog());
+    let write_in_turn = async |number: u64| {
+        tokio::time::sleep(Duration::from_millis(number / 4 * 470)).await;
+        write_file(&catalogs[number as usize % 3], &number.to_string(), number).await;
+        max_length.set(max_length.get().max(fixture.get_account().catalog_log.count_locations()));
+    };
+    tokio::select! {
+        _ = join_all((0..WRITE_COUNT).map(write_in_turn)) => {}
+        _ = join_all(catalogs.iter().map(Catalog::run_publisher)) => {}
+    }
+    let (commit_count, refusal_count) = (fixture.get_account().nonce, fixture.store.0.lock().refusal_count);
+    println!("{commit_count} commits, at most {} locations", max_length.get());
+    assert!(
+        refusal_count == 0 && commit_count <= WRITE_COUNT / COMPACTION_THRESHOLD as u64,
+        "{refusal_count} refusals"
+    );
+    assert_eq!(list_sizes(&catalogs[0].fetch_view().await.unwrap(), "").await.len() as u64, WRITE_COUNT);
+}
+
+#[tokio::test]
+async fn names_add_under_3_percent_to_documents_that_are_filed_one_at_a_time() {
+    const DOCUMENT_COUNT: u64 = 1024;
+    let fixture = Fixture::new();
+    fixture.store.0.lock().max_file_size = None;
+    let (catalog, mut attached_price) = (fixture.open_catalog(), 0);
+    for number in 0..DOCUMENT_COUNT {
+        let path = format!("filings/2027/case-{number:06}.pdf");
+        attached_price += catalog.measure_entry(build_write(&path)).unwrap();
+        write_file(&catalog, &path, number).await;
+        catalog.compact_if_due().await.unwrap();
+    }
+    let listed_price: u64 = catalog.fetch_view().await.unwrap().list_charges().await.iter().map(|it| it.1).sum();
+    assert_eq!(fixture.get_account().nonce, DOCUMENT_COUNT / COMPACTION_THRESHOLD as u64);
+    let state = fixture.store.0.lock();
+    assert_eq!(listed_price, state.paid_credits);
+    // This store has only standalone entries.
+    let price = listed_price - state.entries.iter().map(|entry| entry.leaves.entry.price).sum::<u64>() + attached_price;
+    let share = price as f64 / (DOCUMENT_COUNT * fixture.store.compute_price(32_000)) as f64;
+    println!("names add {share:.4}");
+    assert!(share < 0.03, "{share}");
+}
