@@ -48,6 +48,8 @@ pub struct UnsettledVersions {
     pub recorded_ms: u64,
     /// The open scan audit that stands in for missing attesters.
     pub scan_id: Option<ObligationId>,
+    /// The attested records before `attested` that cover unsaved deals, oldest first.
+    pub superseded: Vec<RecordedVersion>,
 }
 
 impl Replica {
@@ -59,6 +61,12 @@ impl Replica {
     /// Returns the newest version that has been checked. Only this one counts for receipts, weight and repair.
     pub fn attested(&self) -> RecordedVersion {
         self.unsettled.as_ref().map_or(self.recorded(), |unsettled| unsettled.attested)
+    }
+
+    /// Finds the first attested record with `chunk_count` chunks, or else the last one.
+    pub(crate) fn find_first_attested(&self, chunk_count: u64) -> RecordedVersion {
+        let mut superseded = self.unsettled.iter().flat_map(|unsettled| &unsettled.superseded);
+        superseded.find(|record| record.version.sealed_chunk_count >= chunk_count).copied().unwrap_or(self.attested())
     }
 
     /// Returns the version to which a release would return the copy.

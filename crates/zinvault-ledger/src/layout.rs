@@ -13,6 +13,7 @@ use zinvault_seal::Hash;
 use zinvault_seal::merkle::Accumulator;
 
 use crate::account::Account;
+use crate::attestation::UnsettledVersions;
 use crate::chunk_proof::ReplicaVersion;
 use crate::crypto::PublicKey;
 use crate::deal::VolumePrefix;
@@ -248,6 +249,13 @@ define_layouts! {
         }
     }
 
+    UnsettledVersions {
+        version2 { saved, attested, unattested, recorded_ms, scan_id }
+        lacks {
+            superseded: Vec::new(),
+        }
+    }
+
     Obligation {
         version1 { id, height, version, positions, scan, demander, deposit, deadline_ms, is_overdue }
         lacks {
@@ -302,10 +310,20 @@ define_unchanged! {
     crate::operator::SlotFreeze,
     crate::operator::HeartbeatRequest,
     crate::volume::ProgressMark,
-    Box<crate::attestation::UnsettledVersions>,
+    crate::attestation::RecordedVersion,
 }
 
 impl<T: Layout> Layout for Arc<T> {
+    fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        T::write_layout(self, version, writer)
+    }
+
+    fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
+        T::read_layout(version, reader).map(Self::new)
+    }
+}
+
+impl<T: Layout> Layout for Box<T> {
     fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
         T::write_layout(self, version, writer)
     }

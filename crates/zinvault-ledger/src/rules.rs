@@ -36,6 +36,10 @@ define_rules! {
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.
     pub(crate) silence_report_count: usize = 2 => 1;
 
+    // Receipts
+    /// The earlier attested records that a copy keeps, so that a receipt names the first one that covers its file.
+    pub(crate) max_superseded_records: usize = 0 => 24;
+
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].
     pub has_balance_totals: bool = false => true;

@@ -184,8 +184,13 @@ impl State {
     pub fn list_changed_volumes(&self, other: &Self, operator_id: &OperatorId) -> BTreeSet<VolumeId> {
         let mut volume_ids = BTreeSet::new();
         let collect_id = |volume: &Volume| volume_ids.extend(volume.find_replica(operator_id).map(|_| volume.id));
-        self.volumes.visit_changes(&other.volumes, collect_id);
+        self.visit_changed_volumes(other, collect_id);
         volume_ids
+    }
+
+    /// Visits the volumes of this state and of `other` that differ between the two, and possibly some equal ones.
+    pub fn visit_changed_volumes(&self, other: &Self, visit: impl FnMut(&Volume)) {
+        self.volumes.visit_changes(&other.volumes, visit);
     }
 }
 

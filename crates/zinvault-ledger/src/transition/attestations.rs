@@ -78,8 +78,15 @@ impl Transition<'_> {
                 other_holder_count - volume.list_missing_attesters(replica, &record.version).len()
                     >= REQUIRED_ATTESTER_COUNT
             };
-            if let Some(&record) = replica.unattested().iter().rfind(is_attested) {
-                volume.replicas[index].mark_attested(&record.version);
+            for record in Vec::from_iter(replica.unattested().iter().filter(is_attested).copied()) {
+                let replica = &mut volume.replicas[index];
+                if let Some(unsettled) = &mut replica.unsettled
+                    && unsettled.attested.version.sealed_chunk_count > volume.saved_prefix.chunk_count
+                    && unsettled.superseded.len() < self.state.rules().max_superseded_records
+                {
+                    unsettled.superseded.push(unsettled.attested);
+                }
+                replica.mark_attested(&record.version);
             }
         }
         let (unattested_ids, expects_records) = (list_unattested_ids(volume), volume.has_waiting_receipts());

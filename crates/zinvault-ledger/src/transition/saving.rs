@@ -8,30 +8,39 @@ use crate::outcome::Outcome;
 use crate::saved::{RecordedSeal, Saved};
 use crate::volume::{Replica, Volume};
 
-/// Returns what a receipt states of the holder's copy.
+/// Returns what a receipt states of the holder's last attested record.
 pub(crate) fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
+    find_first_seal(holder, u64::MAX)
+}
+
+/// Returns what a receipt for the first `chunk_count` chunks states of the holder's copy.
+fn find_first_seal(holder: &Replica, chunk_count: u64) -> RecordedSeal {
     let RecordedVersion { version: ReplicaVersion { replica_root, sealed_chunk_count, .. }, height } =
-        holder.attested();
+        holder.find_first_attested(chunk_count);
     RecordedSeal { operator_id: holder.operator_id, replica_root, sealed_chunk_count, height }
 }
 
 impl Transition<'_> {
-    /// Emits one `Saved` for all appends that are now covered, and forgets the versions that no release needs.
+    /// Saves the appends that are now covered, and forgets the versions that no release or receipt needs.
+    ///
+    /// A receipt's k blocks count from its last seal record, so appends share a `Saved` only if that height is equal.
     pub(crate) fn save_attested_deals(&mut self, volume: &mut Volume) {
         let covered_count = self.count_savable_chunks(volume);
         let saved_count = volume.appends.partition_point(|append| append.prefix.chunk_count <= covered_count);
+        let mut saves: Vec<Saved> = Vec::new();
         for append in Vec::from_iter(volume.appends.drain(..saved_count)) {
-            volume.saved_prefix = append.prefix;
+            let prefix = append.prefix;
+            volume.saved_prefix = prefix;
             self.fund_escrow(volume, &append);
             self.settle_log_locations(&append, true);
-        }
-        let prefix = volume.saved_prefix;
-        if saved_count > 0 {
-            let seals = std::array::from_fn(|index| to_recorded_seal(&volume.replicas[index]));
+            let seals = std::array::from_fn(|index| find_first_seal(&volume.replicas[index], prefix.chunk_count));
             let saved = Saved { volume_id: volume.id, prefix, saved_chunk_count: prefix.chunk_count, seals };
-            self.outcomes.push(Outcome::Saved(saved));
+            saves.pop_if(|last| last.seal_height() == saved.seal_height());
+            saves.push(saved);
             self.require_burial();
         }
+        self.outcomes.extend(saves.into_iter().map(Outcome::Saved));
+        let prefix = volume.saved_prefix;
         for replica in &mut volume.replicas {
             let is_saved = saved_count > 0
                 || replica.attested_chunk_count() <= prefix.chunk_count
@@ -41,7 +50,8 @@ impl Transition<'_> {
                 if unsettled.attested.version.replica_root != Hash::ZERO {
                     unsettled.saved = unsettled.attested;
                 }
-                replica.unsettled.take_if(|unsettled| unsettled.unattested.is_empty());
+                unsettled.superseded.retain(|record| record.version.sealed_chunk_count > prefix.chunk_count);
+                replica.unsettled.take_if(|it| it.unattested.is_empty() && it.superseded.is_empty());
             }
         }
     }

@@ -121,8 +121,9 @@ impl State {
                     let (attested, record) = (RecordedVersion { version, height: 0 }, replica.recorded());
                     let saved = if prefix.chunk_count > 0 { record } else { attested };
                     let (unattested, recorded_ms) = (vec![record], self.ledger_time_ms());
-                    replica.unsettled =
-                        Some(UnsettledVersions { saved, attested, unattested, recorded_ms, scan_id: None }.into());
+                    replica.unsettled = Some(
+                        UnsettledVersions { saved, attested, unattested, recorded_ms, ..Default::default() }.into(),
+                    );
                 }
             }
             volume.void_deadline_ms = None;

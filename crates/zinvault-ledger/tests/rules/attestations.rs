@@ -66,6 +66,48 @@ fn answer_to_the_owners_demand_does_not_shield_a_faked_root() {
     assert_eq!(results, [true, false]);
 }
 
+/// Records two files in consecutive blocks, each with its three seal records in the next one. A later block has the
+/// standbys' records, and the attestations of the records at `attested_indices`. Returns each `Saved` of that block, as
+/// its deal count and the distance from the first deal to its last seal record.
+fn save_two_files(parameters: Parameters, attested_indices: std::ops::Range<usize>) -> Vec<(u32, u64)> {
+    let mut chain = start_chain_with(parameters, 7);
+    let (volume_id, holder_ids) = record_upload(&mut chain, 2 << 10);
+    chain.non_sealer_ids.extend(holder_ids);
+    let first_height = chain.state.height();
+    let mut records = Vec::new();
+    for mut batches in [vec![chain.build_upload(derive_account_id(0), volume_id, b"second")], Vec::new()] {
+        for holder_id in holder_ids {
+            let record = chain.seal_volumes(&holder_id, Hash::ZERO)[0];
+            records.push((holder_id, record));
+            batches.push(chain.sign_seals(holder_id, vec![record]));
+        }
+        chain.produce_block(batches);
+    }
+    let standby_ids = get_volume(&chain, volume_id).standbys.copies.iter().map(|standby| standby.operator_id);
+    let mut batches = Vec::from_iter(standby_ids.map(|id| chain.sign_seals(id, chain.build_standby_records(&id))));
+    for &(holder_id, record) in &records[attested_indices] {
+        let attester_ids = holder_ids.into_iter().filter(|attester_id| *attester_id != holder_id);
+        batches.extend(attester_ids.map(|attester_id| sign_attestation(&chain, attester_id, holder_id, record)));
+    }
+    let describe_outcome = |outcome: &Outcome| {
+        let Outcome::Saved(saved) = outcome else { return None };
+        assert!(saved.seals.iter().all(|seal| seal.sealed_chunk_count >= saved.saved_chunk_count));
+        Some((saved.prefix.deal_count, saved.seal_height() - first_height))
+    };
+    list_outcomes(&[chain.produce_block(batches)]).filter_map(describe_outcome).collect()
+}
+
+#[test]
+fn receipt_names_the_first_attested_records_that_cover_its_file() {
+    assert_eq!(save_two_files(build_parameters(), 0..6), [(1, 1), (2, 2)]);
+    assert_eq!(save_two_files(build_parameters().to_version2(), 0..6), [(2, 2)]);
+}
+
+#[test]
+fn early_record_without_attestations_does_not_shorten_the_confirmation() {
+    assert_eq!(save_two_files(build_parameters(), 1..6), [(2, 2)]);
+}
+
 #[test]
 fn censoring_the_co_holders_produces_no_receipt() {
     let results = run_under_both_versions(|chain| {

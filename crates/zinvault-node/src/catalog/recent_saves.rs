@@ -38,7 +38,7 @@ pub(crate) struct RecentSaves {
 pub(crate) struct VolumeProver {
     volume_id: VolumeId,
     blocks: VolumeBlocks,
-    contents: BTreeMap<Height, (Vec<DealEntry>, Option<SavedProof>)>,
+    contents: BTreeMap<Height, (Vec<DealEntry>, Vec<SavedProof>)>,
 }
 
 impl RecentSaves {
@@ -86,14 +86,14 @@ impl VolumeProver {
             if let std::collections::btree_map::Entry::Vacant(content) = contents.entry(height) {
                 let (appended, outcomes) = read_block(height)?;
                 let deals = appended.into_iter().find(|deals| deals.volume_id == *volume_id);
-                let proof =
-                    build_saved_proofs(height, &outcomes).into_iter().rfind(|it| it.saved.volume_id == *volume_id);
-                content.insert((deals.map(|deals| deals.entries).unwrap_or_default(), proof));
+                let mut proofs = build_saved_proofs(height, &outcomes);
+                proofs.retain(|proof| proof.saved.volume_id == *volume_id);
+                content.insert((deals.map(|deals| deals.entries).unwrap_or_default(), proofs));
             }
         }
 
         let saved_proof =
-            contents[&save_height].1.clone().filter(|proof| proof.saved.prefix.deal_count >= deal_count)?;
+            contents[&save_height].1.iter().find(|proof| proof.saved.prefix.deal_count >= deal_count)?.clone();
         let (mut accumulator, mut found_entry) = (appends[start].1.clone(), None);
         let mut nodes = BTreeMap::from_iter(accumulator.list_peak_nodes());
         for entry in append_heights.flat_map(|height| &contents[&height].0) {

@@ -78,19 +78,18 @@ fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> Sto
 pub(super) struct KeptVolumes<'a> {
     context: &'a NodeContext,
     view: &'a ChainView,
-    stored_volume_ids: Vec<VolumeId>,
 }
 
 impl<'a> KeptVolumes<'a> {
     pub(super) fn new(context: &'a NodeContext, view: &'a ChainView) -> Self {
-        Self { context, view, stored_volume_ids: context.replicas.list_volumes() }
+        Self { context, view }
     }
 
     /// Returns whether the node has a copy of the volume or is assigned one.
     fn is_held(&self, volume_id: VolumeId) -> bool {
         let assignment = self.view.tip.state.get_volume(volume_id).zip(self.context.operator_id);
         assignment.is_some_and(|(volume, operator_id)| volume.find_recorded_version(&operator_id).is_some())
-            || self.stored_volume_ids.binary_search(&volume_id).is_ok()
+            || self.context.replicas.contains_volume(volume_id)
     }
 
     pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
@@ -101,6 +100,9 @@ impl<'a> KeptVolumes<'a> {
 /// A failure for one volume does not keep the proofs of the others from being stored.
 fn store_proofs(context: &NodeContext, view: &ChainView, height: Height, outcomes: &[Outcome]) -> StoreResult<()> {
     let kept_volumes = KeptVolumes::new(context, view);
+    if !outcomes.iter().filter_map(Outcome::volume_id).any(|volume_id| kept_volumes.has_history(volume_id)) {
+        return Ok(());
+    }
     let mut result = Ok(());
     for proof in build_saved_proofs(height, outcomes) {
         if kept_volumes.is_held(proof.saved.volume_id) {

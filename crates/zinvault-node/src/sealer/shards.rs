@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
+use zinvault_holder::sealing::WorkClass;
 use zinvault_holder::{EncodingTask, Event};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::parity::{SHARD_ACCOUNT_ID, SHARD_COUNT, ShardDigest, ShardDigests, compute_shard_size};
@@ -38,7 +39,7 @@ impl Sealer {
                 hashers.iter_mut().zip(&shards).for_each(|(hasher, bytes)| hasher.update(bytes));
                 writer.append(&shards[shard_index]).map(|()| (writer, hashers))
             };
-            (writer, hashers) = run_blocking(append_stripe).await?;
+            (writer, hashers) = self.pool.submit_work(WorkClass::Bulk, append_stripe).await?;
         }
         let context = self.context.clone();
         run_blocking(move || {

@@ -110,6 +110,11 @@ impl ReplicaStore {
         self.volume_ids.lock().iter().copied().collect()
     }
 
+    /// Returns whether [`Self::list_volumes`] has the volume.
+    pub fn contains_volume(&self, volume_id: VolumeId) -> bool {
+        self.volume_ids.lock().contains(&volume_id)
+    }
+
     /// Returns the current snapshot of a volume, or `None` if nothing of it is stored.
     pub fn get_volume(&self, volume_id: VolumeId) -> StoreResult<Option<Arc<StoredVolume>>> {
         Ok(self.find_slot(volume_id)?.map(|slot| slot.get_snapshot()))
@@ -207,7 +212,7 @@ impl ReplicaStore {
     }
 
     fn find_slot(&self, volume_id: VolumeId) -> StoreResult<Option<Arc<VolumeSlot>>> {
-        let is_stored = self.volume_ids.lock().contains(&volume_id);
+        let is_stored = self.contains_volume(volume_id);
         is_stored.then(|| self.cache.get_or_load(volume_id, || self.load_slot(volume_id))).transpose()
     }
 
