@@ -5,6 +5,9 @@ use zinvault_ledger::state::State;
 
 use super::{TaskKind, get_sealing_window_ms};
 
+/// Each commit takes two rounds of syncs.
+const MAX_COMMITS_PER_TIME_UNIT: u64 = 40;
+
 /// A queue of the sealing threads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WorkClass {
@@ -37,5 +40,5 @@ impl WorkClass {
 pub fn get_commit_interval_ms(state: &State, kind: TaskKind) -> u64 {
     let parameters = state.parameters();
     let period_ms = if kind.is_repair() { parameters.time_unit_ms() } else { get_sealing_window_ms(state) };
-    period_ms.div_ceil(2)
+    period_ms.div_ceil(2).max(parameters.time_unit_ms() / MAX_COMMITS_PER_TIME_UNIT)
 }

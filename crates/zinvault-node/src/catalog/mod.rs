@@ -91,8 +91,17 @@ impl Catalog {
     /// Compares the index with the final `state`, and hands the result to queries and to the backfill.
     pub(crate) fn publish_state(&self, state: &State) -> Arc<IndexedState> {
         let reset_count = self.index.get_reset_count();
-        let incomplete_volume_ids =
-            state.list_volumes().filter(|volume| self.has_gaps(volume)).map(|volume| volume.id).collect();
+        let previous = self.indexed.borrow().clone().filter(|previous| previous.reset_count == reset_count);
+        let mut volume_ids = BTreeSet::new();
+        // Only a reset removes entries, so a volume that was complete and has not changed is still complete.
+        if let Some(previous) = previous {
+            volume_ids.extend(&previous.incomplete_volume_ids);
+            state.visit_changed_volumes(&previous.state, |volume| volume_ids.extend([volume.id]));
+        } else {
+            volume_ids.extend(state.list_volumes().map(|volume| volume.id));
+        }
+        let has_gaps = |volume_id: &VolumeId| state.get_volume(*volume_id).is_some_and(|volume| self.has_gaps(volume));
+        let incomplete_volume_ids = volume_ids.into_iter().filter(has_gaps).collect();
         let indexed = Arc::new(IndexedState { state: state.clone(), incomplete_volume_ids, reset_count });
         self.indexed.send_replace(Some(indexed.clone()));
         indexed
