@@ -27,6 +27,19 @@ fn grinding_gains_no_weight_and_stops_no_receipt() {
     assert!(report.violations == 0 && report.extra_figures["attacker_max_weight_share"] < 0.22, "{report:#?}");
 }
 
+/// The standard error of a share falls to 0.005 only after 15,000 blocks.
+#[test]
+#[ignore = "takes minutes: cargo test --release -p zinvault-sim --test attacks -- --ignored"]
+fn block_share_of_a_fifth_stays_within_the_limits_of_junk_and_grinding() {
+    let (nodes, blocks, max_delay_ms, uploads_per_minute) = (Some(10), Some(120), Some(200), Some(100));
+    let options = ScenarioOptions { nodes, blocks, max_delay_ms, uploads_per_minute, ..ScenarioOptions::default() };
+    for (scenario, expected_shares) in [(Scenario::JunkMining, 0.18..=0.22), (Scenario::Grinding, 0.25..=0.35)] {
+        let report = run_seeds(scenario, 0..8, &options, |_| ());
+        let share = report.extra_figures["mean_attacker_block_share"];
+        assert!(report.violations == 0 && expected_shares.contains(&share), "{report:#?}");
+    }
+}
+
 #[test]
 fn double_signing_under_a_third_neither_splits_nor_halts_the_chain() {
     let report = run_on_ten_nodes(Scenario::DoubleSigning, 4, ScenarioOptions::default());
