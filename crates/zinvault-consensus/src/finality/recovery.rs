@@ -84,6 +84,7 @@ impl RecoveryTimers {
     /// Returns whether the gossip of votes starts now. `waiting_height` is the final height if a block waits above it.
     pub fn poll_stall(&mut self, context: &Context, waiting_height: Option<Height>) -> bool {
         let (was_gossiping, delay_bound_ms) = (self.is_gossiping_votes(context), context.config.delay_bound_ms);
+        let lag_ms = QUEUE_DELAY_FACTOR * context.host.get_queue_delay_ms().min(delay_bound_ms / 2);
         self.stall.take_if(|(height, _)| Some(*height) != waiting_height);
         if self.stall.take_if(|(_, due_ms)| *due_ms <= context.now_ms).is_some() {
             if !was_gossiping {
@@ -91,9 +92,8 @@ impl RecoveryTimers {
                 let is_repeated = self.gossip_end_ms.is_some_and(|end_ms| context.now_ms < end_ms + long_ms / 3);
                 self.gossip_duration_ms = if is_repeated { long_ms } else { GOSSIP_DURATION_FACTOR * delay_bound_ms };
             }
-            self.gossip_end_ms = Some(context.now_ms + self.gossip_duration_ms);
+            self.gossip_end_ms = Some(context.now_ms + self.gossip_duration_ms + lag_ms);
         }
-        let lag_ms = QUEUE_DELAY_FACTOR * context.host.get_queue_delay_ms().min(delay_bound_ms / 2);
         let due_ms = context.now_ms + GOSSIP_START_FACTOR * delay_bound_ms + lag_ms;
         self.stall = self.stall.or(waiting_height.map(|height| (height, due_ms)));
         !was_gossiping && self.is_gossiping_votes(context)
