@@ -26,7 +26,7 @@ pub struct RepairReport {
     killed_operators: usize,
     /// Volumes that lost one or two holders.
     damaged_volumes: usize,
-    /// Volumes that lost all three.
+    /// Volumes that lost all three, and that standbys or parity must restore by the same deadline.
     lost_volumes: usize,
     /// The longest time from a holder's failure until its volume has three final copies on live operators.
     repair_s: f64,
@@ -55,17 +55,13 @@ struct DamagedVolume {
 }
 
 impl DamagedVolume {
-    fn is_lost(&self, failures: &Failures) -> bool {
-        self.repair_time.is_none() && self.holders.iter().all(|holder| failures.contains_key(holder))
+    fn has_lost_all_holders(&self, failures: &Failures) -> bool {
+        self.holders.iter().all(|holder| failures.contains_key(holder))
     }
 
     /// A holder that missed one scrape must not hide a later failure of the same volume.
     fn was_repaired_before(&self, offset: Duration) -> bool {
         self.repair_time.is_some_and(|repair_time| self.failure_offset + repair_time < offset)
-    }
-
-    fn is_awaiting_repair(&self, failures: &Failures) -> bool {
-        self.repair_time.is_none() && !self.is_lost(failures)
     }
 
     async fn check_repair(&mut self, run: &Run, failures: &Failures) {
@@ -102,11 +98,11 @@ pub async fn kill_and_time_repair(run: &Run) -> Result<Option<RepairReport>> {
                 earlier_repair_time = earlier_repair_time.max(earlier.and_then(|volume| volume.repair_time));
             }
         }
-        stream::iter(volumes.values_mut().filter(|volume| volume.is_awaiting_repair(&failures)))
+        stream::iter(volumes.values_mut().filter(|volume| volume.repair_time.is_none()))
             .for_each_concurrent(MAX_CONCURRENT_STATUS_REQUESTS, |volume| volume.check_repair(run, &failures))
             .await;
-        if are_uploads_finished && !volumes.values().any(|volume| volume.is_awaiting_repair(&failures)) {
-            let lost_volumes = volumes.values().filter(|volume| volume.is_lost(&failures)).count();
+        if are_uploads_finished && volumes.values().all(|volume| volume.repair_time.is_some()) {
+            let lost_volumes = volumes.values().filter(|volume| volume.has_lost_all_holders(&failures)).count();
             let repair_time = volumes
                 .values()
                 .filter_map(|volume| volume.repair_time)

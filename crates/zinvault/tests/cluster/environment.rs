@@ -18,7 +18,7 @@ const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@"
 
 #[test]
 fn processes_work_within_their_environment() {
-    let mut devnet = Devnet::start("--operators 7 --set standby_count=0");
+    let mut devnet = Devnet::start("--operators 7");
     check_restricted_processes(&mut devnet);
     check_proxy(&devnet);
     check_documented_node(&devnet);
@@ -104,7 +104,10 @@ fn check_status_without_holders(devnet: &Devnet) {
         deal.entry.expires_at_ms = 1;
         assert_eq!(client.get_deal_status(&deal).await.unwrap().availability, Some(Availability::Expired));
     });
+    let standbys = devnet.get_standbys(file_id);
     devnet.kill_nodes(&devnet.list_holders(&receipt));
+    assert_eq!(fetch_json(&status_path)["availability"], "available");
+    devnet.kill_nodes(&standbys);
     assert_eq!(fetch_json(&status_path)["availability"], "unreachable");
     let is_paused = || fetch_json("/v1/status")["pause_reason"].is_string();
     wait_until("the gateway reports the pause", Duration::from_secs(60), is_paused);

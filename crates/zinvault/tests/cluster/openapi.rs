@@ -87,7 +87,7 @@ fn reconfigure_gateway(devnet: &mut Devnet) {
 
 #[test]
 fn gateway_responds_as_its_openapi_document_says() {
-    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000 --set standby_count=0");
+    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000");
     reconfigure_gateway(&mut devnet);
     let document = devnet.build_get("/v1/openapi.json").send().unwrap().json().unwrap();
     let mut checker = Checker { document, seen_responses: BTreeSet::new() };
@@ -133,7 +133,7 @@ fn gateway_responds_as_its_openapi_document_says() {
     (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
     let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
     checker.check_request(devnet.build_get(&receipt_path), 410);
-    devnet.kill_nodes(&devnet.list_holders(&receipt));
+    devnet.kill_nodes(&[0, 1, 2, 3]);
     checker.check_request(build_read(""), 503);
     assert_eq!(checker.seen_responses, checker.list_responses());
 }

@@ -3,26 +3,24 @@
 use std::time::Instant;
 
 use crate::harness::{Devnet, list_files, poll_until, wait_until};
-use crate::repair::{assert_repaired, save_files, wait_for_record};
+use crate::repair::{assert_repaired, save_files};
 
 #[test]
 fn three_destroyed_holders_lose_no_file_and_no_receipt() {
-    let devnet =
-        Devnet::start("--operators 12 --set volume_bytes=200000 --set standby_count=0 --set parity_wait_ms=3000");
-    let files = [save_files(&devnet, 4, 2_300_000), save_files(&devnet, 12, 250_000)].into_iter().flatten();
-    let mut files = Vec::from_iter(files);
+    let devnet = Devnet::start("--operators 12 --set volume_bytes=200000 --set parity_wait_ms=3000");
+    // Each file fills a volume, and four volumes of a size are worth their shards.
+    let mut files = Vec::new();
+    for round in 0..4 {
+        files.extend([2_300_000, 250_000].into_iter().flat_map(|size| save_files(&devnet, 1, size + round)));
+    }
     let dead_nodes = files[0].holders.clone();
-    // Another volume with the same holders may have no parity yet, and this network has no standbys.
-    let first_id = files[0].file_id.clone();
-    files.retain(|file| file.file_id == first_id || file.holders.iter().any(|index| !dead_nodes.contains(index)));
-    let observer = (0..12).find(|index| !dead_nodes.contains(index)).unwrap();
-    let status = devnet.build_get(&format!("/v1/files/{}/status", files[0].file_id)).send();
-    let volume_id = status.unwrap().json::<serde_json::Value>().unwrap()["volume_id"].clone();
-    let (block, _) =
-        wait_for_record(&devnet, observer, |it| it["type"] == "parity_started" && it["volume_id"] == volume_id);
-    wait_until("the parity is final", devnet.get_intervals(30), || {
-        let status = devnet.get_node_json(observer, "/v1/status");
-        status.is_some_and(|status| status["finalized_height"].as_u64() >= block["height"].as_u64())
+    let get_status = || devnet.get_file_status(&files[0].file_id);
+    wait_until("the parity is final", devnet.get_intervals(90), || get_status()["protection"] == "parity");
+    let pack_prefix = format!("{}.", get_status()["volume_id"]);
+    wait_until("the standbys have deleted their copies", devnet.get_intervals(90), || {
+        let survivors = devnet.cluster.nodes.iter().filter(|node| !dead_nodes.contains(&node.index));
+        let mut packs = survivors.flat_map(|node| list_files(&node.replica_dir));
+        !packs.any(|path| path.file_name().unwrap().to_string_lossy().starts_with(&pack_prefix))
     });
 
     let failure_time = Instant::now();
@@ -30,9 +28,6 @@ fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     for &index in &dead_nodes {
         std::fs::remove_dir_all(&devnet.cluster.nodes[index].data_dir).unwrap();
     }
-    let mut packs = devnet.cluster.nodes.iter().flat_map(|node| list_files(&node.replica_dir));
-    let pack_prefix = format!("{volume_id}.");
-    assert_eq!(packs.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&pack_prefix)), None);
 
     devnet.assert_readable(&files[0].content);
     println!("the first read ended {:.1} s after the failure", failure_time.elapsed().as_secs_f64());

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use zinvault_client::config::write_toml_file;
 use zinvault_node::config::NodeConfig;
 
@@ -14,6 +14,8 @@ pub const REPAIR_DEADLINE_INTERVALS: u32 = 90;
 const EPOCH_TICK_COUNT: u64 = 24;
 /// That set takes over `confirmation_depth` blocks later.
 const HANDOVER_BLOCK_COUNT: u64 = 6;
+/// A minority makes only k blocks, which must last until its replacement has sealed.
+const SLOW_PACE_OPTIONS: &str = "--set min_delay_ms=800 --set lottery_mean_ms=200 --set witness_timeout_ms=400";
 
 pub struct SavedFile {
     pub content: Vec<u8>,
@@ -114,9 +116,7 @@ fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
 /// The replacement can reach a holder only inside a minority, so its first seal record lands on a fork that loses.
 #[test]
 fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
-    // The minority makes only k blocks, which must last until the replacement has sealed.
-    let pace = "--set min_delay_ms=800 --set lottery_mean_ms=200 --set witness_timeout_ms=400";
-    let devnet = Devnet::start(&format!("--operators 10 --set standby_count=0 {pace}"));
+    let devnet = Devnet::start(&format!("--operators 10 --set standby_count=0 {SLOW_PACE_OPTIONS}"));
     let files = save_files(&devnet, 1, 3_000_000);
     let [dead_node, first_holder, second_holder] = files[0].holders[..] else { panic!("expected three holders") };
     let other_nodes = list_other_nodes(&devnet, &files[0].holders);
@@ -127,23 +127,49 @@ fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
 
     let failure_time = Instant::now();
     devnet.kill_nodes(&[dead_node]);
-    let dead_id = serde_json::to_value(devnet.cluster.nodes[dead_node].operator_id).unwrap();
-    wait_for_record(&devnet, other_nodes[0], |record| {
-        record["type"] == "heartbeat_requested" && record["operator_id"] == dead_id
-    });
+    wait_for_heartbeat_request(&devnet, other_nodes[0], dead_node);
     // The request expires after 20 intervals. The holders must not be cut off for that long themselves.
     std::thread::sleep(devnet.get_intervals(14));
     devnet.partition_nodes(&[first_holder, second_holder], &other_nodes);
     let (_, assignment) = wait_for_type(other_nodes[0], "repair_assigned");
-    let replacement = devnet.list_holders(&serde_json::json!({ "replicas": [assignment] }))[0];
+    let replacement = devnet.list_holders(&json!({ "replicas": [assignment] }))[0];
     let minority = [replacement, first_holder];
     devnet.partition_nodes(&minority, &list_other_nodes(&devnet, &minority));
     let (fork_block, _) = wait_for_type(replacement, "repair_completed");
+    assert_repaired_without_block(&devnet, &files, failure_time, &fork_block);
+}
 
+/// The same with standbys: both are cut off just before the suspension, and one records its copy on their own fork.
+#[test]
+fn a_standby_takes_over_although_a_reorg_drops_its_record() {
+    let devnet = Devnet::start(&format!("--operators 10 {SLOW_PACE_OPTIONS}"));
+    let files = save_files(&devnet, 1, 3_000_000);
+    let (dead_node, observer, standbys) =
+        (files[0].holders[0], files[0].holders[1], devnet.get_standbys(&files[0].file_id));
+    let (volume_id, failure_time) = (find_volume_id(&devnet, &files[0]), Instant::now());
+    devnet.kill_nodes(&[dead_node]);
+    wait_for_heartbeat_request(&devnet, observer, dead_node);
+    std::thread::sleep(devnet.get_intervals(17));
+    devnet.partition_nodes(&standbys, &list_other_nodes(&devnet, &standbys));
+    let standby_ids = Vec::from_iter(standbys.iter().map(|&index| json!(devnet.cluster.nodes[index].operator_id)));
+    let (fork_block, _) = wait_for_record(&devnet, standbys[0], |record| {
+        record["type"] == "seal" && record["volume_id"] == volume_id && standby_ids.contains(&record["operator_id"])
+    });
+    assert_repaired_without_block(&devnet, &files, failure_time, &fork_block);
+}
+
+fn wait_for_heartbeat_request(devnet: &Devnet, node_index: usize, dead_node: usize) {
+    let dead_id = json!(devnet.cluster.nodes[dead_node].operator_id);
+    wait_for_record(devnet, node_index, |it| it["type"] == "heartbeat_requested" && it["operator_id"] == dead_id);
+}
+
+/// Heals the partition, and asserts that the first holder of `files` is replaced on a chain without `fork_block`.
+#[track_caller]
+fn assert_repaired_without_block(devnet: &Devnet, files: &[SavedFile], failure_time: Instant, fork_block: &Value) {
     devnet.heal_partition();
-    assert_repaired(&devnet, &files, &[dead_node], failure_time);
-    let final_block = devnet.get_node_json(other_nodes[0], &format!("/v1/blocks/{}", fork_block["height"])).unwrap();
-    assert_ne!(final_block["hash"], fork_block["hash"]);
+    assert_repaired(devnet, files, &files[0].holders[..1], failure_time);
+    let final_block = devnet.get_node_json(files[0].holders[2], &format!("/v1/blocks/{}", fork_block["height"]));
+    assert_ne!(final_block.unwrap()["hash"], fork_block["hash"]);
 }
 
 /// Waits for one epoch of ledger time and the blocks up to the handover, whether or not any weight has moved.
@@ -178,12 +204,13 @@ fn receipts_continue_after_two_holders_and_then_two_more_operators_fail() {
 
 #[test]
 fn a_stalled_ledger_still_gets_three_sealed_copies() {
-    let mut devnet = Devnet::start("--operators 8 --set standby_count=0");
+    let mut devnet = Devnet::start("--operators 10");
     let files = save_files(&devnet, 1, 3_000_000);
     let pack_prefix = format!("{}.", find_volume_id(&devnet, &files[0]));
-    let other_nodes = list_other_nodes(&devnet, &files[0].holders);
-    let (returning_node, dead_holders) = (other_nodes[0], &files[0].holders[..2]);
-    devnet.kill_nodes(&[dead_holders, &[returning_node]].concat());
+    let standbys = devnet.get_standbys(&files[0].file_id);
+    let other_nodes = list_other_nodes(&devnet, &[&files[0].holders[..], &standbys].concat());
+    let (returning_node, dead_nodes) = (standbys[0], [&files[0].holders[..2], &standbys[1..]].concat());
+    devnet.kill_nodes(&[&dead_nodes[..], &[returning_node]].concat());
 
     let has_sealed_copy = |index: &&usize| {
         list_files(&devnet.cluster.nodes[**index].replica_dir).iter().any(|path| {
@@ -198,7 +225,7 @@ fn a_stalled_ledger_still_gets_three_sealed_copies() {
 
     let return_time = Instant::now();
     devnet.restart_nodes(&[returning_node]);
-    assert_repaired(&devnet, &files, dead_holders, return_time);
+    assert_repaired(&devnet, &files, &dead_nodes, return_time);
 }
 
 /// Restarts `indices` one at a time with a disk quota of `quota_bytes`.

@@ -77,6 +77,15 @@ impl Devnet {
         response.error_for_status().map_or(Vec::new(), |response| self.list_holders(&response.json().unwrap()))
     }
 
+    pub fn get_file_status(&self, file_id: &str) -> Value {
+        self.build_get(&format!("/v1/files/{file_id}/status")).send().unwrap().json().unwrap()
+    }
+
+    /// Lists the node indices that have a final standby copy.
+    pub fn get_standbys(&self, file_id: &str) -> Vec<usize> {
+        self.list_holders(&serde_json::json!({ "replicas": self.get_file_status(file_id)["standbys"] }))
+    }
+
     /// Lists the file ids and prices of the account's deals in the blocks of the first node.
     pub fn list_deals(&self) -> Vec<(String, u64)> {
         let blocks = (1..=self.get_tip_height(0)).map(|height| self.get_node_json(0, &format!("/v1/blocks/{height}")));
