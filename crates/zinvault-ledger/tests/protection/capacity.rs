@@ -40,11 +40,12 @@ fn assert_parity_completes(network: &mut ModelNetwork) {
 #[test]
 fn standbys_that_took_all_space_give_it_to_repair_and_then_to_parity() {
     let mut network = upgrade_large_archive();
-    let encoding_ms = std::mem::replace(&mut network.encoding_ms, 15 * MINUTE_MS);
-    network.run_for(HOUR_MS);
+    // Groups start once in a tick, and standbys take the room in the blocks between.
+    let block_interval_ms = std::mem::replace(&mut network.block_interval_ms, 1_000);
+    network.run_for(20 * MINUTE_MS);
     let counts = network.state().count_volumes_by_protection();
     assert!(network.state().forming_groups().is_empty() && counts.parity < 280, "{counts:?}");
-    network.encoding_ms = encoding_ms;
+    network.block_interval_ms = block_interval_ms;
     assert!(count_degraded_after_failure(&mut network) > 0);
 
     migrate_network(&mut network);
