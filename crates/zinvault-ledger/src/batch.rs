@@ -14,6 +14,7 @@ use crate::records::{
     AccountAction, AccountRecord, AuditDemand, DealBatch, OperatorAction, OperatorRecord, SealBatch, Signable, Signed,
     SignedDeposit,
 };
+use crate::withholding::WithholdingBatch;
 
 /// The limit on the output of `codec::encode` for one batch.
 pub const MAX_BATCH_LENGTH: usize = 1 << 20;
@@ -34,6 +35,7 @@ pub enum Batch {
     Operator(Signed<OperatorRecord>),
     Account(Signed<AccountRecord>),
     Deposit(SignedDeposit),
+    Withholding(WithholdingBatch),
 }
 
 impl Batch {
@@ -65,6 +67,7 @@ impl Batch {
             },
             Self::Account(signed) => hash_value("account-leaf", &signed.body),
             Self::Deposit(signed) => hash_value("deposit-leaf", &signed.deposit),
+            Self::Withholding(batch) => hash_value("withholding-leaf", &batch.record),
         }
     }
 
@@ -110,6 +113,7 @@ impl Batch {
                 }
                 _ => vec![signed.to_check(network_id)],
             },
+            Self::Withholding(batch) => batch.list_signature_checks(network_id),
             Self::Deposit(signed) => {
                 let digest = signed.deposit.compute_digest(network_id);
                 signed.signers.iter().map(|signer| signer.to_check(digest)).collect()
@@ -130,6 +134,7 @@ impl Batch {
                 _ => Ok(()),
             },
             Self::Account(signed) => validate_account_action(&signed.body.action),
+            Self::Withholding(batch) => batch.validate_format(),
             Self::Deposit(SignedDeposit { deposit, signers }) => {
                 ensure!(deposit.first_key.is_valid(), FormatError::InvalidKey);
                 check_distinct("signers", signers.iter().map(|signer| signer.key))?;

@@ -126,6 +126,7 @@ define_layouts! {
             deposit_count, transfers, supply, producer_pool, lost_operator_ids
         }
         lacks {
+            withholdings: Default::default(),
             queue_cursors: Default::default(),
             volume_queue: Default::default(),
         }
@@ -310,6 +311,9 @@ define_unchanged! {
     crate::operator::SlotFreeze,
     crate::operator::HeartbeatRequest,
     crate::volume::ProgressMark,
+    crate::state::Withholdings,
+    crate::withholding::LocatedDeal,
+    crate::withholding::RecordedOrder,
     crate::attestation::RecordedVersion,
 }
 

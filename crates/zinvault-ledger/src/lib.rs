@@ -46,5 +46,6 @@ pub mod version1;
 pub mod version2;
 pub mod volume;
 pub mod voters;
+pub mod withholding;
 
 pub use zinvault_seal::Hash;

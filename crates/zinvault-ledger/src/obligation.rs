@@ -10,7 +10,6 @@ use zinvault_seal::{Chunk, Hash, hash_leaf, hash_leaves};
 use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{AccountId, Credits, Height, OperatorId};
 use crate::random::read_u64;
-use crate::storage_estimate::estimate_range_ppm;
 
 /// The number of an obligation, in order of creation on one chain. Another fork may use it for another obligation.
 pub type ObligationId = u64;
@@ -53,11 +52,6 @@ impl Scan {
     /// Computes the keyed hash of `sealed`. A chunk is a hit if that is at most `threshold`.
     pub fn hash_chunk(&self, sealed: &Chunk) -> u64 {
         read_u64(&hash_leaf(&self.key, sealed))
-    }
-
-    /// Estimates the stored part of `positions` from the highest keyed hash in an answer.
-    pub fn estimate_stored_ppm(&self, highest_hash: u64) -> u64 {
-        estimate_range_ppm(self.chunk_count(), self.required_hit_count.into(), highest_hash)
     }
 }
 

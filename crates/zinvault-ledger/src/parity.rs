@@ -219,7 +219,7 @@ impl Volume {
     }
 
     /// Lists the groups whose soundness depends on the volume.
-    pub(crate) fn list_group_ids(&self) -> impl Iterator<Item = VolumeId> + use<> {
+    pub fn list_group_ids(&self) -> impl Iterator<Item = VolumeId> + use<> {
         let pending_id = match self.parity.pending_group {
             Some(PendingGroup::Sealing { group_id }) => Some(group_id),
             _ => None,

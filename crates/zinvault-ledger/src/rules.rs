@@ -79,6 +79,8 @@ define_rules! {
     pub vote_aggregator_count: Option<usize> = None => Some(3);
 
     // History and withholding
+    /// Whether blocks may contain orders, and the state root covers them.
+    pub has_withholding: bool = false => true;
 }
 
 impl Rules {

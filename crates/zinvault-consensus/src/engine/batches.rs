@@ -63,7 +63,7 @@ impl<B: Backend> Engine<B> {
             self.offer_batch(batch);
             // Records of accounts come from outside the node, so they must apply now and stay within their quota.
             let state = self.tip_node().state();
-            let is_external = matches!(batch.batch(), Batch::Account(_) | Batch::Deposit(_));
+            let is_external = matches!(batch.batch(), Batch::Account(_) | Batch::Deposit(_) | Batch::Withholding(_));
             let result = self.chain.backend.check_batch(state, batch);
             let is_applicable = result.is_ok();
             if let Err(error) = result

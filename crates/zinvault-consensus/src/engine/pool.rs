@@ -11,6 +11,7 @@ use zinvault_ledger::error::{BatchError, Rejection};
 use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
+use zinvault_ledger::withholding::{Order, WithholdingRecord};
 use zinvault_seal::Hash;
 
 /// In a section that others have filled, an operator or the treasury may keep an equal share, and at least this much.
@@ -68,6 +69,7 @@ impl Quota {
                 || state.voters().find_voter(&operator_id).is_some_and(|(_, voter)| voter.signing_key == key);
             (state.get_operator(&operator_id)?.keys.signing_key == key || is_voter_key()).then_some(operator_id)
         };
+        let check_account = |account_id, key| (state.get_account(account_id)?.key == key).then_some(Self::Account(key));
         match batch {
             Batch::Deals(deals) => {
                 let mut holders = deals.acknowledgements.iter();
@@ -79,11 +81,20 @@ impl Quota {
                 let operator_id = check_operator(signed.body.operator_id, signed.signer.key)?;
                 Some(if is_answer { Self::Answers(operator_id) } else { Self::Operator(operator_id) })
             }
-            Batch::Account(signed) => {
-                let key = signed.signer.key;
-                (state.get_account(&signed.body.account_id)?.key == key).then_some(Self::Account(key))
-            }
+            Batch::Account(signed) => check_account(&signed.body.account_id, signed.signer.key),
             Batch::Deposit(_) => Some(Self::Treasury),
+            Batch::Withholding(batch) => {
+                let key = batch.signers.first()?.key;
+                match &batch.record {
+                    WithholdingRecord::Locations(locations) => {
+                        check_operator(locations.operator_id, key).map(Self::Operator)
+                    }
+                    WithholdingRecord::Order(Order { account_id: None, .. }) => Some(Self::Treasury),
+                    WithholdingRecord::Order(Order { account_id: Some(account_id), .. }) => {
+                        check_account(account_id, key)
+                    }
+                }
+            }
         }
     }
 

@@ -101,15 +101,22 @@ impl ParametersProof {
 }
 
 impl State {
-    /// Hashes the globals without the transfers, which have a Merkle root of their own.
-    pub(super) fn hash_base_globals(&self) -> Hash {
+    /// Hashes the globals without the transfers and the withholdings, which have Merkle roots of their own.
+    pub(super) fn hash_plain_globals(&self) -> Hash {
         let version = self.protocol_version();
         match version {
             1 => hash_value("state-globals", &(InVersion(1, &self.globals), self.recent_ids.deals.compute_hash())),
             _ => hash_value(
                 "state-globals",
                 &(
-                    InVersion(version, &Globals { transfers: Default::default(), ..self.globals.clone() }),
+                    InVersion(
+                        version,
+                        &Globals {
+                            transfers: Default::default(),
+                            withholdings: Default::default(),
+                            ..self.globals.clone()
+                        },
+                    ),
                     self.recent_ids.compute_hash(),
                 ),
             ),

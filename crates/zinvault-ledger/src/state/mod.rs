@@ -11,6 +11,7 @@ mod recent_ids;
 pub(crate) mod repair_queue;
 mod transfers;
 mod usage;
+mod withholdings;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ use self::recent_ids::RecentIds;
 pub(crate) use self::transfers::TransferList;
 pub use self::transfers::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind, TransferProof};
 pub(crate) use self::usage::compute_queue_distance;
+pub use self::withholdings::OrderProof;
+pub(crate) use self::withholdings::Withholdings;
 use crate::account::Account;
 use crate::deal::Deal;
 use crate::error::{DealError, ensure};
@@ -87,6 +90,7 @@ pub(crate) struct Globals {
     pub(crate) assignment_count: u64,
     pub(crate) deposit_count: u64,
     pub(crate) transfers: transfers::TransferList,
+    pub(crate) withholdings: Withholdings,
     /// Deposits less withdrawals.
     pub(crate) supply: Credits,
     pub(crate) producer_pool: Credits,

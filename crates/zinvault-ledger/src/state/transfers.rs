@@ -94,7 +94,7 @@ pub(crate) struct TransferList {
 pub struct TransferProof {
     /// Proves the hash of the globals.
     globals_proof: ParametersProof,
-    base_hash: Hash,
+    pub(super) base_hash: Hash,
     counters: TransferCounters,
     map_root: Hash,
     entries: Vec<MapProof<TransferIndex, Transfer>>,

@@ -54,7 +54,7 @@ impl State {
     }
 
     pub(crate) fn remove_volume(&mut self, volume_id: VolumeId) {
-        let old = self.volumes.remove(volume_id);
+        let old = self.volumes.remove(volume_id).inspect(|old| self.remove_located_deals(old));
         self.account_for_change(old.as_deref(), None);
     }
 

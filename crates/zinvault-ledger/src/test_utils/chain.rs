@@ -92,7 +92,11 @@ impl TestChain {
         let (range, position, chunk) = (ranges.iter())
             .flat_map(|range| range.positions.clone().map(move |position| (range, position)))
             .map(|(range, position)| {
-                (range, position, self.holdings.seal_chunk(&producer_id, range.volume_id, position, challenge))
+                (
+                    range,
+                    position,
+                    self.holdings.seal_ticket(&self.state, &producer_id, range.volume_id, position, challenge),
+                )
             })
             .min_by_key(|(.., chunk)| chunk.compute_leaf())?;
         let witness_rank = parent_witness.map_or(0, |witness| witness.rank);

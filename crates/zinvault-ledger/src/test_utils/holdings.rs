@@ -13,6 +13,7 @@ use crate::ids::{FileId, NetworkId, OperatorId, VolumeId};
 use crate::obligation::{HitSelector, Obligation};
 use crate::outcome::AppendedDeals;
 use crate::records::{AuditAnswer, SealRecord};
+use crate::state::State;
 use crate::volume::Volume;
 
 /// Seals and proves small files for any operator. Every version of every copy stays provable.
@@ -63,6 +64,24 @@ impl Holdings {
         let key = derive_seal_key(&self.network_id, operator_id, &entry);
         SealedChunk::from_file(&key, salt, &self.files[&entry.file_id], position - entry.first_chunk, self.seal_rounds)
             .expect("the position is inside the file")
+    }
+
+    /// Seals the ticket of one chunk, which is blank if `state` withholds its deal.
+    pub fn seal_ticket(
+        &self,
+        state: &State,
+        operator_id: &OperatorId,
+        volume_id: VolumeId,
+        position: u64,
+        salt: Hash,
+    ) -> SealedChunk {
+        let (_, entry) = self.find_entry(volume_id, position);
+        if !state.is_withheld(&entry) {
+            return self.seal_chunk(operator_id, volume_id, position, salt);
+        }
+        let (key, zeros) = (derive_seal_key(&self.network_id, operator_id, &entry), vec![0; entry.size as usize]);
+        let chunk = SealedChunk::from_file(&key, salt, &zeros, position - entry.first_chunk, self.seal_rounds);
+        SealedChunk { content_path: Vec::new(), ..chunk.expect("the position is inside the file") }
     }
 
     /// Proves the deal that contains `position`.

@@ -12,6 +12,7 @@ use crate::random::RandomStream;
 use crate::records::AuditAnswer;
 use crate::storage_estimate::{compute_expected_hit_count, compute_required_hit_count};
 use crate::volume::{Replica, Volume};
+use crate::withholding::Exemption;
 
 /// A scheduled audit gets this many deadlines, because it needs a scan and may run on idle blocks.
 const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
@@ -154,15 +155,17 @@ impl Transition<'_> {
         let replica = &mut volume.replicas[replica_index];
         ensure!(obligation_id < self.state.globals.obligation_count, BatchError::UnknownObligation { obligation_id });
         let index = replica.obligations.iter().position(|open| open.id == obligation_id).ok_or(BatchError::Stale)?;
+        let exemption = self.state.find_audit_exemption(volume_id, &replica.obligations[index]);
         let highest_hash = if is_trusted {
             answer.hits.first().map_or(0, |stand_in| stand_in.position)
         } else {
-            self.verify_answer(&operator_id, &replica.obligations[index], answer)?
+            self.verify_answer(&operator_id, &replica.obligations[index], &exemption, answer)?
         };
 
         let obligation = replica.obligations.remove(index);
         replica.pass_scan(&obligation);
-        self.update_storage_estimate(replica, &obligation, Some(highest_hash));
+        let range_ppm = obligation.scan.as_ref().map(|scan| exemption.estimate_stored_ppm(scan, highest_hash));
+        self.update_storage_estimate(replica, &obligation, range_ppm);
         let payment = match obligation.demander {
             None => self.take_storage_payment(replica, volume.expires_at_ms),
             Some(_) if self.is_version1() => self.settle_version1_demand(replica, obligation),
@@ -178,18 +181,18 @@ impl Transition<'_> {
         Ok(())
     }
 
-    /// Averages in a holder's scan. Without a `highest_hash` it is unanswered, and its range counts as empty.
+    /// Averages in a holder's scan. Without a `range_ppm` it is unanswered, and its range counts as empty.
     pub(crate) fn update_storage_estimate(
         &mut self,
         replica: &Replica,
         obligation: &Obligation,
-        highest_hash: Option<u64>,
+        range_ppm: Option<u64>,
     ) {
         let Some(scan) = obligation.scan.as_ref().filter(|scan| scan.is_scheduled && replica.is_holder()) else {
             return;
         };
         let estimate = &mut self.get_operator_mut(&replica.operator_id).storage_estimate;
-        let range_ppm = highest_hash.map_or(0, |highest_hash| scan.estimate_stored_ppm(highest_hash));
+        let range_ppm = range_ppm.unwrap_or(0);
         if obligation.is_overdue {
             estimate.amend_range(scan.chunk_count(), range_ppm);
         } else {
@@ -202,19 +205,24 @@ impl Transition<'_> {
         &self,
         operator_id: &OperatorId,
         obligation: &Obligation,
+        exemption: &Exemption,
         answer: &AuditAnswer,
     ) -> Result<u64, BatchError> {
         let (obligation_id, hits) = (obligation.id, &answer.hits);
-        let sample_positions = answer.samples.iter().map(|proof| &proof.position);
-        ensure!(sample_positions.eq(&obligation.positions), BatchError::WrongSamples { obligation_id });
+        let is_required = |position: &&u64| !exemption.contains(**position);
+        let sample_positions = answer.samples.iter().map(|proof| &proof.position).filter(is_required);
+        let has_valid_samples = answer.samples.len() <= obligation.positions.len()
+            && sample_positions.eq(obligation.positions.iter().filter(is_required));
+        ensure!(has_valid_samples, BatchError::WrongSamples { obligation_id });
         let keyed_hashes =
             obligation.scan.iter().flat_map(|scan| hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)));
         let highest_hash = keyed_hashes.max().unwrap_or(0);
         let has_valid_hits = obligation.scan.as_ref().map_or(hits.is_empty(), |scan| {
-            hits.len() == scan.required_hit_count as usize
+            let Scan { threshold, required_hit_count: min_hit_count, .. } = exemption.narrow_scan(scan);
+            (min_hit_count as usize..=scan.required_hit_count as usize).contains(&hits.len())
                 && hits.is_sorted_by(|left, right| left.position < right.position)
                 && hits.iter().all(|hit| scan.positions.contains(&hit.position))
-                && highest_hash <= scan.threshold
+                && highest_hash <= threshold
         });
         ensure!(has_valid_hits, BatchError::WrongHits { obligation_id });
         for proof in answer.samples.iter().chain(hits) {

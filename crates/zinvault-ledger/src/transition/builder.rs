@@ -57,7 +57,7 @@ fn get_priority(batch: &Batch) -> u8 {
             _ => 3,
         },
         Batch::Seals(_) => 1,
-        Batch::Deposit(_) => 4,
+        Batch::Deposit(_) | Batch::Withholding(_) => 4,
         Batch::Deals(_) => 5,
         Batch::Account(_) => 6,
     }

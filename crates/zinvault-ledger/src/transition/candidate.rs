@@ -57,6 +57,10 @@ fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Resul
     let (salt, challenge) = (proof.chunk.salt, header.compute_challenge());
     ensure!(salt == challenge, BlockError::WrongTip { salt, challenge });
 
+    if parent.is_withheld(&proof.deal.entry) {
+        ensure!(proof.is_blank(parent, &header.producer_id), BlockError::UnlistedChunk { volume_id, position });
+        return Ok(());
+    }
     let verify_sealing = |id| proof.verify_sealing(parent.network_id(), &id, parent.parameters().seal_rounds());
     verify_sealing(header.producer_id).map_err(|cause| {
         let mut holder_ids = parent.get_volume(volume_id).into_iter().flat_map(|volume| volume.holder_ids());

@@ -102,6 +102,7 @@ impl<'a> Transition<'a> {
             Batch::Operator(signed) => self.apply_operator_record(signed, batch.is_answer_trusted),
             Batch::Account(signed) => self.apply_account_record(signed),
             Batch::Deposit(signed) => self.apply_deposit(signed),
+            Batch::Withholding(batch) => self.apply_withholding(batch),
         }?;
         self.body_size = size;
         Ok(())

@@ -40,6 +40,7 @@ mod standby_assignment;
 mod standbys;
 mod transfers;
 mod volume_queue;
+mod withholding;
 
 use zinvault_seal::merkle;
 

@@ -18,10 +18,7 @@ const WITHDRAWAL_INTERVAL_TIME_UNITS: u64 = 2160;
 impl Transition<'_> {
     pub(crate) fn apply_deposit(&mut self, signed: &SignedDeposit) -> Result<(), BatchError> {
         let Deposit { sequence, first_key, amount, ref reference } = signed.deposit;
-        let treasury = &self.state.constants.treasury;
-        let found = signed.signers.iter().filter(|signer| treasury.keys.contains(&signer.key)).count();
-        let threshold = treasury.threshold;
-        ensure!(found >= threshold as usize, FormatError::BelowTreasuryThreshold { found, threshold });
+        self.authenticate_treasury(&signed.signers)?;
         let expected = self.state.next_deposit_sequence();
         ensure!(sequence == expected, BatchError::WrongNonce { found: sequence, expected });
         let supply = self.state.supply().checked_add(amount).ok_or(BatchError::SupplyOverflow { amount })?;

@@ -23,3 +23,4 @@ mod storage_estimate;
 mod support;
 mod transfers;
 mod upload_order;
+mod withholding;

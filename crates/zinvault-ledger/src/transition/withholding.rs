@@ -1,0 +1,95 @@
+//! Applies orders, and records where the deals lie that they withhold.
+
+use super::Transition;
+use crate::balance::BalanceCause;
+use crate::error::{BatchError, FormatError, ProofError, ensure};
+use crate::records::KeyedSignature;
+use crate::withholding::{
+    DealLocations, LocatedDeal, Order, OrderKind, RecordedOrder, WithholdingBatch, WithholdingRecord,
+    compute_next_sequence,
+};
+
+/// Bounds the length of a proof. A scope's earlier orders remain only in their blocks.
+const MAX_KEPT_ORDERS: usize = 16;
+
+impl Transition<'_> {
+    pub(crate) fn apply_withholding(&mut self, batch: &WithholdingBatch) -> Result<(), BatchError> {
+        let key = batch.signers.first().ok_or(FormatError::BadSignature)?.key;
+        match batch.record {
+            WithholdingRecord::Order(ref order @ Order { account_id: Some(account_id), .. }) => {
+                let account = self.state.get_account(&account_id).ok_or(BatchError::UnknownAccount { account_id })?;
+                ensure!(account.key == key, BatchError::WrongKey { key });
+                self.apply_order(order)
+            }
+            WithholdingRecord::Order(ref order) => {
+                self.authenticate_treasury(&batch.signers)?;
+                self.apply_order(order)
+            }
+            WithholdingRecord::Locations(ref locations) => {
+                self.authenticate_operator(locations.operator_id, key)?;
+                self.apply_locations(locations)
+            }
+        }?;
+        self.require_burial();
+        Ok(())
+    }
+
+    pub(crate) fn authenticate_treasury(&self, signers: &[KeyedSignature]) -> Result<(), FormatError> {
+        let treasury = &self.state.constants.treasury;
+        let found = signers.iter().filter(|signer| treasury.keys.contains(&signer.key)).count();
+        let threshold = treasury.threshold;
+        (found >= threshold as usize).then_some(()).ok_or(FormatError::BelowTreasuryThreshold { found, threshold })
+    }
+
+    fn apply_order(&mut self, order: &Order) -> Result<(), BatchError> {
+        // Every node has the founding file, and the chain depends on its tickets.
+        let mut founding_entries = self.state.constants.founding_deals.entries.iter();
+        ensure!(founding_entries.all(|entry| entry.file_id != order.file_id), BatchError::Stale);
+        let mut orders = self.state.list_orders(order.scope()).to_vec();
+        let (found, expected) = (order.sequence, compute_next_sequence(&orders));
+        ensure!(found == expected, BatchError::WrongNonce { found, expected });
+        ensure!(order.kind != orders.last().map_or(OrderKind::Reinstate, |last| last.order.kind), BatchError::Stale);
+        if let (OrderKind::Withhold, Some(account_id)) = (order.kind, order.account_id) {
+            let fee = self.parameters.compute_withholding_fee();
+            self.debit_account(&account_id, fee, BalanceCause::WithholdingFee)?;
+            self.state.globals.producer_pool += fee;
+        }
+
+        let (height, timestamp_ms) = (self.height(), self.state.timestamp_ms());
+        orders.push(RecordedOrder { order: order.clone(), height, timestamp_ms });
+        orders.drain(..orders.len().saturating_sub(MAX_KEPT_ORDERS));
+        let withholdings = &mut self.state.globals.withholdings;
+        withholdings.orders.insert(order.scope().compute_key(), orders);
+        let old_count = withholdings.scope_counts.remove(order.file_id).map_or(0, |count| *count);
+        let new_count = if order.kind == OrderKind::Withhold { old_count + 1 } else { old_count - 1 };
+        if new_count > 0 {
+            withholdings.scope_counts.insert(order.file_id, new_count);
+        }
+        Ok(())
+    }
+
+    /// Skips the deals that are located already, or are not withheld.
+    fn apply_locations(&mut self, locations: &DealLocations) -> Result<(), BatchError> {
+        let DealLocations { volume_id, prefix, ref deals, .. } = *locations;
+        let volume = self.state.get_volume(volume_id).ok_or(BatchError::UnknownVolume { volume_id })?;
+        ensure!(volume.list_recorded_prefixes().any(|it| it == prefix), BatchError::UnknownPrefix { volume_id });
+        let mut located_deals = Vec::new();
+        for proof in deals {
+            let (entry, file_id, account_id) = (&proof.entry, proof.entry.file_id, proof.entry.account_id);
+            if self.state.is_withheld(entry) && !self.state.is_located(volume_id, entry) {
+                ensure!(proof.verify(&prefix), ProofError::UnrecordedDeal { file_id });
+                located_deals.push(LocatedDeal {
+                    positions: entry.first_chunk..entry.end_chunk(),
+                    file_id,
+                    account_id,
+                });
+            }
+        }
+        ensure!(!located_deals.is_empty(), BatchError::Stale);
+        located_deals.extend_from_slice(self.state.list_located_deals(volume_id, 0..u64::MAX));
+        located_deals.sort_by_key(|deal| deal.positions.start);
+        located_deals.dedup();
+        self.state.globals.withholdings.located_deals.insert(volume_id, located_deals);
+        Ok(())
+    }
+}

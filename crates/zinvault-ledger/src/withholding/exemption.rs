@@ -1,0 +1,93 @@
+//! The positions of a volume whose chunks would reveal withheld bytes, and what an audit asks for without them.
+//!
+//! An answer stays valid while the exemption grows, and an obligation's exemption never shrinks. No sequence of orders
+//! can therefore make an honest holder miss a deadline.
+
+use std::ops::Range;
+
+use crate::deal::VolumePrefix;
+use crate::ids::{Height, VolumeId};
+use crate::obligation::{Obligation, Scan};
+use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+use crate::state::State;
+use crate::storage_estimate::estimate_range_ppm;
+use crate::volume::Volume;
+
+/// Disjoint ranges of positions, in increasing order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Exemption(Vec<Range<u64>>);
+
+impl Exemption {
+    /// Returns whether no position is exempt.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether `position` is exempt.
+    pub fn contains(&self, position: u64) -> bool {
+        self.0.get(self.0.partition_point(|range| range.end <= position)).is_some_and(|range| range.start <= position)
+    }
+
+    /// Lists the parts of `positions` that are not exempt.
+    pub fn list_public_ranges(&self, positions: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let starts = std::iter::once(0).chain(self.0.iter().map(|range| range.end));
+        let ends = self.0.iter().map(|range| range.start).chain([u64::MAX]);
+        let gaps = starts.zip(ends).map(move |(start, end)| start.max(positions.start)..end.min(positions.end));
+        gaps.filter(|gap| !gap.is_empty())
+    }
+
+    fn count_public_chunks(&self, scan: &Scan) -> u64 {
+        self.list_public_ranges(scan.positions.clone()).map(|range| range.end - range.start).sum()
+    }
+
+    /// Returns the scan that the public chunks alone satisfy, with the odds that all chunks have for `scan`.
+    pub fn narrow_scan(&self, scan: &Scan) -> Scan {
+        let public_count = self.count_public_chunks(scan);
+        Scan {
+            threshold: multiply_divide(scan.threshold, scan.chunk_count(), public_count),
+            required_hit_count: u64::from(scan.required_hit_count).min(public_count) as u32,
+            ..scan.clone()
+        }
+    }
+
+    /// Estimates the stored part of the range of `scan` from an answer. Exempt chunks count as stored.
+    pub fn estimate_stored_ppm(&self, scan: &Scan, highest_hash: u64) -> u64 {
+        let (chunk_count, public_count) = (scan.chunk_count(), self.count_public_chunks(scan));
+        let public_ppm = estimate_range_ppm(public_count, scan.required_hit_count.into(), highest_hash);
+        (public_count * public_ppm + (chunk_count - public_count) * PARTS_PER_MILLION) / chunk_count.max(1)
+    }
+}
+
+impl State {
+    /// Finds the positions that an answer to `obligation` may leave out.
+    pub fn find_audit_exemption(&self, volume_id: VolumeId, obligation: &Obligation) -> Exemption {
+        self.find_exemption(volume_id, 0..obligation.version.sealed_chunk_count, obligation.height)
+    }
+
+    /// Finds the located deals that overlap `positions` and that some state from `min_height` on has withheld.
+    ///
+    /// A shard has those of all its members, since its chunk and the public members' chunks yield the withheld one.
+    pub fn find_exemption(&self, volume_id: VolumeId, positions: Range<u64>, min_height: Height) -> Exemption {
+        let shard = self.get_volume(volume_id).and_then(|volume| volume.parity.shard.as_ref());
+        let member_ids = shard.into_iter().flat_map(|shard| &shard.members).map(|member| member.volume_id);
+        let deals = member_ids.chain([volume_id]).flat_map(|id| self.list_located_deals(id, positions.clone()));
+        let withheld_deals = deals.filter(|deal| self.was_withheld_since(deal.file_id, deal.account_id, min_height));
+        let mut ranges = Vec::from_iter(withheld_deals.map(|deal| deal.positions.clone()));
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, merged| {
+            let is_overlapping = next.start <= merged.end;
+            merged.end = if is_overlapping { merged.end.max(next.end) } else { merged.end };
+            is_overlapping
+        });
+        Exemption(ranges)
+    }
+}
+
+impl Volume {
+    /// Lists the prefixes that the copies and their obligations name. Those of obligations are first, and last longest.
+    pub fn list_recorded_prefixes(&self) -> impl Iterator<Item = VolumePrefix> {
+        let obligations = self.replicas.iter().flat_map(|replica| &replica.obligations);
+        let versions = obligations.map(|it| it.version).chain(self.replicas.iter().map(|replica| replica.version));
+        versions.map(|version| version.prefix)
+    }
+}

@@ -1,0 +1,299 @@
+//! Orders, their effect on audits and tickets, and the attempts to profit from them.
+
+use std::ops::Range;
+
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
+use zinvault_ledger::block::TicketKind;
+use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::error::{BatchError, BlockError, FormatError};
+use zinvault_ledger::ids::{FileId, OperatorId, VolumeId};
+use zinvault_ledger::obligation::Obligation;
+use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::verify_candidate;
+use zinvault_ledger::withholding::OrderKind::{Reinstate, Withhold};
+use zinvault_ledger::withholding::*;
+
+use crate::support::*;
+
+/// The chunks of each of the two files in the volume of a [`Fixture`].
+const FILE_CHUNKS: u64 = 256;
+/// The positions of account 1's file. That of account 0 precedes it.
+const SECOND_FILE: Range<u64> = FILE_CHUNKS..2 * FILE_CHUNKS;
+
+/// Two accounts have saved the same bytes in one volume.
+#[derive(Clone)]
+struct Fixture {
+    chain: TestChain,
+    volume_id: VolumeId,
+    holder_id: OperatorId,
+    file_id: FileId,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let parameters = Parameters {
+            audit_period_ms: 40_000,
+            audits_per_scan: 1,
+            retention_ms: 1 << 22,
+            parity_group_size: 1,
+            ..build_parameters()
+        };
+        let mut chain = start_chain_with(parameters, 7);
+        let (volume_id, content) =
+            (chain.find_writable_volume().unwrap(), generate_file(1, (FILE_CHUNKS << 10) as usize));
+        let uploads = [0, 1].map(|index| chain.build_upload(derive_account_id(index), volume_id, &content));
+        assert_eq!(chain.produce_block(uploads.into()).skipped, []);
+        chain.run_until(State::is_idle);
+        let [holder_id, ..] = get_volume(&chain, volume_id).holder_ids();
+        Self { chain, volume_id, holder_id, file_id: blake3::hash(&content).into() }
+    }
+
+    fn get_entry(&self, deal_index: u64) -> DealEntry {
+        let prefix = get_volume(&self.chain, self.volume_id).prefix;
+        self.chain.holdings.prove_deal(self.volume_id, deal_index * FILE_CHUNKS, &prefix).entry
+    }
+
+    fn list_withheld_flags(&self) -> [bool; 2] {
+        [0, 1].map(|deal_index| self.chain.state.is_withheld(&self.get_entry(deal_index)))
+    }
+
+    fn build_order(&self, kind: OrderKind, account_index: Option<usize>) -> Order {
+        let scope @ OrderScope { file_id, account_id } =
+            OrderScope { file_id: self.file_id, account_id: account_index.map(derive_account_id) };
+        let sequence = compute_next_sequence(self.chain.state.list_orders(scope));
+        Order { kind, file_id, account_id, sequence, reason: "order 17".into() }
+    }
+
+    fn sign_record(&self, record: WithholdingRecord, keyrings: &[&Keyring]) -> VerifiedBatch {
+        self.chain.verify_batch(record.sign_batch(self.chain.state.network_id(), keyrings))
+    }
+
+    fn sign_order(&self, kind: OrderKind, account_index: Option<usize>) -> VerifiedBatch {
+        let treasurers = || (0..self.chain.genesis.treasury.threshold as usize).map(derive_treasury_keyring).collect();
+        let keyrings: Vec<_> = account_index.map_or_else(treasurers, |index| vec![derive_account_keyring(index)]);
+        self.sign_record(WithholdingRecord::Order(self.build_order(kind, account_index)), &Vec::from_iter(&keyrings))
+    }
+
+    fn record_order(&mut self, kind: OrderKind, account_index: Option<usize>) -> VerifiedBatch {
+        let batch = self.sign_order(kind, account_index);
+        include_batch(&mut self.chain, batch.clone());
+        batch
+    }
+
+    fn sign_locations(&self, deal_index: u64, edit: impl Fn(&mut DealLocations)) -> VerifiedBatch {
+        let (volume_id, prefix) = (self.volume_id, get_volume(&self.chain, self.volume_id).prefix);
+        let deals = vec![self.chain.holdings.prove_deal(volume_id, deal_index * FILE_CHUNKS, &prefix); 2];
+        let mut locations = DealLocations { operator_id: self.holder_id, volume_id, prefix, deals };
+        edit(&mut locations);
+        self.sign_record(WithholdingRecord::Locations(locations), &[self.chain.get_operator_keyring(&self.holder_id)])
+    }
+
+    fn withhold_first_file(&mut self) {
+        self.record_order(Withhold, Some(0));
+        let batch = self.sign_locations(0, |_| {});
+        include_batch(&mut self.chain, batch);
+    }
+
+    /// Runs until the holder must scan most of both files.
+    fn wait_for_scan(&mut self) -> Obligation {
+        let holder_id = self.holder_id;
+        let find_scan = |state: &State| {
+            let mut obligations = state.list_obligations(&holder_id).map(|(_, obligation)| obligation.clone());
+            obligations.find(|it| it.scan.as_ref().is_some_and(|scan| scan.chunk_count() >= 2 * FILE_CHUNKS - 100))
+        };
+        self.chain.run_until(|state| find_scan(state).is_some());
+        find_scan(&self.chain.state).unwrap()
+    }
+
+    /// Answers like an honest holder that has only `stored_positions`.
+    fn build_answer(&self, obligation: &Obligation, stored_positions: Range<u64>) -> AuditAnswer {
+        let (exemption, mut narrowed) =
+            (self.chain.state.find_audit_exemption(self.volume_id, obligation), obligation.clone());
+        narrowed.positions.retain(|position| !exemption.contains(*position));
+        narrowed.scan = obligation.scan.as_ref().map(|scan| exemption.narrow_scan(scan));
+        self.chain.holdings.build_partial_answer(self.volume_id, &narrowed, |it| stored_positions.contains(&it))
+    }
+
+    fn sign_answer(&self, answer: AuditAnswer) -> VerifiedBatch {
+        self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerAudit(answer))
+    }
+
+    fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
+        self.chain.state.check_batch(batch)
+    }
+}
+
+#[test]
+fn account_withholds_only_its_own_deals_and_the_treasury_all() {
+    let mut fixture = Fixture::new();
+    let balance = get_balance(&fixture.chain, derive_account_id(0));
+    let first_order = fixture.record_order(Withhold, Some(0));
+    assert_eq!(fixture.list_withheld_flags(), [true, false]);
+    assert_eq!(fixture.check_batch(&fixture.sign_order(Withhold, Some(0))), Err(BatchError::Stale));
+    assert_eq!(fixture.check_batch(&fixture.sign_order(Reinstate, Some(1))), Err(BatchError::Stale));
+    let check_forgery = |account_index, keyring| {
+        let record = WithholdingRecord::Order(fixture.build_order(Withhold, account_index));
+        fixture.check_batch(&fixture.sign_record(record, &[&keyring])).unwrap_err()
+    };
+    assert_matches!(check_forgery(Some(1), derive_account_keyring(0)), BatchError::WrongKey { .. });
+    for keyring in [derive_account_keyring(0), derive_treasury_keyring(0)] {
+        assert_matches!(check_forgery(None, keyring), BatchError::Format(FormatError::BelowTreasuryThreshold { .. }));
+    }
+
+    // Neither author can undo the other's order.
+    for (kind, account_index, expected_flags) in [
+        (Withhold, None, [true, true]),
+        (Reinstate, None, [true, false]),
+        (Withhold, None, [true, true]),
+        (Reinstate, Some(0), [true, true]),
+        (Reinstate, None, [false, false]),
+    ] {
+        fixture.record_order(kind, account_index);
+        assert_eq!(fixture.list_withheld_flags(), expected_flags);
+    }
+    assert_eq!(fixture.check_batch(&first_order), Err(BatchError::WrongNonce { found: 0, expected: 2 }));
+    let remainder = get_balance(&fixture.chain, derive_account_id(0));
+    assert_eq!(balance - remainder, 1_000_000);
+
+    let withdrawal = AccountAction::Withdraw { amount: remainder - 999_999, reference: "all".into() };
+    let batch = fixture.chain.sign_account_action(derive_account_id(0), withdrawal);
+    include_batch(&mut fixture.chain, batch);
+    assert_matches!(
+        fixture.check_batch(&fixture.sign_order(Withhold, Some(0))),
+        Err(BatchError::InsufficientCredits { .. })
+    );
+    let founding = Fixture { file_id: fixture.chain.genesis.founding_file.file_id, ..fixture.clone() };
+    assert_eq!(founding.check_batch(&founding.sign_order(Withhold, None)), Err(BatchError::Stale));
+    for reason in [String::new(), "x".repeat(257)] {
+        assert!(Order { reason, ..fixture.build_order(Withhold, None) }.validate_format().is_err());
+    }
+    assert!(matches!(first_order.batch(), Batch::Withholding(_)) && !first_order.batch().is_in_version(2));
+}
+
+#[test]
+fn proofs_and_snapshots_can_neither_hide_nor_invent_an_order() {
+    let mut fixture = Fixture::new();
+    let scopes = [Some(0), Some(1)].map(|account_index| fixture.build_order(Withhold, account_index).scope());
+    let old_proof = fixture.chain.state.prove_orders(&scopes).unwrap();
+    for kind in [Withhold, Reinstate].repeat(10) {
+        fixture.record_order(kind, Some(0));
+    }
+    fixture.withhold_first_file();
+    let header = fixture.chain.run_block(Vec::new()).block.header().clone();
+    let state = State::from_snapshot(&fixture.chain.genesis, &header, &fixture.chain.state.encode_snapshot()).unwrap();
+    assert!(state.is_located(fixture.volume_id, &fixture.get_entry(0)));
+
+    let [own, other] =
+        state.prove_orders(&scopes).unwrap().verify(&header.state_root, &scopes).unwrap().try_into().unwrap();
+    assert_eq!((own.orders.len(), own.find_active_order().unwrap().order.sequence), (16, 20));
+    assert_eq!(other, OrderStatus { orders: Vec::new(), has_withheld_deals: true });
+    assert!(old_proof.verify(&header.state_root, &scopes).is_err());
+    assert!(state.prove_orders(&[]).unwrap().verify(&header.state_root, &scopes).is_err());
+}
+
+#[test]
+fn holder_cannot_exempt_public_chunks() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.check_batch(&fixture.sign_locations(0, |_| {})), Err(BatchError::Stale));
+    fixture.record_order(Withhold, Some(0));
+    let reject =
+        |index, edit: fn(&mut DealLocations)| fixture.check_batch(&fixture.sign_locations(index, edit)).unwrap_err();
+    assert_eq!(reject(1, |_| {}), BatchError::Stale);
+    assert_matches!(reject(0, |it| it.deals[0].entry.size *= 2), BatchError::Proof(_));
+    assert_matches!(reject(1, |it| it.deals[0].entry.account_id = derive_account_id(0)), BatchError::Proof(_));
+    assert_matches!(reject(0, |it| it.volume_id = 0), BatchError::UnknownPrefix { .. });
+}
+
+#[test]
+fn audit_without_withheld_chunks_pays_and_still_measures_the_public_ones() {
+    let mut fixture = Fixture::new();
+    let obligation = fixture.wait_for_scan();
+    let earlier_answer = fixture.sign_answer(fixture.build_answer(&obligation, 0..SECOND_FILE.end));
+    fixture.withhold_first_file();
+    let answer = fixture.build_answer(&obligation, SECOND_FILE);
+    assert!(answer.samples.iter().chain(&answer.hits).all(|proof| SECOND_FILE.contains(&proof.position)));
+    // Neither order invalidates an answer that is under way.
+    assert_eq!(fixture.check_batch(&earlier_answer), Ok(()));
+    fixture.record_order(Reinstate, Some(0));
+    let batch = fixture.sign_answer(answer);
+    assert_matches!(&include_batch(&mut fixture.chain, batch)[0], Outcome::AuditPassed { payment: 1.., .. });
+
+    let obligation = fixture.wait_for_scan();
+    assert!(fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation).is_empty());
+    fixture.record_order(Withhold, Some(0));
+    let half_answer = fixture.build_answer(&obligation, FILE_CHUNKS..FILE_CHUNKS * 3 / 2);
+    assert_matches!(fixture.check_batch(&fixture.sign_answer(half_answer)), Err(BatchError::WrongHits { .. }));
+    let measure_stored_ppm = |stored_positions: Range<u64>| {
+        let (mut fork, scan) = (fixture.clone(), obligation.scan.as_ref().unwrap());
+        let answer = fork.build_answer(&obligation, stored_positions);
+        let highest_hash = answer.hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
+        let batch = fork.sign_answer(answer);
+        include_batch(&mut fork.chain, batch);
+        fixture.chain.state.find_audit_exemption(fork.volume_id, &obligation).estimate_stored_ppm(scan, highest_hash)
+    };
+    assert_matches!(measure_stored_ppm(SECOND_FILE), 900_000..1_100_000);
+}
+
+#[test]
+fn demand_obtains_public_chunks_but_no_withheld_one() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let Fixture { volume_id, holder_id, .. } = fixture;
+    let demand = AuditDemand { volume_id, holder_id, positions: Vec::from_iter(FILE_CHUNKS - 16..FILE_CHUNKS + 16) };
+    let batch = fixture.chain.sign_account_action(derive_account_id(2), AccountAction::DemandAudit(demand));
+    include_batch(&mut fixture.chain, batch);
+    let (_, obligation) =
+        fixture.chain.state.list_obligations(&holder_id).find(|(_, it)| it.demander.is_some()).unwrap();
+    let mut answer = fixture.build_answer(obligation, SECOND_FILE);
+    assert!(answer.samples.iter().map(|proof| proof.position).eq(FILE_CHUNKS..FILE_CHUNKS + 16));
+    assert_eq!(fixture.check_batch(&fixture.sign_answer(answer.clone())), Ok(()));
+    answer.samples.remove(0);
+    assert_matches!(fixture.check_batch(&fixture.sign_answer(answer)), Err(BatchError::WrongSamples { .. }));
+}
+
+#[test]
+fn withheld_chunk_has_one_ticket_which_is_blank() {
+    let mut fixture = Fixture::new();
+    let (volume_id, holder_id) = (fixture.volume_id, fixture.holder_id);
+    fixture
+        .chain
+        .run_until(|state| state.get_operator(&holder_id).unwrap().refresh.is_some_and(|it| it.volume_id == volume_id));
+    let public_state = fixture.chain.state.clone();
+    fixture.record_order(Withhold, None);
+    let withheld_state = fixture.chain.state.clone();
+    // Verifies the holder's ticket, which it seals as if `sealing_state` were the tip.
+    let verify_ticket = |chain: &TestChain, sealing_state: &State| {
+        let mut template = chain.draw_ticket(holder_id, chain.witness_tip(0)).unwrap();
+        assert_eq!((template.ticket.kind, template.ticket.volume_id), (TicketKind::Refresh, volume_id));
+        let proof = &mut template.ticket.proof;
+        proof.chunk =
+            chain.holdings.seal_ticket(sealing_state, &holder_id, volume_id, proof.position, proof.chunk.salt);
+        let is_blank = proof.is_blank(&chain.state, &holder_id);
+        template.timestamp_ms += 1_000_000;
+        verify_candidate(&chain.state, &chain.build_block(template, Vec::new()).block).map(|()| is_blank)
+    };
+    assert_eq!(verify_ticket(&fixture.chain, &withheld_state), Ok(true));
+    assert_matches!(verify_ticket(&fixture.chain, &public_state), Err(BlockError::UnlistedChunk { .. }));
+    fixture.record_order(Reinstate, None);
+    assert_eq!(verify_ticket(&fixture.chain, &public_state), Ok(false));
+    assert_matches!(verify_ticket(&fixture.chain, &withheld_state), Err(BlockError::NotSealed(_)));
+}
+
+#[test]
+fn shards_are_exempt_where_a_member_is_withheld() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    fixture.chain.run_until(|state| !state.forming_groups().is_empty());
+    let state = protect_closed_volumes(&fixture.chain.state);
+    let shard_ids = Vec::from_iter(state.list_volumes().filter(|volume| volume.is_shard()).map(|shard| shard.id));
+    assert!(!shard_ids.is_empty());
+    for shard_id in shard_ids {
+        let exemption = state.find_exemption(shard_id, 0..u64::MAX, state.height());
+        assert!(exemption.list_public_ranges(0..SECOND_FILE.end).eq([SECOND_FILE]));
+    }
+}
