@@ -7,7 +7,7 @@ use memchr::memmem;
 
 use crate::config::GatewayConfig;
 use crate::wire::{ErrorCode, WireError};
-use crate::{ClientError, Content, run_blocking};
+use crate::{ClientError, Content, UploadRequest, run_blocking};
 
 /// A key file's field name in UTF-8 and in UTF-16 of either byte order, and that of a token in `cluster.json`.
 const SEED_FIELD_NAMES: [&[u8]; 3] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0e\0e\0d", b"s3_secret_access_key"];
@@ -81,8 +81,12 @@ impl Write for SecretScanner {
     }
 }
 
-/// Applies [`SecretScanner::check_no_secret`] to the first `size` bytes of `content`.
-pub(crate) async fn check_content(content: &Content, size: u64) -> Result<(), ClientError> {
+/// Applies [`SecretScanner::check_no_secret`] to the content of `request`, unless its caller has.
+pub(crate) async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
+    if request.is_scanned {
+        return Ok(());
+    }
+    let (content, size) = (&request.content, request.digest.size);
     let is_quick = matches!(content, Content::Memory(bytes) if bytes.len() <= MAX_INLINE_SCAN_LENGTH);
     let content = content.clone();
     let scan_content = move || {

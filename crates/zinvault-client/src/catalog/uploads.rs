@@ -119,7 +119,7 @@ impl Client {
         request: &UploadRequest,
         write: &PendingWrite,
     ) -> Result<Receipt, ClientError> {
-        Box::pin(crate::secrets::check_content(&request.content, request.digest.size)).await?;
+        Box::pin(crate::secrets::check_content(request)).await?;
         self.save_with_write(catalog, request, write).await
     }
 
@@ -146,7 +146,7 @@ impl Client {
 
     /// Like [`Client::upload_named_file`], for a caller that lists the deal itself.
     pub async fn upload_unlisted_file(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
-        Box::pin(crate::secrets::check_content(&request.content, request.digest.size)).await?;
+        Box::pin(crate::secrets::check_content(request)).await?;
         self.save_deal(request).await
     }
 

@@ -44,13 +44,24 @@ pub struct UploadRequest {
     pub min_sequence: u32,
     /// Set if an earlier process may have sent the deal, so that a failure is reported only after that deal expired.
     pub is_resumed: bool,
+    /// Set if a [`crate::SecretScanner`] has accepted the content, which is then not read for that again.
+    pub is_scanned: bool,
     pub observer: Option<Arc<dyn ProgressObserver>>,
 }
 
 impl UploadRequest {
     /// Describes the first upload of `content`, whose digest is `digest`.
     pub fn new(account: Arc<AccountKey>, digest: FileDigest, content: Content) -> Self {
-        Self { account, digest, content, catalog_entry: None, min_sequence: 0, is_resumed: false, observer: None }
+        Self {
+            account,
+            digest,
+            content,
+            catalog_entry: None,
+            min_sequence: 0,
+            is_resumed: false,
+            is_scanned: false,
+            observer: None,
+        }
     }
 
     fn compute_price(&self, network: &crate::Network) -> zinvault_ledger::ids::Credits {

@@ -107,11 +107,16 @@ impl SpoolRecord {
         self.file.append_records([payload.into()], File::sync_data).map(drop)
     }
 
-    /// Marks the upload as ended. Dropping the last record of a file then deletes the file.
-    pub(super) fn mark_ended(self) {
-        self.file.live_record_count.fetch_sub(1, Ordering::Relaxed);
-        if let Err(error) = self.file.append_entry(&Entry::Ended { index: self.index }) {
-            tracing::warn!(%error, path = %self.file.path.display(), "cannot mark a spool record as ended");
+    /// Marks the uploads as ended. Dropping the last record of a file then deletes the file.
+    pub(super) fn mark_ended(mut records: Vec<Self>) {
+        records.sort_by_key(|record| Arc::as_ptr(&record.file));
+        for group in records.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)) {
+            let file = &group[0].file;
+            file.live_record_count.fetch_sub(group.len(), Ordering::Relaxed);
+            let entries = group.iter().map(|record| codec::encode(&Entry::Ended { index: record.index }).into());
+            if let Err(error) = file.append_records(entries, |_| Ok(())) {
+                tracing::warn!(%error, path = %file.path.display(), "cannot mark spool records as ended");
+            }
         }
     }
 }

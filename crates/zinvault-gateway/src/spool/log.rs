@@ -19,6 +19,11 @@ use super::{SpoolDirectory, SpoolRecord};
 const MAX_LOG_LENGTH: u64 = 64 << 20;
 const MAX_LOG_AGE: Duration = Duration::from_secs(5);
 
+/// The least time between two groups while uploads overlap. A group's uploads share a sync, and the wake-ups after it.
+const GROUP_INTERVAL: Duration = Duration::from_millis(20);
+/// Uploads count as overlapping until this many groups in a row had only one, so a sequential client does not wait.
+const MAX_SINGLE_GROUPS: u32 = 8;
+
 /// An upload to append, with the channel that reports it durable.
 pub(super) struct Append {
     pub header: UploadHeader,
@@ -29,8 +34,13 @@ pub(super) struct Append {
 /// Runs until the channel closes.
 pub(super) fn write_groups(directory: &SpoolDirectory, receiver: &Receiver<Append>) {
     let mut open_log: Option<Log> = None;
+    let (mut group_time, mut single_group_count) = (Instant::now(), MAX_SINGLE_GROUPS);
     loop {
         let first_append = receiver.recv_timeout(MAX_LOG_AGE);
+        if single_group_count < MAX_SINGLE_GROUPS {
+            std::thread::sleep(GROUP_INTERVAL.saturating_sub(group_time.elapsed()));
+        }
+        group_time = Instant::now();
         open_log.take_if(|log| log.file.get_length() >= MAX_LOG_LENGTH || log.creation_time.elapsed() >= MAX_LOG_AGE);
         let group = match first_append {
             Ok(append) => std::iter::once(append).chain(receiver.try_iter()),
@@ -39,6 +49,7 @@ pub(super) fn write_groups(directory: &SpoolDirectory, receiver: &Receiver<Appen
         };
         let (uploads, senders): (Vec<_>, Vec<_>) =
             group.map(|append| ((append.header, append.bytes), append.result_sender)).unzip();
+        single_group_count = if senders.len() > 1 { 0 } else { single_group_count.saturating_add(1) };
         let result = open_log.take().map_or_else(|| Log::create(directory), Ok).and_then(|log| {
             let records = log.append_group(uploads)?;
             open_log = Some(log);
@@ -49,6 +60,14 @@ pub(super) fn write_groups(directory: &SpoolDirectory, receiver: &Receiver<Appen
             Ok(records) => senders.zip(records).for_each(|(sender, record)| drop(sender.send(Ok(record)))),
             Err(error) => senders.for_each(|sender| drop(sender.send(Err(io::Error::other(error.to_string()))))),
         }
+    }
+}
+
+/// Marks uploads as ended, with one write for each file and group. Runs until the channel closes.
+pub(super) fn release_groups(receiver: &Receiver<SpoolRecord>) {
+    for first_record in receiver {
+        SpoolRecord::mark_ended(std::iter::once(first_record).chain(receiver.try_iter()).collect());
+        std::thread::sleep(GROUP_INTERVAL);
     }
 }
 

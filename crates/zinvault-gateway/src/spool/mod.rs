@@ -86,7 +86,7 @@ impl Spool {
         let (append_sender, receiver) = std::sync::mpsc::channel();
         let (release_sender, release_receiver) = std::sync::mpsc::channel();
         let spool = Self { directory: directory.clone(), append_sender, release_sender };
-        let release_records = move || release_receiver.into_iter().for_each(SpoolRecord::mark_ended);
+        let release_records = move || log::release_groups(&release_receiver);
         std::thread::Builder::new().name("spool-release".into()).spawn(release_records)?;
         std::thread::Builder::new().name("spool".into()).spawn(move || log::write_groups(&directory, &receiver))?;
         Ok((spool, records))

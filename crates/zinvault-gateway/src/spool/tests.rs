@@ -48,11 +48,11 @@ async fn records_and_their_attributes_survive_a_restart_until_they_are_released(
     drop(spool);
     assert_eq!(recover_contents(directory.path()).await, [&b""[..], b"small", b"large"]);
 
-    Spool::open(directory.path()).unwrap().1.remove(0).mark_ended();
+    SpoolRecord::mark_ended(vec![Spool::open(directory.path()).unwrap().1.remove(0)]);
     assert_eq!(recover_contents(directory.path()).await, [b"small", b"large"]);
     let records = Spool::open(directory.path()).unwrap().1;
     assert_eq!(records[0].attributes, UploadAttributes { metadata: b"SMALL".into(), deal_expiry: Some(7) });
-    records.into_iter().for_each(SpoolRecord::mark_ended);
+    SpoolRecord::mark_ended(records);
     assert_eq!(list_paths(directory.path()), Vec::<PathBuf>::new());
 }
 
@@ -110,7 +110,7 @@ async fn file_with_an_unreadable_record_yields_the_later_ones_and_is_kept() {
     append_bytes(&spool, b"second").await;
     fs::File::options().write(true).open(&path).unwrap().write_all(&zeros).unwrap();
     assert_eq!(recover_contents(directory.path()).await, [b"second"]);
-    Spool::open(directory.path()).unwrap().1.remove(0).mark_ended();
+    SpoolRecord::mark_ended(vec![Spool::open(directory.path()).unwrap().1.remove(0)]);
     assert_eq!(list_paths(directory.path()), [path.with_added_extension("damaged")]);
 }
 
@@ -128,7 +128,7 @@ async fn spool_of_version_1_is_converted_even_with_a_flipped_bit() {
         assert!(
             records.iter().map(|record| record.digest).eq(expected[..3].iter().copied().map(FileDigest::from_bytes))
         );
-        records.into_iter().for_each(SpoolRecord::mark_ended);
+        SpoolRecord::mark_ended(records);
     }
     fs::write(get_path(1), shared).and_then(|()| fs::write(get_path(2), large)).unwrap();
     for _ in 0..2 {

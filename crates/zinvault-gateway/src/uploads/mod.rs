@@ -245,6 +245,8 @@ impl Uploads {
                 registry.insert_upload(upload.clone());
                 let request = UploadRequest {
                     is_resumed,
+                    // An earlier release may have spooled the content without a scan.
+                    is_scanned: !is_resumed,
                     observer: Some(upload.clone()),
                     ..UploadRequest::new(account, record.digest, record.to_content())
                 };
