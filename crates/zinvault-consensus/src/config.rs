@@ -51,6 +51,15 @@ impl EngineConfig {
         }
     }
 
+    /// Scales `snapshot_interval` with the size of `state`, which bounds the rate at which snapshots write to the disk.
+    pub(crate) fn compute_snapshot_interval(&self, state: &State) -> u64 {
+        const VOLUMES_PER_INTERVAL: u32 = 100_000;
+        const MAX_FACTOR: u32 = 32;
+
+        self.snapshot_interval
+            .saturating_mul((1 + state.next_volume_id() / VOLUMES_PER_INTERVAL).min(MAX_FACTOR).into())
+    }
+
     /// Returns whether a third of the voters after the final `state` has left by the checkpoint. Those keys can certify
     /// another chain at no cost, so the node accepts nothing but a snapshot that the checkpoint verifies.
     pub(crate) fn are_voters_superseded(&self, state: &State) -> bool {

@@ -65,10 +65,18 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
 ///
 /// The temporary file is always `path` with `.tmp` appended, so repeated crashes leave at most one behind.
 pub fn replace_single_writer_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    stream_single_writer_file(path, |file| file.write_all(content))
+}
+
+/// Like [`replace_single_writer_file`], with the content that `write_content` writes.
+pub fn stream_single_writer_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(path.file_name().unwrap_or_default()).rand_bytes(0).suffix(".tmp");
     let mut file = builder.make_in(get_parent_directory(path), |path| File::create(path))?;
-    file.as_file_mut().write_all(content)?;
+    write_content(file.as_file_mut())?;
     commit_file(file, path)
 }
 

@@ -13,7 +13,7 @@ pub mod version1;
 
 pub use atomic::{
     DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_new_file,
-    remove_temporary_files, replace_file, replace_single_writer_file, resolve_output_path,
+    remove_temporary_files, replace_file, replace_single_writer_file, resolve_output_path, stream_single_writer_file,
 };
 pub use backup::{restore_from_backup, write_backup};
 pub use directory::{create_directory, create_leaf_directory, get_parent_directory, sync_directory};

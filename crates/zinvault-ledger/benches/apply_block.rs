@@ -87,7 +87,7 @@ fn build_seal_batch(state: &State, operator_id: OperatorId) -> Batch {
 }
 
 /// Applies a block with `deal_count` deals on 500 volumes and the seal records and attestations for the block before.
-fn measure_block(chain: &mut TestChain, template: &BlockTemplate, deal_count: usize) -> (BuiltBlock, f64) {
+fn measure_block(chain: &mut TestChain, templates: &[BlockTemplate], deal_count: usize) -> (BuiltBlock, f64) {
     const VOLUME_COUNT: usize = 500;
 
     let state = &chain.state;
@@ -97,7 +97,8 @@ fn measure_block(chain: &mut TestChain, template: &BlockTemplate, deal_count: us
         .map(VerifiedBatch::assume_verified)
         .collect();
     let (timestamp_ms, parent_witness) = (state.timestamp_ms() + 10_000, chain.witness_tip(0));
-    let template = BlockTemplate { timestamp_ms, parent_witness, ..template.clone() };
+    let template =
+        BlockTemplate { timestamp_ms, parent_witness, ..templates[state.height() as usize % templates.len()].clone() };
     let (built, time_ms) = measure_ms(|| chain.build_block(template, batches));
     assert_eq!(built.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>(), deal_count);
     chain.state = built.applied.state.clone();
@@ -109,8 +110,9 @@ fn main() {
     // The generated volumes have no bytes with which to answer scheduled audits.
     let parameters = Parameters { audit_period_ms: 1 << 38, ..Parameters::production() };
     let mut chain = TestChain::new(parameters, OPERATOR_COUNT, 9_000);
-    let template = chain.draw_ticket(derive_operator_id(0), None).unwrap();
-    let block = chain.build_block(template.clone(), Vec::new()).block;
+    // Ledger time advances only while several operators produce blocks.
+    let templates = [0, 1, 2].map(|index| chain.draw_ticket(derive_operator_id(index), None).unwrap());
+    let block = chain.build_block(templates[0].clone(), Vec::new()).block;
     report_times("verify a header and its ticket", 101, || {
         measure_ms(|| verify_candidate(&chain.state, &block).unwrap()).1
     });
@@ -124,10 +126,10 @@ fn main() {
     report_times("prove a volume", 101, || measure_ms(|| chain.state.prove_volume(7)).1);
     for (deal_count, block_count) in [(0, 21), (3_500, 101), (35_000, 101)] {
         let name = format!("apply a block of {deal_count} deals");
-        report_times(&name, block_count, || measure_block(&mut chain, &template, deal_count).1);
+        report_times(&name, block_count, || measure_block(&mut chain, &templates, deal_count).1);
     }
 
-    let idle_block = (0..100).map(|_| measure_block(&mut chain, &template, 0).0).reduce(|_, next| next).unwrap().block;
+    let idle_block = (0..100).map(|_| measure_block(&mut chain, &templates, 0).0).reduce(|_, next| next).unwrap().block;
     let snapshot = chain.state.encode_snapshot();
     report_times(&format!("encode a snapshot of {} bytes", snapshot.len()), 3, || {
         measure_ms(|| chain.state.encode_snapshot()).1
@@ -140,7 +142,7 @@ fn main() {
     let failed_state = chain.state.remove_lost_operators(&lost_ids).unwrap();
     report_times("assign the repairs for 60 lost operators", 3, || {
         chain.state = failed_state.clone();
-        measure_block(&mut chain, &template, 0).1
+        measure_block(&mut chain, &templates, 0).1
     });
     let survivors = chain.state.list_operators().filter(|operator| !operator.is_suspended);
     let mut backlogs_gib: Vec<_> = survivors.map(|operator| operator.usage.backlog_bytes >> 30).collect();

@@ -123,7 +123,9 @@ impl<B: Backend> Engine<B> {
         self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));
         let position = (certificate.target.height, target.state().tick());
         let distance = (position.0 - self.snapshot_position.0).min(position.1.saturating_sub(self.snapshot_position.1));
-        if distance >= self.chain.config.snapshot_interval || self.replay_bytes >= MAX_REPLAY_BYTES {
+        if distance >= self.chain.config.compute_snapshot_interval(target.state())
+            || self.replay_bytes >= MAX_REPLAY_BYTES
+        {
             (self.snapshot_position, self.replay_bytes) = (position, 0);
             let anchor =
                 SnapshotAnchor { signed_header: target.block.signed_header.clone(), witness, proof: proof.clone() };

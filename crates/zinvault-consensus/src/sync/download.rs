@@ -71,11 +71,12 @@ impl Synchronizer {
 
     /// Returns whether the download of a snapshot has exceeded its total timeout.
     ///
-    /// The timeout ignores the snapshot's length, which is unauthenticated. It grows with each expiry, so that a slow
-    /// link succeeds, but only linearly, because faulty peers can cause expiries.
+    /// The timeout ignores the snapshot's length unless other peers confirm it. It grows with each expiry, so that a
+    /// slow link succeeds, but only linearly, because faulty peers can cause expiries.
     fn poll_snapshot_deadline(&mut self, context: &mut SyncContext) -> bool {
         let Some(Download { stage: Stage::Snapshot(snapshot), .. }) = &self.download else { return false };
         let first_timeout_ms = SNAPSHOT_TIMEOUT_FACTOR * context.download_timeout_ms;
+        let first_timeout_ms = first_timeout_ms.saturating_mul(snapshot.compute_timeout_factor());
         context.poll_elapsed(snapshot.start_ms, (self.expired_snapshot_count + 1) * first_timeout_ms)
     }
 

@@ -1,6 +1,7 @@
 //! Downloads a state snapshot and verifies it against a finality certificate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, Cursor, Read};
 
 use zinvault_ledger::error::BlockError;
 use zinvault_ledger::ids::Height;
@@ -14,7 +15,12 @@ use crate::action::PeerId;
 use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
 use crate::storage::Snapshot;
 
-const MAX_SNAPSHOT_LENGTH: u64 = 1 << 30;
+/// A snapshot is held in memory before it can be verified. One peer's claim suffices for this length.
+const MAX_UNCONFIRMED_LENGTH: u64 = 1 << 30;
+/// The further peers that are asked before a longer snapshot is downloaded, if that many are connected.
+const CONFIRMING_PEER_COUNT: usize = 4;
+/// The total timeout grows with a confirmed length up to this factor.
+const MAX_TIMEOUT_FACTOR: u64 = 64;
 /// The number of parts that are requested at a time.
 const MAX_AWAITED_PART_COUNT: usize = 4;
 const PART_LENGTH: u64 = TARGET_MESSAGE_LENGTH as u64;
@@ -28,7 +34,25 @@ pub(super) struct SnapshotDownload {
     next_offset: u64,
 }
 
+/// Reads consecutive parts and frees each at its end, so that the state replaces its encoding in memory.
+struct PartReader(VecDeque<Cursor<Vec<u8>>>);
+
+impl Read for PartReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(part) = self.0.front_mut() else { return Ok(0) };
+        let length = part.read(buffer)?;
+        if part.position() == part.get_ref().len() as u64 {
+            self.0.pop_front();
+        }
+        Ok(length)
+    }
+}
+
 impl SnapshotDownload {
+    pub fn compute_timeout_factor(&self) -> u64 {
+        self.info.length.div_ceil(MAX_UNCONFIRMED_LENGTH).min(MAX_TIMEOUT_FACTOR)
+    }
+
     pub fn is_awaited(&self, request: &Request) -> bool {
         self.awaited_requests.contains(request)
     }
@@ -39,6 +63,23 @@ impl SnapshotDownload {
 }
 
 impl Synchronizer {
+    /// Records that `peer` claims `length`, and returns whether that is small or at most twice the peers' median.
+    fn confirm_snapshot_length(&mut self, context: &mut SyncContext, peer: PeerId, length: u64) -> bool {
+        let peers = &mut context.peers.by_id;
+        peers.entry(peer).or_default().snapshot_length = Some(length);
+        if length <= MAX_UNCONFIRMED_LENGTH {
+            return length > 0;
+        }
+        // Sources take turns, so a peer that claims twice shows that all others have had theirs.
+        if self.declined_snapshot_count < CONFIRMING_PEER_COUNT.min(peers.len() - 1) {
+            self.declined_snapshot_count += 1;
+            return false;
+        }
+        let mut lengths = Vec::from_iter(peers.values().filter_map(|peer| peer.snapshot_length));
+        lengths.sort_unstable();
+        length / 2 <= lengths[(lengths.len() - 1) / 2]
+    }
+
     pub(super) fn start_snapshot_download(
         &mut self,
         context: &mut SyncContext,
@@ -47,7 +88,7 @@ impl Synchronizer {
     ) -> Result<Progress, MessageError> {
         let SnapshotAnchor { signed_header, proof, .. } = &info.anchor;
         let target = proof.certificate.target;
-        if target.height <= context.finalized_height() || !(1..=MAX_SNAPSHOT_LENGTH).contains(&info.length) {
+        if target.height <= context.finalized_height() || !self.confirm_snapshot_length(context, peer, info.length) {
             return Ok(Progress::Failed);
         }
         match self.verify_anchor_proof(context, proof) {
@@ -105,8 +146,8 @@ impl Synchronizer {
         let anchor = download.info.anchor;
         let wait_ms =
             if anchor.proof.certificate.is_lock_quorum() { 0 } else { compute_wait_ms(context, &anchor.proof) };
-        let encoded = download.parts_by_offset.into_values().collect::<Vec<_>>().concat();
-        let state = State::from_snapshot(&context.config.genesis, &anchor.proof.header, &encoded)
+        let mut reader = PartReader(download.parts_by_offset.into_values().map(Cursor::new).collect());
+        let state = State::read_snapshot(&context.config.genesis, &anchor.proof.header, &mut reader)
             .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
         context.backend.verify_witness(
             state.network_id(),
@@ -120,7 +161,7 @@ impl Synchronizer {
         {
             return Ok(Progress::Failed);
         }
-        self.expired_snapshot_count = 0;
+        (self.expired_snapshot_count, self.declined_snapshot_count) = (0, 0);
         if height > context.finalized_height() && !self.is_synced {
             self.verified_snapshot = Some((Snapshot { anchor, state }, download.start_ms + wait_ms));
         }

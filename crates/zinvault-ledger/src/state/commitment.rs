@@ -1,14 +1,16 @@
 //! The state root, proofs of single entries against it, and snapshots.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use super::id_window::IdWindow;
-use super::merkle_map::{MapKey, MapProof, MapValue, MerkleMap};
+use super::merkle_map::{MapKey, MapProof, MapValue};
 use super::recent_ids::RecentIds;
 use super::{Constants, Globals, State};
 use crate::account::Account;
-use crate::codec::{self, DecodeError, hash_value};
+use crate::codec::{DecodeError, FORMAT_VERSION, hash_value};
 use crate::genesis::Genesis;
 use crate::header::Header;
 use crate::ids::{AccountId, OperatorId, VolumeId};
@@ -16,11 +18,7 @@ use crate::layout::{InVersion, Layout};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::proposal::Proposal;
-use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
 use crate::volume::Volume;
-
-/// The limit on a snapshot's length.
-pub const MAX_SNAPSHOT_LENGTH: usize = 2 << 30;
 
 /// The roots of the accounts, the operators and the volumes, and the hash of everything else.
 type RootParts = [Hash; 4];
@@ -178,35 +176,57 @@ impl State {
     }
 
     /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.
-    pub fn encode_snapshot(&self) -> Vec<u8> {
+    pub fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
         let Self { globals, accounts, operators, volumes, recent_ids, .. } = self;
         let version = self.protocol_version();
         let maps = (InVersion(version, accounts), InVersion(version, operators), InVersion(version, volumes));
-        let entries = (InVersion(version, globals), maps);
-        if version == 1 { codec::encode(&(entries, &recent_ids.deals)) } else { codec::encode(&(entries, recent_ids)) }
+        (FORMAT_VERSION, InVersion(version, globals), maps).serialize(writer)?;
+        if version == 1 { recent_ids.deals.serialize(writer) } else { recent_ids.serialize(writer) }
     }
 
-    /// Decodes a snapshot and checks that it is the state after `header`, which the caller has verified.
-    pub fn from_snapshot(genesis: &Genesis, header: &Header, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (globals, accounts, operators, volumes, recent_ids) = match header.protocol_version {
-            1 => {
-                let Snapshot::<1>(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
-                parts.0.parameters = genesis.parameters.clone().into();
-                parts
-            }
-            2 => {
-                let Snapshot::<2>(mut parts) = codec::decode(bytes, MAX_SNAPSHOT_LENGTH)?;
-                parts.0.parameters = parts.0.parameters.to_version2().into();
-                parts
-            }
-            _ => codec::decode::<Snapshot<PROTOCOL_VERSION>>(bytes, MAX_SNAPSHOT_LENGTH)?.0,
-        };
-        let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
-        let mut state =
-            Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index: Default::default() };
+    /// Returns the output of [`Self::write_snapshot`].
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_snapshot(&mut bytes).expect("no collection of the state exceeds u32::MAX items");
+        bytes
+    }
+
+    /// Does [`Self::read_snapshot`] on `bytes`.
+    pub fn from_snapshot(genesis: &Genesis, header: &Header, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
+        Self::read_snapshot(genesis, header, &mut bytes)
+    }
+
+    /// Decodes all of `reader` and checks that it is the state after `header`, which the caller has verified.
+    pub fn read_snapshot(genesis: &Genesis, header: &Header, reader: &mut dyn Read) -> Result<Self, SnapshotError> {
+        let state = Self::read_unverified_snapshot(genesis, header, &mut io::BufReader::with_capacity(1 << 16, reader));
+        let mut state = state.map_err(|error| DecodeError::Malformed(error.to_string()))?;
         check_root(&state.compute_root_parts(), header.state_root)?;
         state.rebuild_index();
         Ok(state)
+    }
+
+    fn read_unverified_snapshot(genesis: &Genesis, header: &Header, reader: &mut impl Read) -> io::Result<Self> {
+        let (version, found) = (header.protocol_version, u8::deserialize_reader(reader)?);
+        if found != FORMAT_VERSION {
+            return Err(io::Error::other(DecodeError::UnsupportedVersion { found }));
+        }
+        let mut globals = Globals::read_layout(version, reader)?;
+        let (accounts, operators) = (Layout::read_layout(version, reader)?, Layout::read_layout(version, reader)?);
+        let volumes = Layout::read_layout(version, reader)?;
+        let recent_ids = match version {
+            1 => IdWindow::deserialize_reader(reader)?.into(),
+            _ => RecentIds::deserialize_reader(reader)?,
+        };
+        if reader.read(&mut [0])? > 0 {
+            return Err(io::Error::other("the snapshot has trailing bytes"));
+        }
+        match version {
+            1 => globals.parameters = genesis.parameters.clone().into(),
+            2 => globals.parameters = globals.parameters.to_version2().into(),
+            _ => {}
+        }
+        let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
+        Ok(Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index: Default::default() })
     }
 
     /// Rebuilds the index, which depends on the parameters.
@@ -223,22 +243,5 @@ impl State {
         self.operators.clear_hashes();
         self.volumes.clear_hashes();
         self.rebuild_index();
-    }
-}
-
-type SnapshotParts =
-    (Globals, MerkleMap<AccountId, Account>, MerkleMap<OperatorId, Operator>, MerkleMap<VolumeId, Volume>, RecentIds);
-
-struct Snapshot<const VERSION: ProtocolVersion>(SnapshotParts);
-
-impl<const VERSION: ProtocolVersion> BorshDeserialize for Snapshot<VERSION> {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (globals, accounts) = (Layout::read_layout(VERSION, reader)?, Layout::read_layout(VERSION, reader)?);
-        let (operators, volumes) = (Layout::read_layout(VERSION, reader)?, Layout::read_layout(VERSION, reader)?);
-        let recent_ids = match VERSION {
-            1 => IdWindow::deserialize_reader(reader)?.into(),
-            _ => RecentIds::deserialize_reader(reader)?,
-        };
-        Ok(Self((globals, accounts, operators, volumes, recent_ids)))
     }
 }

@@ -22,8 +22,7 @@ use zinvault_seal::merkle::Accumulator;
 
 pub(crate) use self::clock::Clock;
 pub use self::commitment::{
-    AccountProof, MAX_SNAPSHOT_LENGTH, OperatorProof, ParametersProof, SnapshotError, StateProof, StateRootMismatch,
-    VolumeProof,
+    AccountProof, OperatorProof, ParametersProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
 };
 use self::index::{ReplicaSet, VolumeIndex};
 use self::merkle_map::MerkleMap;

@@ -11,7 +11,7 @@ use zinvault_ledger::codec;
 use crate::durable::{self, FRAME_HEADER_LENGTH};
 use crate::{IoContext, StoreError, StoreResult};
 
-/// The longest stored value. Snapshots are the largest.
+/// The longest stored value.
 const MAX_VALUE_LENGTH: usize = 1 << 30;
 
 /// Encodes `value` as one frame.
@@ -74,10 +74,29 @@ impl PositionedFile {
         self.file.write_all_at(bytes, offset).with_path("write", &self.path)
     }
 
+    /// Frees the disk space of `range`, which then reads as zeros. It does nothing where sparse files are unsupported.
+    pub fn punch_hole(&self, range: std::ops::Range<u64>) -> StoreResult<()> {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            match fallocate(&self.file, flags, range.start, range.end - range.start) {
+                Err(rustix::io::Errno::OPNOTSUPP) => {}
+                result => return result.map_err(io::Error::from).with_path("punch a hole in", &self.path),
+            }
+        }
+        tracing::debug!(path = %self.path.display(), ?range, "the file system cannot free a part of a file");
+        Ok(())
+    }
+
     pub fn read_bytes(&self, offset: u64, length: usize) -> StoreResult<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.file.read_exact_at(&mut bytes, offset).with_path("read", &self.path)?;
         Ok(bytes)
+    }
+
+    pub fn open_reader(&self, offset: u64) -> impl Read {
+        OffsetReader { file: &self.file, offset }
     }
 
     /// Reads `N` bytes, or returns `None` if they lie past the end or are all zero, as unwritten bytes are.
@@ -91,7 +110,7 @@ impl PositionedFile {
 
     /// Reads the frame at `offset`, and returns its value and its end. A missing or damaged frame is `None`.
     pub fn read_frame<T: BorshDeserialize>(&self, offset: u64) -> StoreResult<Option<(T, u64)>> {
-        let mut reader = OffsetReader { file: &self.file, offset };
+        let mut reader = self.open_reader(offset);
         let Some(payload) = durable::read_frame(&mut reader, MAX_VALUE_LENGTH).with_path("read", &self.path)? else {
             if self.read_array::<FRAME_HEADER_LENGTH>(offset)?.is_some() {
                 tracing::warn!(path = %self.path.display(), offset, "ignoring a torn or damaged value");

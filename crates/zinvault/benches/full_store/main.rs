@@ -89,6 +89,7 @@ async fn main() -> Result<()> {
         "uncached_restart": measure_restart(&mut node, &workload, false).await?,
         "cached_restart": measure_restart(&mut node, &workload, true).await?,
     });
+    report["join"] = measure_join(directory.path(), &peers, &workload).await?;
     // Their 600 threads would compete with the node and with the timing of its look-ups.
     voter_tasks.shutdown().await;
     for (name, is_cached) in [("cached_lookup", true), ("uncached_lookup", false)] {
@@ -149,6 +150,18 @@ async fn measure_restart(node: &mut NodeProcess, workload: &Workload, is_cached:
     let http_s = started_at.elapsed().as_secs_f64();
     node.wait_for_response(LookupRequest { file_ids: vec![generate_file_id(workload.volumes[0].0, 0)] }).await?;
     Ok(json!({"http_s": http_s, "lookup_s": started_at.elapsed().as_secs_f64()}))
+}
+
+/// Times a node with an empty disk from its start until it has the last final block, through a peer's snapshot.
+async fn measure_join(directory: &Path, peers: &[NodeProcess], workload: &Workload) -> Result<Value> {
+    let started_at = Instant::now();
+    let node = NodeProcess::start(directory, "joiner", 1, peers.iter().map(|peer| peer.config.p2p.listen))?;
+    node.wait_for_metric("finalized_height", workload.final_state.height()).await?;
+    Ok(json!({
+        "final_block_s": started_at.elapsed().as_secs_f64(),
+        "snapshot_bytes": node.config.data_dir.join("chain/snapshot").metadata()?.len(),
+        "peak_memory_mib": read_process_counter(node.info.pid, "status", "VmHWM").map(|kib| kib >> 10),
+    }))
 }
 
 /// Times look-ups of one file each over HTTP, and checks every answer.

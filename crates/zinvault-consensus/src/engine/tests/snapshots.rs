@@ -151,6 +151,36 @@ fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline() {
     assert!(probe.has_caught_up());
 }
 
+/// Returns the length that is claimed by the first peer from which the node requests a part.
+fn find_accepted_length(claimed_lengths: &[u64]) -> u64 {
+    let mut probe = Probe::start_unsynced();
+    let info = FIXTURE.store.read_snapshot_info().unwrap().unwrap();
+    (0..claimed_lengths.len()).for_each(|index| probe.connect_peer(index));
+    for (index, &length) in claimed_lengths.iter().enumerate().cycle().take(1_000) {
+        while let Some(request) = probe.take_request(index) {
+            let response = match request {
+                Request::SnapshotBytes { .. } => return length,
+                Request::SnapshotInfo => Response::SnapshotInfo(Box::new(SnapshotInfo { length, ..info.clone() })),
+                _ => Response::Unavailable,
+            };
+            probe.deliver_from_peer(index, &Message::Response { request, response: Arc::new(response) });
+        }
+        probe.advance_to(probe.now_ms + 20);
+    }
+    panic!("none of the lengths {claimed_lengths:?} is accepted");
+}
+
+#[test]
+fn snapshot_of_any_length_is_downloaded_unless_only_a_minority_claims_that_length() {
+    assert_eq!(find_accepted_length(&[50 << 30]), 50 << 30);
+    for (honest_length, offset) in [1 << 20, 5 << 30].into_iter().flat_map(|it| (0..5).map(move |offset| (it, offset)))
+    {
+        let mut lengths = [u64::MAX, 1 << 40, honest_length, honest_length, honest_length];
+        lengths.rotate_left(offset);
+        assert_eq!(find_accepted_length(&lengths), honest_length, "{lengths:?}");
+    }
+}
+
 #[test]
 fn total_timeout_grows_until_a_slow_link_succeeds() {
     let mut probe = Probe::start_unsynced();
