@@ -162,3 +162,14 @@ fn failure_marker_with_a_flipped_bit_still_marks_its_upload() {
         assert_eq!((found.file_id, found.account_id), (file_id, account_id));
     }
 }
+
+#[tokio::test]
+async fn spool_of_version_2_keeps_its_uploads_and_their_names() {
+    let directory = tempfile::tempdir().unwrap();
+    for path in list_paths(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-09a35f1")) {
+        fs::copy(&path, directory.path().join(path.file_name().unwrap())).unwrap();
+    }
+    assert_eq!(recover_contents(directory.path()).await, [&b"first"[..], b"second"]);
+    let record = Spool::open(directory.path()).unwrap().1.remove(1);
+    assert!(String::from_utf8_lossy(&record.attributes.metadata).contains("cases/second.txt"));
+}

@@ -3,6 +3,7 @@
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use super::{ScenarioOptions, start_under_load};
 use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, RollingUpgrade, has_spare_weight};
@@ -97,10 +98,15 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
     simulation.into_metrics()
 }
 
-/// The load and the faults go on for long enough that most seeds activate version 2 among them.
+/// Starts at `--protocol-version`, or at a released version that the seed selects, and ends at the current one. The load
+/// and the faults go on for long enough that most seeds activate the next version among them.
 pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
-    let options =
-        ScenarioOptions { protocol_version: Some(1), blocks: options.blocks.or(Some(180)), ..options.clone() };
+    let old_version = options.protocol_version.unwrap_or(1 + (seed % u64::from(PROTOCOL_VERSION - 1)) as u8);
+    let options = ScenarioOptions {
+        protocol_version: Some(old_version),
+        blocks: options.blocks.or(Some(180)),
+        ..options.clone()
+    };
     let (config, load) = draw_small_network(seed, &options);
     let duration_ms = load.compute_duration_ms();
     let mut simulation = start_under_load(WorldConfig { upgrade_notice_ms: 60_000, ..config }, &load);
@@ -110,13 +116,13 @@ pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.add_actor(RandomFaults::new(ALL_FAULTS, mean_gap_ms, duration_ms));
     simulation.run_for(duration_ms);
 
-    let is_upgraded = |world: &World| world.final_state.protocol_version() > 1;
-    let activated_share = f64::from(is_upgraded(&simulation.world));
+    let is_upgraded = |world: &World| world.final_state.protocol_version() == PROTOCOL_VERSION;
+    let activated_share = f64::from(simulation.world.final_state.protocol_version() > old_version);
     simulation.world.metrics.set_figure("mean_activated_during_faults", activated_share);
     check_recovery(&mut simulation);
     simulation.run_until(REPAIR_DEADLINE_MS, is_upgraded);
     if !is_upgraded(&simulation.world) {
-        simulation.world.report_violation(Property::Progress, "version 2 has not activated".to_owned());
+        simulation.world.report_violation(Property::Progress, format!("version {PROTOCOL_VERSION} has not activated"));
     }
     check_recovery(&mut simulation);
     simulation.into_metrics()

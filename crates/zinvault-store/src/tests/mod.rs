@@ -3,6 +3,7 @@
 mod chain;
 mod foreign_files;
 mod logs;
+mod released_stores;
 mod replica;
 
 use std::fs;
@@ -30,6 +31,10 @@ fn list_paths(directory: &Path) -> Vec<PathBuf> {
 
 /// Copies the files that a node of release 0.1.0 wrote.
 fn copy_released_files() -> TempDir {
+    copy_fixture("release-0.1.0")
+}
+
+fn copy_fixture(name: &str) -> TempDir {
     fn copy_directory(source: &Path, target: &Path) {
         fs::create_dir_all(target).unwrap();
         for path in list_paths(source) {
@@ -38,7 +43,7 @@ fn copy_released_files() -> TempDir {
         }
     }
     let directory = tempfile::tempdir().unwrap();
-    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.1.0"), directory.path());
+    copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name), directory.path());
     directory
 }
 

@@ -10,7 +10,7 @@ fn get_latest_version(store: &ReplicaStore) -> Option<Arc<StoredVersion>> {
     store.get_volume(VOLUME_ID).unwrap()?.versions().last().cloned()
 }
 
-fn build_released_config(directory: &Path) -> ReplicaStoreConfig {
+pub(super) fn build_released_config(directory: &Path) -> ReplicaStoreConfig {
     let genesis = read_genesis(directory);
     let (network_id, operator_id) = (genesis.compute_network_id(), genesis.founders[0].compute_id());
     ReplicaStoreConfig { network_id, operator_id, ..build_config(directory, 1 << 20) }

@@ -1,39 +1,39 @@
-//! A network that starts at version 1 moves to version 2.
+//! A network that starts at a released version moves to the next one.
 
 use zinvault_ledger::activation::Readiness;
 use zinvault_ledger::codec::DecodeError;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::Signable;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id, derive_operator_keyring};
+use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use super::network::{ALL_NODES, Network, OBSERVER};
 use super::{OPERATOR_COUNT, derive_peer_id};
 use crate::*;
 
-const NEXT_VERSION: u8 = zinvault_ledger::version::PROTOCOL_VERSION + 1;
+const NEXT_VERSION: u8 = PROTOCOL_VERSION + 1;
 
-fn start_version1_network(notice_ms: u64) -> Network {
-    let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() }.to_version1();
+fn start_old_network(old_version: u8, notice_ms: u64) -> Network {
+    let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() };
+    let parameters = if old_version == 1 { parameters.to_version1() } else { parameters.to_version2() };
     let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
     network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(notice_ms));
     network.start_nodes(ALL_NODES);
     network
 }
 
-/// Makes the first `laggard_count` nodes act as the old release: they see no readiness and no block of version 2.
-fn set_laggards(network: &mut Network, laggard_count: usize) {
+/// Makes the first `laggard_count` nodes act as the old release: they see no readiness and no block of a later version.
+fn set_laggards(network: &mut Network, old_version: u8, laggard_count: usize) {
     network.filter = Box::new(move |from, to, message| {
         let is_unknown = match &message {
             Message::Readiness(_) | Message::Response { .. } => true,
-            Message::Candidate { block, .. } | Message::Block { block, .. } => block.header().protocol_version > 1,
+            Message::Candidate { block, .. } | Message::Block { block, .. } => {
+                block.header().protocol_version > old_version
+            }
             _ => false,
         };
         (!is_unknown || from.min(to) >= laggard_count).then_some(message)
     });
-}
-
-fn runs_version2(view: &ChainView) -> bool {
-    view.finalized.state.protocol_version() >= 2
 }
 
 fn deliver_readiness(network: &mut Network, message: &Message) -> Verdict {
@@ -50,14 +50,19 @@ fn sign_readiness(network: &Network, index: usize, version: u8, not_before_ms: u
 
 #[test]
 fn five_sixths_activate_and_a_laggard_and_an_empty_node_catch_up() {
-    let mut network = start_version1_network(0);
-    set_laggards(&mut network, 2);
+    (1..PROTOCOL_VERSION).for_each(activate_with_laggard);
+}
+
+fn activate_with_laggard(old_version: u8) {
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
+    let mut network = start_old_network(old_version, 0);
+    set_laggards(&mut network, old_version, 2);
     network.stop_nodes([OBSERVER]);
     network.wait_until_final(0..OPERATOR_COUNT, 26);
-    assert!(!runs_version2(&network.get_view(6)));
+    assert!(!is_upgraded(&network.get_view(6)));
 
-    set_laggards(&mut network, 1);
-    network.wait_for_views(1..OPERATOR_COUNT, runs_version2);
+    set_laggards(&mut network, old_version, 1);
+    network.wait_for_views(1..OPERATOR_COUNT, is_upgraded);
     let state = network.get_view(1).finalized.state.clone();
     let volume_id = state.list_open_volumes().find(|it| it.find_replica(&derive_operator_id(0)).is_none()).unwrap().id;
     network.chain.state = state;
@@ -65,11 +70,11 @@ fn five_sixths_activate_and_a_laggard_and_an_empty_node_catch_up() {
     network.drive_node(1, |engine, now_ms| engine.submit_batch(now_ms, batch).unwrap());
     network.wait_until_saved(1..OPERATOR_COUNT, volume_id);
     network.run_for(40_000);
-    assert!(!runs_version2(&network.get_view(0)));
+    assert!(!is_upgraded(&network.get_view(0)));
 
-    set_laggards(&mut network, 0);
+    set_laggards(&mut network, old_version, 0);
     network.start_nodes([0, 1, OBSERVER]);
-    network.wait_for_views(ALL_NODES, |view| runs_version2(view) && view.is_synced() && !view.is_abstaining);
+    network.wait_for_views(ALL_NODES, |view| is_upgraded(view) && view.is_synced() && !view.is_abstaining);
     // The quorum now needs the former laggard.
     network.stop_nodes([5, 6]);
     network.wait_until_final(0..5, network.get_view(2).tip.block.height + 8);
@@ -78,7 +83,12 @@ fn five_sixths_activate_and_a_laggard_and_an_empty_node_catch_up() {
 
 #[test]
 fn notice_is_kept_despite_backdating_voters_and_is_not_extended_by_restarts() {
-    let mut network = start_version1_network(100_000);
+    (1..PROTOCOL_VERSION).for_each(activate_after_notice);
+}
+
+fn activate_after_notice(old_version: u8) {
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
+    let mut network = start_old_network(old_version, 100_000);
     let start_ms = network.now_ms;
     (0..2).for_each(|index| network.nodes[index].config.upgrade_notice_ms = Some(0));
     for index in 0..OPERATOR_COUNT {
@@ -90,22 +100,31 @@ fn notice_is_kept_despite_backdating_voters_and_is_not_extended_by_restarts() {
         let not_before_ms = network.get_view(index).upgrade.unwrap().not_before_ms.unwrap();
         assert!((100_000..105_000).contains(&(not_before_ms - start_ms)), "node {index}: {not_before_ms}");
     }
-    network.wait_for_views(ALL_NODES, runs_version2);
+    network.wait_for_views(ALL_NODES, is_upgraded);
     assert!((100_000..150_000).contains(&(network.now_ms - start_ms)));
 }
 
 /// The smaller side has no readiness and extends version 1 from the same handover. Neither side has a quorum.
 #[test]
 fn forks_of_both_versions_converge() {
-    let mut network = start_version1_network(0);
+    (1..PROTOCOL_VERSION).for_each(activate_on_one_fork);
+}
+
+fn activate_on_one_fork(old_version: u8) {
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
+    let mut network = start_old_network(old_version, 0);
     network.filter =
         Box::new(|_, to, message| (to >= 3 || !matches!(message, Message::Readiness(_))).then_some(message));
-    network.wait_for_views(ALL_NODES, |view| view.tip.block.height == 12);
+    network.wait_for_views(ALL_NODES, |view| view.tip.state.is_handover());
+    let handover_height = network.get_view(0).tip.block.height;
     network.partition_at(3);
-    network.wait_for_views(ALL_NODES, |view| view.tip.block.height >= 15);
-    assert_eq!([0, 3].map(|index| network.get_view(index).tip.state.protocol_version()), [1, 2]);
+    network.wait_for_views(ALL_NODES, |view| view.tip.block.height >= handover_height + 3);
+    assert_eq!(
+        [0, 3].map(|index| network.get_view(index).tip.state.protocol_version()),
+        [old_version, old_version + 1]
+    );
     network.partition_at(0);
-    network.wait_for_views(ALL_NODES, runs_version2);
+    network.wait_for_views(ALL_NODES, is_upgraded);
     assert_eq!(network.rejections, []);
 }
 

@@ -2,15 +2,18 @@
 
 mod load;
 mod office;
+mod protected_files;
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use serde_json::Value;
+use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use self::load::{Load, Upload};
 use self::office::Office;
+use self::protected_files::ProtectedFiles;
 use crate::harness::{
     Devnet, build_command, compute_file_id, generate_content, parse_success, run_command, run_failing_command,
     wait_until,
@@ -34,6 +37,14 @@ fn wait_for_status(devnet: &Devnet, index: usize, description: &str, predicate: 
     wait_until(&format!("node {index} {description}"), devnet.get_intervals(120), || {
         devnet.get_node_json(index, "/v1/status").is_some_and(|status| status["synced"] == true && predicate(&status))
     });
+}
+
+fn wait_for_current_version(devnet: &Devnet, index: usize) {
+    for version in 2..=u64::from(PROTOCOL_VERSION) {
+        wait_for_status(devnet, index, &format!("runs version {version}"), |it| {
+            it["protocol_version"].as_u64() >= Some(version)
+        });
+    }
 }
 
 fn start_new_binary(devnet: &mut Devnet, index: usize) {
@@ -76,17 +87,20 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
         let log = std::fs::read_to_string(&node.process.log).unwrap();
         assert!(!log.contains("rejected a"), "node {} rejected a message in the mixed network", node.index);
     }
+    parse_success(put_with_old_client(&devnet, "before the activation"));
     start_new_binary(&mut devnet, DEAD_NODE);
     let ready_time = Instant::now();
-    (0..LAGGARD).for_each(|index| wait_for_status(&devnet, index, "runs version 2", |it| it["protocol_version"] == 2));
-    println!("version 2 was final {:.1?} after the last node was ready", ready_time.elapsed());
+    (0..LAGGARD).for_each(|index| wait_for_current_version(&devnet, index));
+    println!("version {PROTOCOL_VERSION} was final {:.1?} after the last node was ready", ready_time.elapsed());
     std::thread::sleep(devnet.get_intervals(20));
 
     let height = devnet.get_tip_height(0);
     devnet.kill_nodes(&[LAGGARD]);
     for index in [LAGGARD, NEWCOMER] {
         start_new_binary(&mut devnet, index);
-        wait_for_status(&devnet, index, "follows version 2", |it| it["finalized_height"].as_u64() >= Some(height));
+        wait_for_status(&devnet, index, "follows the new version", |it| {
+            it["finalized_height"].as_u64() >= Some(height)
+        });
     }
     let end_time = Instant::now();
     let uploads = load.wait_for_receipts();
@@ -118,11 +132,40 @@ fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     devnet.crash_and_restart_gateway();
     devnet.cluster.nodes.iter_mut().for_each(|node| NEW_BINARY.clone_into(&mut node.process.command[0]));
     devnet.restart_nodes(&[0, 1, 2, 3]);
-    wait_for_status(&devnet, 0, "runs version 2", |it| it["protocol_version"] == 2);
+    wait_for_current_version(&devnet, 0);
     assert_saved_and_paid_once(&devnet, &load.wait_for_receipts(), initial_balance);
     office.assert_intact(&devnet);
     assert_same_chain(&devnet);
     assert_no_damage(&devnet);
+}
+
+/// Stores a file as the third client.
+fn put_with_old_client(devnet: &Devnet, content: &str) -> std::process::Output {
+    let path = devnet.get_path("old-client-file");
+    std::fs::write(&path, content).unwrap();
+    let mut command = std::process::Command::new(get_old_binary());
+    command.args(["put", "--json", "--config"]).arg(&devnet.cluster.clients[2].config).arg(path);
+    command.arg("--receipt-dir").arg(devnet.get_path("old-client-receipts")).output().unwrap()
+}
+
+#[test]
+#[ignore = "needs the release of version 2 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+fn names_standbys_and_parity_of_version_2_outlast_the_upgrade_and_three_holders() {
+    let options = "--operators 12 --set volume_bytes=400000 --set parity_wait_ms=2000";
+    let mut devnet = Devnet::start_with_binary(&get_old_binary(), options);
+    let files = ProtectedFiles::store_files(&devnet);
+    let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
+    devnet.kill_nodes(&indices);
+    devnet.cluster.nodes.iter_mut().for_each(|node| NEW_BINARY.clone_into(&mut node.process.command[0]));
+    devnet.restart_nodes(&indices);
+    // The old gateway uploads to new nodes during the notice period.
+    devnet.save_file(b"through the old gateway");
+    devnet.crash_and_restart_gateway();
+    wait_for_current_version(&devnet, 0);
+    let stderr = String::from_utf8(put_with_old_client(&devnet, "after the activation").stderr).unwrap();
+    assert!(stderr.contains("install a newer release"), "{stderr}");
+    assert_no_damage(&devnet);
+    files.assert_intact_without_holders(&mut devnet);
 }
 
 /// A node replaces unreadable data from its peers, which would hide a broken format.

@@ -82,7 +82,7 @@ impl Office {
         let get_balance = || run_command(&[&"balance", &"--config", config])[0]["balance"].clone();
         run_command(&[&"put", tree, &"--receipt-dir", &devnet.get_path("new-receipts"), &"--config", config]);
         assert_eq!(get_balance(), self.balance, "storing the same tree again costs nothing");
-        std::fs::write(tree.join("new"), "stored in version 2").unwrap();
+        std::fs::write(tree.join("new"), "stored after the upgrade").unwrap();
         run_command(&[&"put", tree, &"--receipt-dir", &devnet.get_path("receipts"), &"--config", config]);
         assert!(get_balance().as_u64() < self.balance.as_u64());
         assert_eq!(run_command(&[&"ls", &"--config", config]).len(), self.files.len() + 1);
