@@ -14,7 +14,10 @@ Calculated for 40,000 volumes, a daily audit of each copy (two outcomes), and ab
 | Only archive nodes keep them | none on other nodes | Nobody is paid to run one, so the history may vanish. |
 | Every node keeps every proof | 35 GB on each node | Twice the file index's growth, for data that is rarely read. |
 | Every node keeps all outcomes of all blocks | over 5 GB for audits alone | Paths need the other leaves too, and those grow with uploads. |
-| A volume's holders keep its proofs | 0.9 MB a volume, 175 MB an operator | Chosen. It lasts as long as the file. |
+| A volume's holders keep its proofs | 0.9 MB a volume, 175 MB an operator | Chosen first. Once parity let a file outlive its holders, its history did not. |
+| Its standbys and its shards' holders do too | nine copies: 0.6 GB an operator | Chosen. One of them exists whenever the file can be recovered. |
+| Three more operators, by a hash of the volume id | six copies: 0.4 GB an operator | The history could still be lost while the file is not. |
+| The events are part of the parity code | 0.3 GB an operator | Shards are sealed once, and the history grows daily. |
 
 ## Copying
 
@@ -22,7 +25,15 @@ Copying the log once during a repair is not enough. A holder that returns throug
 it on. Holders therefore merge their logs: at start, when the holders change, and for one volume in each block interval.
 Equal logs cost one digest. Events are verified against the receiver's own headers, so merging needs no trust.
 
-## What is not proven
+## Completeness
 
-Completeness. If all holders omit an event, the client cannot tell. A running hash of the events in each volume's state
-would reveal that, for 32 bytes a volume, but it changes the ledger's format and was not built.
+After a repair from parity, a history lacked its earlier events and gave no sign of it.
+
+| option | verdict |
+| --- | --- |
+| A running hash in the volume's state | Shows that something is missing, but neither how much nor where. |
+| A sequence number in each event | Exact, but changes the leaf of every kind of outcome. |
+| A count in the state, and an outcome with the count after every eighth event | Chosen: 25 bytes a volume and an eighth more proofs. Events are proven and distinct, so a count is as strong as a hash. Omitting the outcomes only widens the gap. |
+
+The count also spares traffic: a keeper whose log is complete asks nobody. Events before version 3 were never counted, and
+the history says so.

@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use serde::Serialize;
-use zinvault_ledger::history::OutcomePosition;
+use zinvault_ledger::history::{HistoryGap, HistoryProof, OutcomePosition};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::light::verify_ancestor;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::saved::RecordedSeal;
+use zinvault_ledger::volume::Volume;
 
 use crate::receipt::Receipt;
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
 use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest, Request};
 use crate::{Client, ClientError};
+
+/// The attempts to fill a gap that may be due only to keepers that have not indexed the latest blocks.
+const MAX_RECENT_GAP_RETRY_COUNT: usize = 3;
 
 /// A deal of a [`FileHistory`]. Times are RFC 3339.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -67,12 +71,43 @@ pub struct FileHistory {
     pub seals: [RecordedSeal; REPLICA_COUNT],
     /// Oldest first.
     pub events: Vec<HistoryEvent>,
-    /// The number of nodes whose events were merged. An event is missing only if all of them left it out.
+    /// The blocks in which the ledger has counted more events than any node supplied. Oldest first. The first gap may
+    /// start below the deal, and then its count includes events that precede the file.
+    pub gaps: Vec<HistoryGap>,
+    /// Events below this height may be missing without a gap. `None` before protocol version 3, which counts none.
+    pub counted_from_height: Option<Height>,
+    /// Whether `events` is proven to have every event since the deal.
+    pub is_complete: bool,
+    /// The number of nodes whose events were merged.
     pub source_count: usize,
 }
 
+/// The verified responses of the nodes asked so far.
+#[derive(Default)]
+struct MergedEvents {
+    /// Each with its block's timestamp.
+    proofs: BTreeMap<OutcomePosition, (HistoryProof, u64)>,
+    source_urls: BTreeSet<String>,
+    failures: Vec<String>,
+}
+
+impl MergedEvents {
+    /// Finds the gaps that may have events above `deal_height`.
+    fn find_gaps(&self, volume: &Volume, deal_height: Height) -> Vec<HistoryGap> {
+        let mut gaps = volume.history.find_gaps(self.proofs.values().map(|(proof, _)| proof));
+        gaps.retain(|gap| gap.last_height > deal_height);
+        gaps
+    }
+
+    fn is_complete(&self, volume: &Volume, deal_height: Height) -> bool {
+        volume.history.first_height.is_some_and(|height| height <= deal_height + 1)
+            && self.find_gaps(volume, deal_height).is_empty()
+    }
+}
+
 impl Client {
-    /// Fetches the history of the deal of [`Client::get_receipt`] from all holders, standbys and configured nodes.
+    /// Fetches the history of the deal of [`Client::get_receipt`] from all holders, standbys and configured nodes,
+    /// and unless that proves complete, from the holders of its parity shards.
     pub async fn get_file_history(
         &self,
         file_id: FileId,
@@ -90,35 +125,76 @@ impl Client {
         let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
         nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
 
-        let request = HistoryRequest { volume_id, after: OutcomePosition { height: entry.height, index: u32::MAX } };
-        let (mut events, mut source_count, mut failures) = (BTreeMap::new(), 0, Vec::new());
-        for (node, result) in
-            nodes.iter().zip(join_all(nodes.iter().map(|node| self.fetch_events(node, request))).await)
-        {
-            match result {
-                Ok(node_events) => {
-                    events.extend(node_events);
-                    source_count += 1;
-                }
-                Err(error) => failures.push(format!("{}: {error}", node.url)),
+        let mut merged = MergedEvents::default();
+        self.merge_events(&nodes, volume_id, &mut merged).await;
+        if !merged.is_complete(&volume, entry.height) {
+            let shards = join_all(volume.list_shard_ids().map(|id| self.state.volumes.run_query(id))).await;
+            let mut keeper_ids = BTreeSet::new();
+            for shard in shards.into_iter().flatten().flatten() {
+                keeper_ids.extend(shard.list_source_ids());
+            }
+            let keepers = self.light_client.resolve_operators(&(&keeper_ids - &holder_ids)).await;
+            self.merge_events(&keepers, volume_id, &mut merged).await;
+            nodes.extend(keepers);
+        }
+        nodes.retain(|node| merged.source_urls.contains(&node.url.to_string()));
+        let recent_height =
+            self.light_client.get_finalized_height().saturating_sub(self.network().parameters().confirmation_depth);
+        for _ in 0..MAX_RECENT_GAP_RETRY_COUNT {
+            if !merged.find_gaps(&volume, recent_height).is_empty() {
+                tokio::time::sleep(self.network().time_unit() / 10).await;
+                self.merge_events(&nodes, volume_id, &mut merged).await;
             }
         }
-        if source_count == 0 {
-            let message = format!("no holder supplied the history of volume {volume_id} ({})", failures.join("; "));
+        if merged.source_urls.is_empty() {
+            let message =
+                format!("no node supplied the history of volume {volume_id} ({})", merged.failures.join("; "));
             return Err(ClientError::Unavailable(message));
         }
-        let (deal, deals) = ((&receipts[0]).into(), receipts.iter().map(HistoryDeal::from).collect());
-        let (seals, events) = (receipts[0].saved().seals, events.into_values().collect());
-        Ok(FileHistory { file_id, volume_id, deal, deals, seals, events, source_count })
+        let events = (merged.proofs.values())
+            .filter(|(it, _)| {
+                it.position.height > entry.height && !matches!(it.outcome, Outcome::HistoryCounted { .. })
+            })
+            .map(|(proof, timestamp_ms)| HistoryEvent {
+                height: proof.position.height,
+                recorded_at: format_timestamp(*timestamp_ms),
+                outcome: proof.outcome.clone(),
+            });
+        Ok(FileHistory {
+            file_id,
+            volume_id,
+            deal: (&receipts[0]).into(),
+            deals: receipts.iter().map(HistoryDeal::from).collect(),
+            seals: receipts[0].saved().seals,
+            events: events.collect(),
+            gaps: merged.find_gaps(&volume, entry.height),
+            counted_from_height: volume.history.first_height,
+            is_complete: merged.is_complete(&volume, entry.height),
+            source_count: merged.source_urls.len(),
+        })
     }
 
-    /// Fetches and verifies every page of one node. Positions must rise, so a node cannot repeat pages for ever.
+    async fn merge_events(&self, nodes: &[std::sync::Arc<Node>], volume_id: VolumeId, merged: &mut MergedEvents) {
+        let results = join_all(nodes.iter().map(|node| self.fetch_events(node, volume_id))).await;
+        for (node, result) in nodes.iter().zip(results) {
+            match result {
+                Ok(proofs) => {
+                    merged.proofs.extend(proofs);
+                    merged.source_urls.insert(node.url.to_string());
+                }
+                Err(error) => merged.failures.push(format!("{}: {error}", node.url)),
+            }
+        }
+    }
+
+    /// Fetches and verifies every page of one node. Positions must rise, so a node cannot repeat pages indefinitely.
     async fn fetch_events(
         &self,
         node: &Node,
-        mut request: HistoryRequest,
-    ) -> Result<BTreeMap<OutcomePosition, HistoryEvent>, CallError> {
-        let mut events = BTreeMap::new();
+        volume_id: VolumeId,
+    ) -> Result<BTreeMap<OutcomePosition, (HistoryProof, u64)>, CallError> {
+        let (mut request, mut events) =
+            (HistoryRequest { volume_id, after: OutcomePosition::default() }, BTreeMap::new());
         loop {
             let page = self.send_unhedged_request(node, &request).await?;
             self.light_client.verify_anchor(node, &page.anchor).await?;
@@ -133,8 +209,7 @@ impl Client {
                     )));
                 }
                 request.after = proof.position;
-                let (height, recorded_at) = (block.header.height, format_timestamp(block.header.timestamp_ms));
-                events.insert(proof.position, HistoryEvent { height, recorded_at, outcome: proof.outcome });
+                events.insert(proof.position, (proof, block.header.timestamp_ms));
             }
             if is_last_page {
                 return Ok(events);

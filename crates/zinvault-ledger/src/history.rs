@@ -1,12 +1,116 @@
 //! The audit, repair and protection outcomes of a volume, in a form that stays provable after their blocks are pruned.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::{MerkleTree, verify_path};
 
 use crate::header::Header;
-use crate::ids::{Height, VolumeId};
+use crate::ids::{Height, OperatorId, VolumeId};
 use crate::outcome::Outcome;
+use crate::parity::SHARD_COUNT;
+use crate::state::State;
+use crate::volume::Volume;
+
+/// A volume gets an [`Outcome::HistoryCounted`] after this many events, which narrows down where a gap lies.
+const EVENTS_PER_COUNT: u64 = 8;
+
+/// What the state knows of a volume's history: enough to prove that a list of its events is complete.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EventCount {
+    /// Events below this height precede protocol version 3, and are not counted. `None` in earlier versions.
+    pub first_height: Option<Height>,
+    /// The height of the last counted event.
+    pub last_height: Height,
+    pub event_count: u64,
+}
+
+/// Blocks that are proven to have more events of a volume than a list has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct HistoryGap {
+    pub first_height: Height,
+    pub last_height: Height,
+    pub missing_count: u64,
+}
+
+impl EventCount {
+    /// Finds the gaps in the volume's `proofs`, which are verified, distinct and in order.
+    pub fn find_gaps<'a>(&self, proofs: impl IntoIterator<Item = &'a HistoryProof>) -> Vec<HistoryGap> {
+        let Some(mut first_height) = self.first_height else { return Vec::new() };
+        let (counted_heights, mut gaps, mut accounted_count) = (first_height..=self.last_height, Vec::new(), 0);
+        let proofs = proofs.into_iter().filter(|proof| counted_heights.contains(&proof.position.height));
+        let entries = proofs.map(|proof| match proof.outcome {
+            Outcome::HistoryCounted { event_count, .. } => Some((proof.position.height, event_count)),
+            _ => None,
+        });
+        for entry in entries.chain([Some((self.last_height, self.event_count))]) {
+            let Some((last_height, event_count)) = entry else {
+                accounted_count += 1;
+                continue;
+            };
+            if event_count > accounted_count {
+                gaps.push(HistoryGap { first_height, last_height, missing_count: event_count - accounted_count });
+            }
+            (first_height, accounted_count) = (last_height + 1, event_count);
+        }
+        gaps
+    }
+}
+
+impl State {
+    /// Adds the events among the tip's `outcomes` to their volumes' counts, and appends the counts that are due.
+    pub(crate) fn count_history_events(&mut self, outcomes: &mut Vec<Outcome>) {
+        if !self.rules().counts_history_events {
+            return;
+        }
+        let (height, mut added_counts) = (self.height(), BTreeMap::<VolumeId, u64>::new());
+        outcomes.iter().filter_map(find_history_volume).for_each(|id| *added_counts.entry(id).or_default() += 1);
+        for (volume_id, added_count) in added_counts {
+            let Some(history) = self.get_event_count_mut(volume_id) else { continue };
+            let event_count = history.event_count + added_count;
+            if event_count / EVENTS_PER_COUNT > history.event_count / EVENTS_PER_COUNT {
+                outcomes.push(Outcome::HistoryCounted { volume_id, event_count });
+            }
+            (history.last_height, history.event_count) = (height, event_count);
+        }
+    }
+
+    /// Records in every volume that its events are counted from the tip's child on.
+    pub(crate) fn start_counting_history_events(&mut self) {
+        let first_height = Some(self.height() + 1);
+        for volume_id in Vec::from_iter(self.list_volumes().map(|volume| volume.id)) {
+            self.get_event_count_mut(volume_id).into_iter().for_each(|history| history.first_height = first_height);
+        }
+    }
+
+    /// Lists the operators that keep the history of `volume`: its holders, replacements and standbys, and those of its
+    /// parity shards. Its files cannot be recovered without one of them, so the history lasts as long as they do.
+    pub fn list_history_keepers(&self, volume: &Volume) -> BTreeSet<OperatorId> {
+        let shards = volume.list_shard_ids().filter_map(|shard_id| self.get_volume(shard_id));
+        let replica_ids = shards.chain([volume]).flat_map(|it| &it.replicas).map(|replica| replica.operator_id);
+        replica_ids.chain(volume.standbys.copies.iter().map(|standby| standby.operator_id)).collect()
+    }
+
+    /// Lists the volumes whose history the operator keeps, each with all its keepers.
+    pub fn list_kept_histories(&self, operator_id: &OperatorId) -> BTreeMap<VolumeId, BTreeSet<OperatorId>> {
+        let copies = self.list_operator_volumes(operator_id).chain(self.list_standby_volumes(operator_id));
+        let volumes = copies.flat_map(|volume| {
+            let members = volume.parity.shard.iter().flat_map(|shard| &shard.members);
+            members.filter_map(|member| self.get_volume(member.volume_id)).chain([volume])
+        });
+        let keepers = volumes.map(|volume| (volume.id, self.list_history_keepers(volume)));
+        keepers.filter(|(_, keeper_ids)| keeper_ids.contains(operator_id)).collect()
+    }
+}
+
+impl Volume {
+    /// Lists the shards of the groups that cover the volume, or that are being sealed over it.
+    pub fn list_shard_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.list_group_ids().filter(|_| !self.is_shard()).flat_map(|group_id| (group_id..).take(SHARD_COUNT))
+    }
+}
 
 /// Identifies an outcome on the final chain, and orders outcomes by time.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -52,6 +156,7 @@ fn find_history_volume(outcome: &Outcome) -> Option<VolumeId> {
             | Outcome::StandbyEnded { .. }
             | Outcome::ParityStarted { .. }
             | Outcome::ParityLapsed { .. }
+            | Outcome::HistoryCounted { .. }
     );
     outcome.volume_id().filter(|_| is_history_event)
 }
@@ -74,7 +179,6 @@ pub fn build_history_proofs(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::OperatorId;
 
     #[test]
     fn proof_holds_only_for_its_outcome_volume_and_position() {

@@ -214,6 +214,7 @@ define_layouts! {
             opened_ms, closed_height, closed_tick, is_truncated, void_deadline_ms, expires_at_ms, parity, standbys
         }
         lacks {
+            history: Default::default(),
             departed_chunk_count: 0,
         }
     }

@@ -150,6 +150,11 @@ pub enum Outcome {
         volume_id: VolumeId,
         operator_id: OperatorId,
     },
+    /// The volume's history has `event_count` counted events up to and including this block.
+    HistoryCounted {
+        volume_id: VolumeId,
+        event_count: u64,
+    },
 }
 
 impl Outcome {
@@ -171,6 +176,7 @@ impl Outcome {
             | Self::DealsAppended { volume_id, .. }
             | Self::DealsVoided { volume_id, .. }
             | Self::DealsReleased { volume_id, .. }
+            | Self::HistoryCounted { volume_id, .. }
             | Self::ParityStarted { volume_id, .. }
             | Self::ParityLapsed { volume_id, .. }
             | Self::StandbyStarted { volume_id, .. }

@@ -81,6 +81,10 @@ define_rules! {
     // History and withholding
     /// Whether blocks may contain orders, and the state root covers them.
     pub has_withholding: bool = false => true;
+    /// Whether each volume has a [`crate::history::EventCount`].
+    pub(crate) counts_history_events: bool = false => true;
+    /// Whether nodes divide old headers and finality proofs among them. Otherwise every node keeps all.
+    pub shards_old_headers: bool = false => true;
 }
 
 impl Rules {

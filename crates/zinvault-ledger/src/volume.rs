@@ -90,6 +90,7 @@ pub struct Volume {
     /// In the first shard of a parity group: the chunks of the members that have moved to other groups.
     pub departed_chunk_count: u64,
     pub standbys: VolumeStandbys,
+    pub history: crate::history::EventCount,
 }
 
 impl Volume {
@@ -105,6 +106,7 @@ impl Volume {
             former_holder_ids: Vec::new(),
             progress: None,
             silence_reports: Vec::new(),
+            history: Default::default(),
             opened_ms,
             closed_height: None,
             closed_tick: None,

@@ -99,14 +99,21 @@ pub struct StorageConfig {
     pub disk_quota_bytes: Option<u64>,
     /// Keeps every block's records.
     pub archive: bool,
-    /// The final blocks whose records are kept without `archive`. Headers are always kept.
+    /// The final blocks whose records are kept without `archive`.
     /// The blocks of as many time units are kept too.
     pub retained_block_count: NonZeroU64,
+    /// The node keeps a segment of older headers or finality proofs if it is among this many first voters for it.
+    pub header_copy_count: std::num::NonZeroUsize,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { disk_quota_bytes: None, archive: false, retained_block_count: const { NonZeroU64::new(4320).unwrap() } }
+        Self {
+            disk_quota_bytes: None,
+            archive: false,
+            retained_block_count: const { NonZeroU64::new(4320).unwrap() },
+            header_copy_count: const { std::num::NonZeroUsize::new(16).unwrap() },
+        }
     }
 }
 

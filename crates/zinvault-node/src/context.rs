@@ -40,6 +40,7 @@ pub struct NodeContext {
     pub metrics: Metrics,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,
+    pub(crate) old_chain: crate::chain::OldChainCache,
     pub(crate) supervisor: Supervisor,
 }
 

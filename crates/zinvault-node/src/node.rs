@@ -75,6 +75,7 @@ impl Node {
             catalog,
             metrics: Metrics::default(),
             shutdown: shutdown.clone(),
+            old_chain: Default::default(),
             supervisor: Supervisor::new(shutdown.clone()),
         });
         let http_address = listener.local_addr()?;

@@ -41,9 +41,17 @@ impl State {
     pub(crate) fn put_volume(&mut self, mut volume: Volume) {
         volume.closed_tick =
             volume.closed_height.map(|height| volume.closed_tick.unwrap_or_else(|| self.get_tick_at(height)));
+        if self.rules().counts_history_events {
+            volume.history.first_height.get_or_insert(0);
+        }
         let new = Arc::new(volume);
         let old = self.volumes.insert(new.id, new.clone());
         self.account_for_change(old.as_deref(), Some(&new));
+    }
+
+    /// No index or sum depends on the count.
+    pub(crate) fn get_event_count_mut(&mut self, volume_id: VolumeId) -> Option<&mut crate::history::EventCount> {
+        Some(&mut self.volumes.get_mut(volume_id)?.history)
     }
 
     /// No index or sum depends on the proof.

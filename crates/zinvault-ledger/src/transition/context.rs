@@ -125,6 +125,7 @@ impl<'a> Transition<'a> {
         self.state.update_pace();
         self.advance_proposals();
 
+        self.state.count_history_events(&mut self.outcomes);
         self.store_saved_proofs();
         debug_assert!(!self.is_version1() || self.outcomes.iter().all(Outcome::is_in_version1));
         let Self { mut state, outcomes, appended, new_ids, .. } = self;

@@ -19,6 +19,7 @@ impl State {
         let mut state = self.clone();
         state.globals.protocol_version = 3;
         state.globals.parameters = Arc::new(self.parameters().migrate_version2());
+        state.start_counting_history_events();
         state.rebuild_derived_data();
         state.start_volume_queue();
         state

@@ -9,6 +9,7 @@ mod conservation;
 mod deals;
 mod demands;
 mod formats;
+mod history;
 mod membership;
 mod optional_rules;
 mod pace;

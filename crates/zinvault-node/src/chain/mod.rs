@@ -13,6 +13,7 @@ mod executor;
 mod inputs;
 mod messages;
 mod monitor;
+mod old_chain;
 mod peers;
 mod sender;
 mod serve;
@@ -37,6 +38,7 @@ use crate::keys::open_signing_mark;
 use clock::EngineClock;
 use driver::Driver;
 use executor::Executor;
+pub(crate) use old_chain::{OldChainCache, load_headers, load_proof, read_final_headers};
 
 /// Local batches and tickets that wait for the engine.
 const LOCAL_INPUT_QUEUE_LENGTH: usize = 4096;

@@ -20,16 +20,33 @@ pub(super) struct RequestQueue {
     peers: HashMap<PublicKey, Arc<PublicKey>>,
 }
 
+async fn send_response(context: &NodeContext, peer: Arc<PublicKey>, request: Request) {
+    let store = context.chain_store.clone();
+    match run_blocking(move || serve_request(&*store, request).map(|message| message.encode())).await {
+        Ok(response) => context.network.send(*peer, response),
+        Err(error) => tracing::warn!(%error, ?request, "cannot serve a peer's request"),
+    }
+}
+
 impl RequestQueue {
     pub fn spawn(context: &Arc<NodeContext>) -> Self {
         let (sender, mut receiver) = mpsc::channel::<(Arc<PublicKey>, Request)>(QUEUE_LENGTH);
-        let (store, network) = (context.chain_store.clone(), context.network.clone());
+        let shared = context.clone();
         context.spawn_service("sync-server", async move {
+            let mut proof_tasks = tokio::task::JoinSet::new();
             while let Some((peer, request)) = receiver.recv().await {
-                let store = store.clone();
-                match run_blocking(move || serve_request(&*store, request).map(|message| message.encode())).await {
-                    Ok(response) => network.send(*peer, response),
-                    Err(error) => tracing::warn!(%error, ?request, "cannot serve a peer's request"),
+                while proof_tasks.try_join_next().is_some() {}
+                // An old proof may have to be fetched first, which must not delay other requests.
+                if let Request::FinalityProof { set_id } = request
+                    && proof_tasks.len() < QUEUE_LENGTH
+                {
+                    let context = shared.clone();
+                    proof_tasks.spawn(async move {
+                        super::load_proof(&context, set_id).await;
+                        send_response(&context, peer, request).await;
+                    });
+                } else {
+                    send_response(&shared, peer, request).await;
                 }
             }
             Ok(())

@@ -93,6 +93,7 @@ pub(super) async fn get_block(
     let to_error =
         |_| WireError::new(ErrorCode::BadRequest, format!("height is `{height}`, expected an unsigned integer"));
     let height = height.parse().map_err(to_error)?;
+    crate::chain::load_headers(&context, [height].into()).await;
     run_blocking(move || render_block(&context, &view, height)).await
 }
 

@@ -1,12 +1,13 @@
-//! Keeps each volume's history on all of its holders, so that it outlives pruning, outages and repairs.
+//! Keeps each volume's history on all of its keepers, so that it outlives pruning, outages and repairs.
 //!
-//! A holder merges the others' events into its own log at once when it starts or the holders change, and otherwise for
-//! one volume in each time unit. Every event is verified against the node's own headers.
+//! A keeper checks its log when it starts or the keepers change, and otherwise for one volume in each time unit. Unless the
+//! ledger's count proves the log complete, it merges the others' events into it. Each is verified against a final header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use rand::seq::SliceRandom;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::history::{HistoryProof, OutcomePosition};
@@ -23,6 +24,16 @@ use super::peer_protocol::send_request;
 use crate::{NodeContext, run_blocking};
 
 const MAX_CONCURRENT_VOLUMES: usize = 4;
+/// The keepers that a periodic check asks. All are asked after a change.
+const PERIODIC_PEER_COUNT: usize = 2;
+
+/// The state of one volume whose history the node keeps.
+struct KeptHistory {
+    keeper_ids: BTreeSet<OperatorId>,
+    /// The passes since `keeper_ids` changed, from 1.
+    pass_count: u64,
+    has_gaps: bool,
+}
 
 pub(super) fn answer_sync_request(store: &HistoryStore, request: HistorySyncRequest) -> Option<Vec<HistoryProof>> {
     let history = store.read_history(request.volume_id).ok()?;
@@ -39,48 +50,77 @@ fn compute_digest(history: &VolumeHistory) -> Hash {
 
 pub(super) async fn sync_histories(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let Some(operator_id) = context.operator_id else { return std::future::pending().await };
-    let (mut synced_holders, mut last_volume_id) = (BTreeMap::new(), 0);
+    let (mut histories, mut last_volume_id) = (BTreeMap::<VolumeId, KeptHistory>::new(), 0);
     loop {
         tokio::time::sleep(context.time_unit()).await;
         let Ok(view) = context.require_synced() else { continue };
         let state = &view.finalized.state;
-        let holders: BTreeMap<VolumeId, Vec<OperatorId>> = (state.list_operator_volumes(&operator_id))
-            .map(|volume| (volume.id, volume.replicas.iter().map(|replica| replica.operator_id).collect()))
-            .collect();
-        let next_volume_id = holders.keys().find(|&&volume_id| volume_id > last_volume_id).or(holders.keys().next());
+        let mut previous_histories = std::mem::take(&mut histories);
+        for (volume_id, keeper_ids) in state.list_kept_histories(&operator_id) {
+            let previous = previous_histories.remove(&volume_id).filter(|previous| previous.keeper_ids == keeper_ids);
+            let (pass_count, has_gaps) = previous.map_or((1, true), |it| (it.pass_count + 1, it.has_gaps));
+            histories.insert(volume_id, KeptHistory { keeper_ids, pass_count, has_gaps });
+        }
+        let next_volume_id = histories.keys().find(|&&id| id > last_volume_id).or(histories.keys().next());
         last_volume_id = next_volume_id.copied().unwrap_or_default();
-        synced_holders.remove(&last_volume_id);
-        let syncs: Vec<_> = (holders.iter().filter(|&(volume_id, ids)| synced_holders.get(volume_id) != Some(ids)))
-            .map(|(&volume_id, holder_ids)| sync_volume(&context, state, volume_id, holder_ids))
-            .collect();
+        let mut syncs = Vec::new();
+        for (&volume_id, history) in &mut histories {
+            // A gap may be permanent, so the retries back off exponentially.
+            if history.has_gaps && history.pass_count.is_power_of_two() {
+                syncs.push(sync_volume(&context, state, volume_id, history, usize::MAX));
+            } else if volume_id == last_volume_id {
+                syncs.push(sync_volume(&context, state, volume_id, history, PERIODIC_PEER_COUNT));
+            }
+        }
         futures::stream::iter(syncs).buffer_unordered(MAX_CONCURRENT_VOLUMES).count().await;
-        synced_holders = holders;
 
         let shared = context.clone();
         if let Err(error) = run_blocking(move || remove_unkept_histories(&shared)).await {
-            tracing::warn!(%error, "cannot remove the histories of volumes that the node no longer holds");
+            tracing::warn!(%error, "cannot remove the histories of volumes that the node no longer keeps");
         }
     }
 }
 
-async fn sync_volume(context: &Arc<NodeContext>, state: &State, volume_id: VolumeId, holder_ids: &[OperatorId]) {
-    let peers = holder_ids.iter().filter_map(|holder_id| Some(state.get_operator(holder_id)?.keys.transport_key));
-    let copies =
-        peers.filter(|peer| *peer != context.network.local_key()).map(|peer| copy_events(context, peer, volume_id));
-    for error in futures::future::join_all(copies).await.into_iter().filter_map(Result::err) {
+async fn sync_volume(
+    context: &Arc<NodeContext>,
+    state: &State,
+    volume_id: VolumeId,
+    kept: &mut KeptHistory,
+    max_peer_count: usize,
+) {
+    let Some(count) = state.get_volume(volume_id).map(|volume| volume.history) else { return };
+    let is_counted = count.first_height == Some(0);
+    let peers = kept.keeper_ids.iter().filter_map(|keeper_id| Some(state.get_operator(keeper_id)?.keys.transport_key));
+    let mut peers = Vec::from_iter(peers.filter(|peer| *peer != context.network.local_key()));
+    peers.shuffle(&mut rand::rng());
+    peers.truncate(max_peer_count);
+    peers.sort_by_cached_key(|peer| context.network.is_connected(peer));
+    let merge_logs = async {
+        loop {
+            let shared = context.clone();
+            let history = run_blocking(move || shared.catalog.history.read_history(volume_id)).await?;
+            kept.has_gaps = !count.find_gaps(history.values()).is_empty();
+            let Some(peer) = peers.pop().filter(|_| kept.has_gaps || !is_counted) else { return StoreResult::Ok(()) };
+            let (known_digest, after) = (compute_digest(&history), OutcomePosition::default());
+            copy_events(context, peer, HistorySyncRequest { volume_id, known_digest, after }, Arc::new(history))
+                .await?;
+        }
+    };
+    if let Err(error) = merge_logs.await {
         tracing::warn!(%error, volume_id, "cannot store a volume's history");
     }
 }
 
-/// Stops at a failed request or at a page with an unproven event. A later round tries again.
-async fn copy_events(context: &Arc<NodeContext>, peer: PublicKey, volume_id: VolumeId) -> StoreResult<()> {
-    let shared = context.clone();
-    let history = run_blocking(move || shared.catalog.history.read_history(volume_id)).await?;
-    let mut request =
-        HistorySyncRequest { volume_id, known_digest: compute_digest(&history), after: OutcomePosition::default() };
+/// Stops at a failed request or at a page with an unproven event. A later pass tries again.
+async fn copy_events(
+    context: &Arc<NodeContext>,
+    peer: PublicKey,
+    mut request: HistorySyncRequest,
+    known: Arc<VolumeHistory>,
+) -> StoreResult<()> {
     while let Some(page) = send_request(context, peer, PeerRequest::History(request)).await {
-        let shared = context.clone();
-        let Some(after) = run_blocking(move || store_page(&shared, request, page)).await? else { break };
+        let (shared, known) = (context.clone(), known.clone());
+        let Some(after) = run_blocking(move || store_page(&shared, request, page, &known)).await? else { break };
         request.after = after;
     }
     Ok(())
@@ -88,18 +128,21 @@ async fn copy_events(context: &Arc<NodeContext>, peer: PublicKey, volume_id: Vol
 
 /// Stores the proven events of `page`. If they make a full page, it returns the position of the last.
 fn store_page(
-    context: &NodeContext,
+    context: &Arc<NodeContext>,
     request: HistorySyncRequest,
     page: Vec<HistoryProof>,
+    known: &VolumeHistory,
 ) -> StoreResult<Option<OutcomePosition>> {
-    let mut proven = VolumeHistory::new();
-    for proof in page.into_iter().take(HISTORY_PAGE_LENGTH).filter(|proof| proof.position > request.after) {
-        let header = context.chain_store.read_header(proof.position.height).ok().flatten();
-        if header.is_some_and(|signed| proof.verify(request.volume_id, &signed.header)) {
-            proven.insert(proof.position, proof);
-        }
-    }
+    let page = page.into_iter().take(HISTORY_PAGE_LENGTH).filter(|proof| proof.position > request.after);
+    let mut proven: VolumeHistory = page.map(|proof| (proof.position, proof)).collect();
+    let new_heights = proven.keys().filter(|position| !known.contains_key(position)).map(|position| position.height);
+    let headers = crate::chain::read_final_headers(context, new_heights.collect());
+    proven.retain(|position, proof| {
+        known.contains_key(position)
+            || headers.get(&position.height).is_some_and(|header| proof.verify(request.volume_id, header))
+    });
     let last_position = proven.keys().nth(HISTORY_PAGE_LENGTH - 1).copied();
+    proven.retain(|position, _| !known.contains_key(position));
     if !proven.is_empty() {
         context.catalog.history.add_proofs(request.volume_id, proven.into_values())?;
     }

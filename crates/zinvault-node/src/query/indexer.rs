@@ -93,7 +93,11 @@ impl<'a> KeptVolumes<'a> {
     }
 
     pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
-        self.context.config.storage.archive || self.is_held(volume_id)
+        let is_keeper = |state: &zinvault_ledger::state::State| {
+            let assignment = state.get_volume(volume_id).zip(self.context.operator_id);
+            assignment.is_some_and(|(volume, operator_id)| state.list_history_keepers(volume).contains(&operator_id))
+        };
+        self.context.config.storage.archive || self.is_held(volume_id) || is_keeper(&self.view.finalized.state)
     }
 }
 

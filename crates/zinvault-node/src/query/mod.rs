@@ -55,7 +55,7 @@ pub fn spawn(context: &Arc<NodeContext>) {
 pub fn build_router(context: &Arc<NodeContext>) -> axum::Router {
     routes::build_router().with_state(Arc::new(QueryService {
         context: context.clone(),
-        trust_path: Mutex::new(TrustPath::new(context.genesis.build_trusted_voters())),
+        trust_path: Mutex::new(TrustPath::for_node(context.clone())),
         recovery: Default::default(),
         blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_QUERIES)),
     }))

@@ -72,8 +72,8 @@ async fn copy_proofs(
     anyhow::bail!("no proof reaches saved_chunk_count {}", saved_prefix.chunk_count)
 }
 
-fn store_proofs(context: &NodeContext, volume_id: VolumeId, proofs: &[SavedProof]) -> anyhow::Result<()> {
-    verify_saved_proofs(volume_id, proofs, |height| Some(context.chain_store.read_header(height).ok()??.header))?;
+fn store_proofs(context: &Arc<NodeContext>, volume_id: VolumeId, proofs: &[SavedProof]) -> anyhow::Result<()> {
+    verify_saved_proofs(volume_id, proofs, |heights| crate::chain::read_final_headers(context, heights))?;
     context.replicas.add_saved_proofs(volume_id, proofs)?;
     Ok(context.replicas.sync()?)
 }

@@ -24,11 +24,23 @@ pub(super) struct TrustPath {
     steps: Vec<FinalityProof>,
     /// What a verifier trusts after `steps`.
     trusted: TrustedVoters,
+    /// Fetches the proof of a voter set into the chain store, if the node does not keep it.
+    load_proof: Box<dyn Fn(u64) + Send>,
 }
 
 impl TrustPath {
     pub(super) fn new(founders: TrustedVoters) -> Self {
-        Self { steps: Vec::new(), trusted: founders }
+        Self { steps: Vec::new(), trusted: founders, load_proof: Box::new(drop) }
+    }
+
+    /// Creates the path of a running node, which fetches old proofs from their keepers.
+    pub(super) fn for_node(context: Arc<NodeContext>) -> Self {
+        let path = Self::new(context.genesis.build_trusted_voters());
+        let load_proof = move |set_id| {
+            let load = context.shutdown.run_until_cancelled(crate::chain::load_proof(&context, set_id));
+            tokio::runtime::Handle::current().block_on(load);
+        };
+        Self { load_proof: Box::new(load_proof), ..path }
     }
 
     /// Returns steps that lead to `anchor`. `read_proof` gives the last proof of a voter set.
@@ -43,6 +55,7 @@ impl TrustPath {
             let (mut set_ids, mut furthest) = (self.trusted.voters.set_id..anchor.voters.set_id, None);
             while !set_ids.is_empty() {
                 let (set_id, mut advanced) = (set_ids.start.midpoint(set_ids.end), self.trusted.clone());
+                (self.load_proof)(set_id);
                 match read_proof(set_id)?.filter(|proof| advanced.advance_to(proof).is_ok()) {
                     Some(proof) => (set_ids.start, furthest) = (set_id + 1, Some((proof, advanced))),
                     None => set_ids.end = set_id,

@@ -18,6 +18,7 @@ use super::proofs::Prover;
 use super::{QueryService, events, recovery};
 use crate::NodeContext;
 use crate::catalog::list_locations;
+use crate::chain::{load_headers, load_proof};
 use crate::context::report_store_error;
 use crate::transfer::Refusal;
 
@@ -71,16 +72,22 @@ async fn handle_activity(service: Service, request: ActivityRequest) -> Result<V
 }
 
 async fn handle_finality(service: Service, request: FinalityRequest) -> Result<FinalityProof, WireError> {
+    if let Some(set_id) = request.set_id {
+        load_proof(&service.context, set_id).await;
+    }
     run_prover(&service, move |prover| prover.prove_finality(request.set_id)).await
 }
 
 async fn handle_header_proof(service: Service, request: HeaderProofRequest) -> Result<HeaderProofResponse, WireError> {
     check_batch_length("heights", &request.heights)?;
+    load_headers(&service.context, request.heights.iter().copied().collect()).await;
     run_prover(&service, move |prover| prover.prove_headers(&request.heights)).await
 }
 
 async fn handle_chain_proof(service: Service, request: ChainProofRequest) -> Result<ChainProof, WireError> {
     super::proofs::wait_until_provable(&service.context, request).await;
+    let last_height = request.seal_height.saturating_add(service.context.parameters().confirmation_depth);
+    load_headers(&service.context, (request.seal_height..=last_height).chain([request.outcome_height]).collect()).await;
     run_prover(&service.clone(), move |prover| prover.prove_chain(request, &service.trust_path)).await
 }
 
@@ -173,8 +180,11 @@ async fn handle_history(service: Service, request: HistoryRequest) -> Result<His
     if !KeptVolumes::new(&context, &*context.require_synced()?).has_history(volume_id) {
         return Err(WireError::new(ErrorCode::NotFound, format!("this node keeps no history of volume {volume_id}")));
     }
+    let read_history =
+        move |_: &QueryService| context.catalog.history.read_history(volume_id).map_err(report_store_error);
+    let proofs = take_page(service.run_query(read_history).await?, after);
+    load_headers(&service.context, proofs.iter().map(|proof| proof.position.height).collect()).await;
     let prove_events = move |prover: Prover<'_>| {
-        let proofs = take_page(context.catalog.history.read_history(volume_id).map_err(report_store_error)?, after);
         let heights: Vec<_> = proofs
             .iter()
             .map(|proof| proof.position.height)

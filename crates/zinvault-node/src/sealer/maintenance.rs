@@ -72,12 +72,12 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
     else {
         return;
     };
-    let (chain_store, replicas) = (sealer.context.chain_store.clone(), sealer.context.replicas.clone());
-    let read_header = move |height| Some(chain_store.read_header(height).ok()??.header);
+    let (context, replicas) = (sealer.context.clone(), sealer.context.replicas.clone());
+    let read_headers = move |heights| crate::chain::read_final_headers(&context, heights);
     let copy_proofs = async {
         let source = sealer.build_source(&view.tip.state, volume, true);
         let proofs =
-            source.fetch_saved_proofs(min_chunk_count..=final_volume.saved_prefix.chunk_count, read_header).await?;
+            source.fetch_saved_proofs(min_chunk_count..=final_volume.saved_prefix.chunk_count, read_headers).await?;
         anyhow::Ok(
             run_blocking(move || replicas.add_saved_proofs(volume_id, &proofs).and_then(|()| replicas.sync())).await?,
         )

@@ -1,5 +1,6 @@
 //! Verified requests for one volume, with load balancing and failover among its holders.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -179,22 +180,22 @@ impl VolumeSource {
 
     /// Fetches the receipt proofs whose `saved_chunk_count` is in `chunk_counts`, from a holder that has the last one.
     ///
-    /// `read_header` returns the header of a final block. It runs on a blocking thread.
+    /// `read_headers` returns the headers of final blocks. It runs on a blocking thread.
     pub async fn fetch_saved_proofs(
         &self,
         chunk_counts: RangeInclusive<u64>,
-        read_header: impl Fn(Height) -> Option<Header> + Clone + Send + Sync + 'static,
+        read_headers: impl Fn(BTreeSet<Height>) -> BTreeMap<Height, Header> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<SavedProof>, TransferError> {
         let ((first_count, last_count), volume_id) = (chunk_counts.into_inner(), self.volume_id);
-        let read_header = &read_header;
+        let read_headers = &read_headers;
         self.try_peers(|peer| async move {
             let (mut proofs, mut min_chunk_count) = (Vec::new(), first_count);
             while min_chunk_count <= last_count {
                 let mut page: Vec<SavedProof> = self.request(peer, Query::SavedProofs { min_chunk_count }).await?;
                 page.retain(|proof| (min_chunk_count..=last_count).contains(&proof.saved.saved_chunk_count));
                 min_chunk_count = page.last().ok_or(Refusal::NotStored)?.saved.saved_chunk_count + 1;
-                let read_header = read_header.clone();
-                let verify = move || verify_saved_proofs(volume_id, &page, read_header).map(|()| page);
+                let read_headers = read_headers.clone();
+                let verify = move || verify_saved_proofs(volume_id, &page, read_headers).map(|()| page);
                 proofs.extend(run_blocking(verify).await?);
             }
             Ok(proofs)
@@ -281,14 +282,15 @@ impl VolumeSource {
 pub(crate) fn verify_saved_proofs(
     volume_id: VolumeId,
     proofs: &[SavedProof],
-    read_header: impl Fn(Height) -> Option<Header>,
+    read_headers: impl Fn(BTreeSet<Height>) -> BTreeMap<Height, Header>,
 ) -> Result<(), PeerError> {
     if !proofs.is_sorted_by(|left, right| left.saved.saved_chunk_count < right.saved.saved_chunk_count) {
         return Err(PeerError::invalid("the receipt proofs are not in ascending order"));
     }
+    let headers = read_headers(proofs.iter().map(|proof| proof.outcome_height).collect());
     proofs.iter().try_for_each(|proof| {
         let (height, leaf, index) = (proof.outcome_height, proof.saved.compute_leaf(), proof.outcome_index.into());
-        let is_in_block = read_header(height).is_some_and(|header| {
+        let is_in_block = headers.get(&height).is_some_and(|header| {
             merkle::verify_path(&header.outcomes_root, leaf, index, header.outcome_count.into(), &proof.path)
         });
         (is_in_block && proof.saved.volume_id == volume_id).then_some(()).ok_or_else(|| {

@@ -1,5 +1,6 @@
-//! Every final header, and the nodes of the block accumulator over them. Heights may be written in any order.
+//! Final headers, and the nodes of the block accumulator over them. Heights may be written in any order.
 
+use std::ops::Range;
 use std::path::Path;
 
 use zinvault_ledger::header::SignedHeader;
@@ -8,7 +9,14 @@ use zinvault_seal::Hash;
 use zinvault_seal::merkle::{self, NodeId};
 
 use super::positioned_file::{PositionedFile, encode_frame};
+use crate::durable::{self, FRAME_HEADER_LENGTH};
 use crate::{StoreError, StoreResult};
+
+/// The headers under one accumulator node of this level form a page. The nodes from this level up are never deleted,
+/// so a page from a peer can be verified, and then gives each of its headers a path.
+pub const PAGE_LEVEL: u32 = 5;
+/// The frame of a format version and a hash.
+const UPPER_NODE_LENGTH: u64 = (FRAME_HEADER_LENGTH + 1 + size_of::<Hash>()) as u64;
 
 /// The room for one header's frame.
 const HEADER_SLOT_LENGTH: u64 = 576;
@@ -19,16 +27,42 @@ pub(super) struct HeaderFiles {
     headers: PositionedFile,
     /// Hashes in the order of an in-order traversal, which does not depend on the leaf count.
     nodes: PositionedFile,
+    /// The nodes from [`PAGE_LEVEL`] up, in the same order. They have checksums, because their headers may be deleted.
+    upper_nodes: PositionedFile,
+}
+
+fn get_node_position(level: u32, index: u64) -> u64 {
+    ((2 * index + 1) << level) - 1
 }
 
 fn get_node_offset(id: NodeId) -> u64 {
-    (((2 * id.index + 1) << id.level) - 1) * size_of::<Hash>() as u64
+    get_node_position(id.level, id.index) * size_of::<Hash>() as u64
+}
+
+/// Returns `None` for a node below [`PAGE_LEVEL`].
+fn get_upper_node_offset(id: NodeId) -> Option<u64> {
+    Some(get_node_position(id.level.checked_sub(PAGE_LEVEL)?, id.index) * UPPER_NODE_LENGTH)
+}
+
+/// Opens the file at `path`, or creates it from `nodes`, in which earlier releases stored all levels.
+fn open_upper_nodes(path: &Path, nodes: &PositionedFile) -> StoreResult<PositionedFile> {
+    if let Some(file) = PositionedFile::open(path)? {
+        return Ok(file);
+    }
+    let (first_offset, mut content) = (get_node_offset(NodeId { level: PAGE_LEVEL, index: 0 }), Vec::new());
+    for offset in (first_offset..nodes.get_length()?).step_by(size_of::<Hash>() << PAGE_LEVEL) {
+        let frame = nodes.read_array(offset)?.map(|bytes| encode_frame(&Hash(bytes)));
+        content.extend(frame.unwrap_or_else(|| vec![0; UPPER_NODE_LENGTH as usize]));
+    }
+    durable::replace_file(path, &content)?;
+    PositionedFile::open_or_create(path)
 }
 
 impl HeaderFiles {
     pub fn open(directory: &Path, network_id: NetworkId) -> StoreResult<Self> {
         let headers = PositionedFile::open_or_create(&directory.join("headers"))?;
-        let files = Self { headers, nodes: PositionedFile::open_or_create(&directory.join("accumulator"))? };
+        let nodes = PositionedFile::open_or_create(&directory.join("accumulator"))?;
+        let files = Self { headers, upper_nodes: open_upper_nodes(&directory.join("page-roots"), &nodes)?, nodes };
         let genesis_id = NodeId { level: 0, index: 0 };
         match files.read_node(genesis_id)? {
             Some(stored_id) if stored_id == network_id => {}
@@ -67,7 +101,7 @@ impl HeaderFiles {
     /// Writes a node, and each ancestor whose other child is present.
     pub fn write_node(&self, mut id: NodeId, mut node: Hash) -> StoreResult<()> {
         loop {
-            self.nodes.write_bytes(get_node_offset(id), &node.0)?;
+            self.write_single_node(id, &node)?;
             let Some(sibling) = self.read_checked_node(NodeId { index: id.index ^ 1, ..id })? else {
                 return Ok(());
             };
@@ -76,11 +110,32 @@ impl HeaderFiles {
         }
     }
 
-    fn read_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
-        Ok(self.nodes.read_array(get_node_offset(id))?.map(Hash))
+    fn write_single_node(&self, id: NodeId, node: &Hash) -> StoreResult<()> {
+        match get_upper_node_offset(id) {
+            Some(offset) => self.upper_nodes.write_bytes(offset, &encode_frame(node)),
+            None => self.nodes.write_bytes(get_node_offset(id), &node.0),
+        }
     }
 
-    /// Reads a node, and rewrites it if it contradicts the headers below it. Nodes have no checksum of their own.
+    pub fn read_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
+        if id.index >= MAX_HEIGHT.checked_shr(id.level).unwrap_or(0) {
+            return Ok(None);
+        }
+        match get_upper_node_offset(id) {
+            Some(offset) => self.upper_nodes.read_value(offset),
+            None => Ok(self.nodes.read_array(get_node_offset(id))?.map(Hash)),
+        }
+    }
+
+    /// Deletes the headers of `heights`, which are whole pages, and their nodes below [`PAGE_LEVEL`].
+    pub fn delete_pages(&self, Range { start, end }: Range<Height>) -> StoreResult<()> {
+        let get_leaf_offset = |index| get_node_offset(NodeId { level: 0, index });
+        self.headers.punch_hole(start * HEADER_SLOT_LENGTH..end * HEADER_SLOT_LENGTH)?;
+        // The first leaf is the network id.
+        self.nodes.punch_hole(get_leaf_offset(start.max(1))..get_leaf_offset(end))
+    }
+
+    /// Reads a node, and rewrites it if it contradicts the headers below it. Lower nodes have no checksum.
     fn read_checked_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
         let stored = self.read_node(id)?;
         if self.compute_node(id, Self::read_node)?.is_none_or(|computed| Some(computed) == stored) {
@@ -91,7 +146,7 @@ impl HeaderFiles {
             if stored.is_some() {
                 tracing::warn!(path = %self.nodes.path().display(), ?id, "rewriting a damaged accumulator node");
             }
-            self.nodes.write_bytes(get_node_offset(id), &node.0)?;
+            self.write_single_node(id, &node)?;
         }
         Ok(computed)
     }

@@ -5,8 +5,10 @@
 //! | `journal` | blocks that are not final, and the signer's round state | until final |
 //! | `blocks/` | final blocks with their batches and results | until pruned |
 //! | `snapshot` | the state after one final block | the latest |
-//! | `headers`, `accumulator` | final headers and the Merkle nodes over them | always |
-//! | `proofs/` | one finality proof for each past voter set | always |
+//! | `headers`, `accumulator` | final headers and the Merkle nodes over them | recent ones, and those of kept segments |
+//! | `proofs/` | one finality proof for each past voter set | the same |
+//! | `page-roots` | the Merkle nodes over pages of headers | always |
+//! | `kept-segments` | one byte for each segment of old headers or proofs: whether this node keeps it | always |
 //! | `reserve` | unused space | until the disk is full |
 //!
 //! A restart replays the blocks above the snapshot and writes their headers again. So [`ChainStore::sync`] covers only
@@ -15,6 +17,7 @@
 mod headers;
 mod journal;
 mod missing_keys;
+mod old_segments;
 mod positioned_file;
 mod reserve;
 mod segment_map;
@@ -41,7 +44,9 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
+pub use headers::PAGE_LEVEL;
 pub use missing_keys::MissingKeys;
+pub use old_segments::{Segment, SegmentKind};
 pub use value_file::ValueFile;
 pub use zinvault_consensus::ChainReader;
 
@@ -52,8 +57,10 @@ use reserve::Reserve;
 use segment_map::SegmentMap;
 use snapshot::SnapshotFile;
 
-/// The latest snapshot and the one before it, which a peer may still be downloading.
-const SERVED_SNAPSHOT_COUNT: usize = 2;
+/// The latest snapshot and the one before it are always served.
+const MIN_SERVED_SNAPSHOT_COUNT: usize = 2;
+/// Older ones are served while peers keep reading them.
+const MAX_SERVED_SNAPSHOT_COUNT: usize = 4;
 
 /// A final block with the results of applying it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,6 +86,7 @@ pub struct ChainStore {
     blocks: SegmentMap,
     headers: HeaderFiles,
     proofs: SegmentMap,
+    kept_segments: positioned_file::PositionedFile,
     /// The current set's proof changes with every block, so it reaches `proofs` only at the handover.
     latest_proof: RwLock<Option<Arc<FinalityProof>>>,
     /// Newest first.
@@ -107,6 +115,7 @@ impl ChainStore {
             journal: Mutex::new(Journal::open(&directory.join("journal"))?),
             blocks: SegmentMap::open(directory.join("blocks"))?,
             proofs: SegmentMap::open(directory.join("proofs"))?,
+            kept_segments: positioned_file::PositionedFile::open_or_create(&directory.join("kept-segments"))?,
             latest_proof: RwLock::default(),
             snapshots: RwLock::default(),
             snapshot_writer: Mutex::default(),
@@ -227,8 +236,13 @@ impl ChainStore {
         let file = Arc::new(SnapshotFile::create(&self.snapshot_path, snapshot)?);
         let mut snapshots = self.snapshots.write();
         snapshots.push_front(file);
-        snapshots.truncate(SERVED_SNAPSHOT_COUNT);
+        let kept_count = snapshots.len().min(MIN_SERVED_SNAPSHOT_COUNT);
+        let older_files = snapshots.split_off(kept_count);
+        let used_files = older_files.iter().filter(|file| file.is_in_use.swap(false, Ordering::Relaxed));
+        snapshots.extend(used_files.take(MAX_SERVED_SNAPSHOT_COUNT - kept_count).cloned());
+        // Closing a replaced file frees its space, which can take long.
         drop(snapshots);
+        drop(older_files);
         self.blocks.delete_below(self.find_retention_start(0, &snapshot.state))?;
         self.reserve.refill()
     }
@@ -277,7 +291,7 @@ impl ChainStore {
         self.blocks.read_value(height)
     }
 
-    /// Reads the final header at `height`. One that a snapshot skipped is `None` until it is fetched from a peer.
+    /// Reads the final header at `height`. One that was skipped or deleted is `None` until it is fetched from a peer.
     pub fn read_header(&self, height: Height) -> StoreResult<Option<SignedHeader>> {
         Ok(self.missing_headers.record_read(height, self.headers.read_header(height)?))
     }

@@ -13,7 +13,8 @@ use zinvault_fs::parse_padded_number;
 use super::positioned_file::{PositionedFile, encode_frame};
 use crate::{StoreResult, durable};
 
-const KEYS_PER_SEGMENT: u64 = 32;
+/// The keys of one segment file.
+pub const KEYS_PER_SEGMENT: u64 = 32;
 const OFFSET_LENGTH: u64 = 8;
 
 pub(super) struct SegmentMap {
@@ -80,8 +81,13 @@ impl SegmentMap {
 
     /// Deletes the segments whose keys are all below `end_key`.
     pub fn delete_below(&self, end_key: u64) -> StoreResult<()> {
+        self.delete_segments(|index| index < end_key / KEYS_PER_SEGMENT)
+    }
+
+    /// Deletes the segments whose indices satisfy `is_obsolete`.
+    pub fn delete_segments(&self, is_obsolete: impl Fn(u64) -> bool) -> StoreResult<()> {
         for (first_key, path) in durable::list_own_files(&self.directory, |name| parse_padded_number(name, 12))? {
-            if first_key < get_first_key(end_key) {
+            if is_obsolete(first_key / KEYS_PER_SEGMENT) {
                 durable::remove_optional_file(&path)?;
             }
         }

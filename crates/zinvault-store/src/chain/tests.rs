@@ -172,3 +172,44 @@ fn value_file_returns_the_last_value_while_its_length_grows_and_shrinks() {
         assert_eq!(ValueFile::open(&path).unwrap().1, Some(vec![7u8; length]));
     }
 }
+
+#[test]
+fn deleted_segment_frees_its_space_and_one_restored_page_has_its_paths_again() {
+    use std::os::unix::fs::MetadataExt;
+
+    let mut fixture = Fixture::new(200);
+    let (mut store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=200);
+    // This gives segments of 64 headers.
+    store.genesis_parameters.epoch_ms = 1;
+    let get_used_bytes = || fixture.directory.path().join("headers").metadata().unwrap().blocks() * 512;
+    let used_bytes = get_used_bytes();
+    store.keep_segment(store.get_segment(SegmentKind::Headers, 64)).unwrap();
+    store.delete_segments_before(store.get_segment(SegmentKind::Headers, 192)).unwrap();
+    assert!(get_used_bytes() < used_bytes / 2);
+    assert!((1..=200).filter(|&height| store.read_header(height).unwrap().is_some()).eq((64..128).chain(192..=200)));
+    assert_eq!(store.build_history_path(130, 200).unwrap(), None);
+
+    let anchor = fixture.blocks.pop().unwrap().0;
+    fixture.blocks[127..159].iter().for_each(|(block, _)| store.write_old_header(&block.block.signed_header).unwrap());
+    for (block, _) in &fixture.blocks[63..159] {
+        let path = store.build_history_path(block.header().height, 200).unwrap().unwrap();
+        verify_ancestor(anchor.header(), block.header(), &path).unwrap();
+    }
+}
+
+#[test]
+fn page_roots_are_copied_from_the_accumulator_of_an_earlier_release() {
+    let fixture = Fixture::new(140);
+    let (store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=140);
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(140))).unwrap();
+    let (mut accumulator, mut nodes) = (zinvault_seal::merkle::Accumulator::default(), [[0; 32]; 282]);
+    for hash in [fixture.genesis.compute_network_id()].into_iter().chain(fixture.blocks.iter().map(|it| it.0.hash)) {
+        nodes[2 * accumulator.leaf_count() as usize] = hash.0;
+        accumulator.push_and_report(hash, |id, node| nodes[((2 * id.index as usize + 1) << id.level) - 1] = node.0);
+    }
+    std::fs::write(fixture.directory.path().join("accumulator"), nodes.as_flattened()).unwrap();
+    std::fs::remove_file(fixture.directory.path().join("page-roots")).unwrap();
+    fixture.assert_history_paths(&fixture.open_store(None).0, 140);
+}

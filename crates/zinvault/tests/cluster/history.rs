@@ -68,6 +68,7 @@ fn failure_and_repair_show_in_the_audit_and_stay_in_the_history() {
     });
     let history = run_command(&[&"history", &file_id, &"--config", config]).remove(0);
     assert!(history["events"].as_array().unwrap().starts_with(&events));
+    assert_eq!((&history["is_complete"], &history["gaps"]), (&json!(true), &json!([])));
     assert_eq!(history["deal"]["recorded_at"], receipt["recorded_at"]);
     assert_eq!(history["seals"][0]["operator_id"], *failed_id);
 

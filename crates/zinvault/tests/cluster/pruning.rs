@@ -2,9 +2,12 @@
 
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, write_toml_file};
+use zinvault_client::wire::{FinalityRequest, HeaderProofRequest, Request};
+use zinvault_ledger::codec;
+use zinvault_ledger::light::verify_ancestor;
 use zinvault_node::config::NodeConfig;
 
-use crate::harness::{Devnet, generate_content, poll_until, run_command, wait_until};
+use crate::harness::{Devnet, build_command, generate_content, poll_until, run_command, wait_until};
 use crate::history::get_events;
 
 /// Blocks of 0.4 s, also while idle, because nodes prune only at a snapshot, every 64 blocks.
@@ -62,4 +65,85 @@ fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks(
     let history = run_command(&[&"history", &file_id, &"--config", &devnet.cluster.clients[0].config]).remove(0);
     assert!(history["events"].as_array().unwrap().starts_with(&events), "{history} does not start with {events:?}");
     assert_eq!(history["source_count"], 1);
+}
+
+/// Posts `request` to one node, and returns `None` unless it succeeds.
+fn call_node<R: Request>(devnet: &Devnet, index: usize, request: &R) -> Option<R::Response> {
+    let url = format!("{}{}", devnet.cluster.nodes[index].process.url, R::PATH);
+    let response = devnet.http.post(url).body(codec::encode(request)).send().ok()?.error_for_status().ok()?;
+    Some(codec::decode(&response.bytes().ok()?, R::MAX_RESPONSE_LENGTH).unwrap())
+}
+
+#[test]
+fn receipt_and_history_outlast_their_three_holders_when_few_nodes_keep_each_header() {
+    const NODE_COUNT: usize = 10;
+    // Epochs of 2 s give segments of 64 headers, and soon a whole segment of finality proofs.
+    let mut devnet = Devnet::start(
+        "--operators 10 --set standby_count=0 --set volume_bytes=100000 --set parity_wait_ms=2000 \
+         --set idle_delay_ms=200 --set epoch_ms=2000",
+    );
+    for node in &devnet.cluster.nodes {
+        let mut config = NodeConfig::read_file(&node.config).unwrap();
+        (config.storage.archive, config.storage.retained_block_count) = (false, std::num::NonZeroU64::MIN);
+        config.storage.header_copy_count = 4.try_into().unwrap();
+        write_toml_file(&node.config, &config).unwrap();
+    }
+    devnet.resume_network();
+    let receipt = devnet.save_file(&generate_content(2, 120_000));
+    let (file_id, holders) = (receipt["file_id"].as_str().unwrap(), devnet.list_holders(&receipt));
+    let events = wait_for_event(&devnet, file_id, |event| event["type"] == "parity_started");
+
+    let directories: Vec<_> = devnet.cluster.nodes.iter().map(|node| node.data_dir.clone()).collect();
+    let event_height = events.last().unwrap()["height"].as_u64().unwrap();
+    let block = devnet.get_node_json(0, &format!("/v1/blocks/{event_height}")).unwrap();
+    let parent_hash: zinvault_ledger::Hash = block["parent_hash"].as_str().unwrap().parse().unwrap();
+    wait_until("nodes delete the first proofs and the header of the last event", devnet.get_intervals(400), || {
+        let deleting_directories = directories.iter().filter(|directory| {
+            !directory.join("chain/proofs/000000000000").exists()
+                && !std::fs::read(directory.join("chain/headers")).unwrap().windows(32).any(|it| it == parent_hash.0)
+        });
+        deleting_directories.count() >= 4
+    });
+
+    devnet.kill_nodes(&holders);
+    for &index in &holders {
+        std::fs::remove_dir_all(&directories[index]).unwrap();
+    }
+    devnet.restart_nodes(&holders);
+    let config = &devnet.cluster.clients[1].config;
+    let get_history = || {
+        let output = build_command(&[&"history", &file_id, &"--config", config]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
+    };
+    let is_repair = |it: &Value| ["repair_completed", "copy_reinstated"].contains(&it["type"].as_str().unwrap());
+    wait_for_event(&devnet, file_id, is_repair);
+    let history = get_history();
+    assert!(history["is_complete"] == true && history["events"].as_array().unwrap().starts_with(&events), "{history}");
+
+    let exported_path = devnet.get_path("exported.json");
+    run_command(&[&"export-receipt", &file_id, &"--config", config, &"--output", &exported_path]);
+    run_command(&[&"verify", &exported_path, &"--genesis", &devnet.cluster.genesis]);
+    for index in 0..NODE_COUNT {
+        let request = HeaderProofRequest { heights: (1..=event_height).step_by(7).collect() };
+        let response = poll_until(devnet.get_intervals(30), || call_node(&devnet, index, &request)).unwrap();
+        for proof in &response.headers {
+            verify_ancestor(&response.anchor.header, &proof.header, &proof.history_path).unwrap();
+        }
+        let request = FinalityRequest { set_id: Some(1) };
+        let proof = poll_until(devnet.get_intervals(10), || call_node(&devnet, index, &request)).unwrap();
+        assert_eq!(proof.voters.set_id, 1);
+    }
+
+    let all_indices = Vec::from_iter(0..NODE_COUNT);
+    devnet.kill_nodes(&all_indices);
+    directories.iter().for_each(|directory| std::fs::remove_dir_all(directory.join("history")).unwrap());
+    devnet.restart_nodes(&all_indices);
+    let get_gaps = || {
+        let history = devnet.build_get(&format!("/v1/files/{file_id}/history")).send().ok()?.json::<Value>().ok()?;
+        assert_ne!(history["is_complete"], true);
+        history["gaps"].as_array().cloned()
+    };
+    let gaps = poll_until(devnet.get_intervals(60), get_gaps).unwrap();
+    let missing_count: u64 = gaps.iter().map(|gap| gap["missing_count"].as_u64().unwrap()).sum();
+    assert!(missing_count >= events.len() as u64, "{gaps:?} for {events:?}");
 }

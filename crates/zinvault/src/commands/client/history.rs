@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use zinvault_client::{FileHistory, HistoryDeal};
+use zinvault_ledger::history::HistoryGap;
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::standby::StandbyStatus;
@@ -46,10 +47,23 @@ fn format_history(history: &FileHistory) -> String {
     for event in &history.events {
         rows.push((event.height, format!("{} ({})", describe_outcome(&event.outcome), event.recorded_at)));
     }
+    for HistoryGap { first_height, last_height, missing_count } in &history.gaps {
+        let text = format!(
+            "GAP: no reachable node has {missing_count} of the events in blocks {first_height} to {last_height}"
+        );
+        rows.push((history.deal.height.max(*first_height), text));
+    }
     rows.sort_by_key(|(height, _)| *height);
     let FileHistory { file_id, volume_id, deal: HistoryDeal { size, recorded_at, .. }, .. } = history;
     let title = format!("{file_id}: {size} bytes in volume {volume_id}, first recorded at {recorded_at}");
-    std::iter::once(title).chain(rows.iter().map(|(height, text)| format!("\n  block {height:>8}  {text}"))).collect()
+    let verdict = match history.counted_from_height {
+        _ if history.is_complete => "The ledger proves that no event is missing.".to_owned(),
+        _ if !history.gaps.is_empty() => "The history is incomplete.".to_owned(),
+        Some(height) => format!("No event is missing from block {height} on. The ledger did not count earlier ones."),
+        None => "This network's protocol version cannot prove that no event is missing.".to_owned(),
+    };
+    let rows: String = rows.iter().map(|(height, text)| format!("  block {height:>8}  {text}\n")).collect();
+    format!("{title}\n{rows}{verdict}")
 }
 
 fn describe_outcome(outcome: &Outcome) -> String {

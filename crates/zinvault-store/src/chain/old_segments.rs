@@ -1,0 +1,95 @@
+//! Old headers and finality proofs in segments, of which a node keeps only some.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use borsh::BorshSerialize;
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::NodeId;
+
+use super::ChainStore;
+use super::segment_map::KEYS_PER_SEGMENT;
+use crate::StoreResult;
+
+/// A segment has about one header for this many milliseconds of `epoch_ms`, so faster networks have shorter ones.
+const EPOCH_MS_PER_HEADER: u64 = 64;
+/// The shortest segment fills whole pages of the file system.
+const MIN_HEADER_COUNT: u64 = 64;
+const MAX_HEADER_COUNT: u64 = 4096;
+
+/// What a [`Segment`] contains.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub enum SegmentKind {
+    /// The keys are heights.
+    Headers,
+    /// The keys are the ids of voter sets.
+    Proofs,
+}
+
+/// Consecutive keys that are kept or deleted together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub struct Segment {
+    pub kind: SegmentKind,
+    pub index: u64,
+}
+
+impl ChainStore {
+    fn get_segment_length(&self, kind: SegmentKind) -> u64 {
+        let header_count = self.genesis_parameters.epoch_ms / EPOCH_MS_PER_HEADER;
+        match kind {
+            SegmentKind::Headers => header_count.clamp(MIN_HEADER_COUNT, MAX_HEADER_COUNT).next_power_of_two(),
+            SegmentKind::Proofs => KEYS_PER_SEGMENT,
+        }
+    }
+
+    /// Returns the segment of `key`, which is the same on all nodes of a network.
+    pub fn get_segment(&self, kind: SegmentKind, key: u64) -> Segment {
+        Segment { kind, index: key / self.get_segment_length(kind) }
+    }
+
+    /// Returns the keys of `segment`.
+    pub fn get_segment_keys(&self, segment: Segment) -> Range<u64> {
+        let length = self.get_segment_length(segment.kind);
+        segment.index * length..(segment.index + 1) * length
+    }
+
+    /// Lists the indices that [`Self::keep_segment`] was called with.
+    pub fn list_kept_segments(&self, kind: SegmentKind) -> StoreResult<BTreeSet<u64>> {
+        let flags = self.kept_segments.read_bytes(0, self.kept_segments.get_length()? as usize)?;
+        let flags = (0..).zip(flags.into_iter().skip(kind as usize).step_by(2));
+        Ok(flags.filter(|&(_, flag)| flag != 0).map(|(index, _)| index).collect())
+    }
+
+    /// Makes `segment`, which must be complete, durable and exempts it from deletion.
+    pub fn keep_segment(&self, segment: Segment) -> StoreResult<()> {
+        self.sync_history()?;
+        self.kept_segments.write_bytes(2 * segment.index + segment.kind as u64, &[u8::MAX])?;
+        self.kept_segments.sync()
+    }
+
+    /// Deletes the segments of the same kind before `end` that are not kept.
+    pub fn delete_segments_before(&self, end: Segment) -> StoreResult<()> {
+        let kept_indices = self.list_kept_segments(end.kind)?;
+        if end.kind == SegmentKind::Proofs {
+            return self.proofs.delete_segments(|index| index < end.index && !kept_indices.contains(&index));
+        }
+        let (length, mut start_index) = (self.get_segment_length(end.kind), 0);
+        for &end_index in kept_indices.range(..end.index).chain([&end.index]) {
+            if start_index < end_index {
+                self.headers.delete_pages(start_index * length..end_index * length)?;
+            }
+            start_index = end_index + 1;
+        }
+        Ok(())
+    }
+
+    /// Reads a node of the block accumulator.
+    pub fn read_history_node(&self, id: NodeId) -> StoreResult<Option<Hash>> {
+        self.headers.read_node(id)
+    }
+
+    /// Adds a verified node of the block accumulator. It is durable after [`Self::sync_history`].
+    pub fn write_history_node(&self, id: NodeId, node: Hash) -> StoreResult<()> {
+        self.headers.write_node(id, node)
+    }
+}
