@@ -286,3 +286,22 @@ fn newest_rule_decides_and_one_renewed_path_keeps_a_file() {
         assert_eq!(rules.is_renewed(&ListedFile { versions, ..ListedFile::default() }), expected, "{paths}");
     }
 }
+
+#[tokio::test]
+async fn catalog_that_version_2_wrote_is_listed_and_extended() {
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-09a35f1");
+    let key_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&key_file, std::fs::read(directory.join("test-account.key")).unwrap()).unwrap();
+    let keyring = crate::key_file::read_key_file(key_file.path()).unwrap();
+    let mut account = zinvault_ledger::account::Account::new(keyring.public_key());
+    account.manifest = "3840a1030e9f352caac3a00aff6896f69b79426c679aaaff38cd213f3f41a726".parse().ok();
+    account.nonce = 2;
+    let fixture = Fixture { account: AccountKey::new(keyring, None), ..Fixture::new() };
+    fixture.store.0.lock().account = Some(account);
+    for entry in directory.join("catalog").read_dir().unwrap() {
+        let bytes = std::fs::read(entry.unwrap().path()).unwrap();
+        fixture.store.write_file(&fixture.account, bytes.into()).await.unwrap();
+    }
+    fixture.publish_file("new", &make_deal(1)).await;
+    assert_eq!(fixture.describe_catalog().await, "new=1 tree/filing.txt=10 tree/Übersicht 2.txt=17");
+}

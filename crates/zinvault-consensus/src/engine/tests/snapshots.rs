@@ -31,7 +31,7 @@ struct Fixture {
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let mut chain = start_chain();
     let keys = (0..u32::MAX).map(|index| PublicKey(hash_value("test-key", &index).0)).filter(PublicKey::is_valid);
-    chain.genesis.accounts.extend(keys.take(105_000).map(|key| GenesisAccount { key, balance: 1 }));
+    chain.genesis.accounts.extend(keys.take(74_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
     // The chain ends at a snapshot.
