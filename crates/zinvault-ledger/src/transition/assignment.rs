@@ -1,5 +1,7 @@
 //! Fair queuing: how operators are drawn, and who holds a new volume.
 
+use std::collections::BTreeSet;
+
 use super::Transition;
 use super::capacity::SpaceUse;
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
@@ -15,6 +17,8 @@ use crate::volume::Volume;
 const MIN_BAND_WIDTH: usize = 4;
 /// The attempts at rejection sampling before a draw falls back to a uniform choice.
 const MAX_DRAW_ATTEMPTS: usize = 256;
+/// One in this many new volumes reserves a position for an operator that is behind.
+const CATCH_UP_INTERVAL: u32 = 4;
 
 /// What assignment needs to know of an assignable operator.
 #[derive(Clone, Copy)]
@@ -180,8 +184,18 @@ impl Transition<'_> {
         let mut choices = band.clone();
         prefer_candidates(&mut choices, 1, |candidate| candidate.open_volume_count == 0);
         let mut holder_ids = [OperatorId::ZERO; REPLICA_COUNT];
-        for holder_id in &mut holder_ids {
+        // A reserved position goes to an operator that is behind only if no other holder is, so a coalition that
+        // falls behind on purpose is not drawn together.
+        let lagging = band.iter().filter(|it| self.count_catch_up_slots(it, reference) > it.open_volume_count);
+        let lagging_ids = BTreeSet::from_iter(lagging.map(|candidate| candidate.id));
+        let mut has_reserved_position =
+            self.state.rules().has_upload_order && self.state.next_volume_id().is_multiple_of(CATCH_UP_INTERVAL);
+        for (index, holder_id) in holder_ids.iter_mut().enumerate() {
+            if has_reserved_position && index == REPLICA_COUNT - 1 {
+                prefer_candidates(&mut choices, 1, |candidate| lagging_ids.contains(&candidate.id));
+            }
             *holder_id = self.draw_candidate(&choices, reference)?;
+            has_reserved_position &= !lagging_ids.contains(holder_id);
             band.retain(|candidate| candidate.id != *holder_id);
             choices.clone_from(&band);
         }

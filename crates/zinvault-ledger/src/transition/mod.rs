@@ -35,6 +35,8 @@ mod replacements;
 mod saving;
 mod seal_records;
 pub(crate) mod seals;
+#[cfg(test)]
+mod share_tests;
 mod stalls;
 mod standby_assignment;
 mod standbys;
