@@ -98,7 +98,7 @@ impl SendPass {
             is_bulk,
             start_mark: context.window.mark_delivery(context.now_ms),
             must_ask: is_resend || is_bulk,
-            attempts: Attempts { seed: context.rng.random(), ..Attempts::default() },
+            attempts: Attempts { is_resend, seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
             wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, is_bulk)),

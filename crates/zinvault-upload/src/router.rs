@@ -50,6 +50,8 @@ pub struct Attempts {
     /// The targets that were busy since the last wait.
     pub busy_targets: Vec<Target>,
     pub wait_count: u32,
+    /// An upload that has been lost once prefers the active volumes that have worked for longest.
+    pub is_resend: bool,
     /// Selects the operators that are asked to relay the upload.
     pub seed: u64,
 }
@@ -124,7 +126,7 @@ impl Router {
         deal: &Deal,
         attempts: &Attempts,
     ) -> Selection {
-        let Attempts { failed_targets, busy_targets, wait_count, seed } = attempts;
+        let Attempts { failed_targets, busy_targets, wait_count, is_resend, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
         let is_failing = |target: &Target| {
@@ -132,7 +134,7 @@ impl Router {
             failed_targets.contains(target) || record.health.is_backing_off(now_ms) || now_ms < record.loss_end_ms
         };
         let is_bulk = parameters.is_bulk_file(deal.size);
-        let mut volumes = self.rank_volumes(deal, is_bulk);
+        let mut volumes = self.rank_volumes(deal, is_bulk, *is_resend);
         if volumes.first().is_some_and(|&first| is_failing(&first.into())) || busy_targets.len() >= MAX_REFUSAL_COUNT {
             volumes.sort_by_key(|volume| volume.role != VolumeRole::Spare);
         }
@@ -238,7 +240,7 @@ impl Router {
     /// Orders the volumes of one class: the active ones, the spare ones in groups that double in size, and the rest.
     ///
     /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
-    fn rank_volumes(&self, deal: &Deal, is_bulk: bool) -> Vec<&UploadVolume> {
+    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, is_resend: bool) -> Vec<&UploadVolume> {
         let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
         let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
         for volume in self.volumes.iter().filter(|volume| volume.is_bulk == is_bulk) {
@@ -248,9 +250,10 @@ impl Router {
                 VolumeRole::Skipped => Some(u32::MAX),
             };
             spare_index = spare_index.saturating_add(usize::from(volume.role == VolumeRole::Spare));
-            ranked.push(((group, compute_hash((key, volume.volume_id))), volume));
+            let hash = (group.is_some() || !is_resend).then(|| compute_hash((key, volume.volume_id)));
+            ranked.push(((group, hash), volume));
         }
-        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().map(|(_, volume)| volume).collect()
     }
 }

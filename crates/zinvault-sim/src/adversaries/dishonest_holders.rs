@@ -12,6 +12,7 @@ use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::volume::Volume;
+use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
 use super::{Coalition, Saboteurs};
 use crate::simulation::{Actor, Simulation};
@@ -31,6 +32,14 @@ pub enum HolderStrategy {
     NeverAcknowledge,
     /// Lies about its rate, stalls repairs, floods demands and keeps 80% of its chunks
     SabotageRepairs,
+    /// As an entry holder, answers no upload
+    IgnoreUploads,
+    /// As an entry holder, claims that each upload is recorded, and submits none
+    DropUploads,
+    /// Does that with two batches in three, which keeps its volume from being bypassed
+    DropMostUploads,
+    /// As an entry holder, says that it is busy for every batch with a deal of half of the accounts
+    RefuseAccounts,
 }
 
 /// The members are divided evenly among `strategies`.
@@ -117,6 +126,19 @@ impl DishonestHolders {
         );
         false
     }
+
+    /// Returns what an entry holder does instead of submitting `batch` and reporting that to the clients.
+    fn find_false_answer(&self, world: &mut World, index: NodeIndex, batch: &Batch) -> Option<WireError> {
+        let Batch::Deals(batch) = batch else { return None };
+        let is_dropped = match self.find_strategy(index)? {
+            HolderStrategy::RefuseAccounts if batch.deals.iter().any(|keyed| keyed.deal.account_id.0[0] < 128) => {
+                return Some(WireError::new_busy(RetryScope::Network, u64::MAX, "the member refuses"));
+            }
+            HolderStrategy::DropMostUploads => world.random.random_ratio(2, 3),
+            strategy => strategy == HolderStrategy::DropUploads,
+        };
+        is_dropped.then(|| WireError::new(ErrorCode::AlreadyRecorded, "the member drops the upload"))
+    }
 }
 
 impl Actor for DishonestHolders {
@@ -130,6 +152,16 @@ impl Actor for DishonestHolders {
                 if self.find_mixed_volume(world, index, offer.volume_id).is_some() =>
             {
                 requests.retain(|request| self.filter_offer(world, index, request));
+            }
+            Action::Ingest(IngestAction::AcceptUploads { batch, volume_id, upload_ids })
+                if self.find_mixed_volume(world, index, *volume_id).is_some() =>
+            {
+                if self.find_strategy(index) == Some(HolderStrategy::IgnoreUploads) {
+                    return None;
+                }
+                if let Some(error) = self.find_false_answer(world, index, batch.batch()) {
+                    return Some(Action::Ingest(IngestAction::RefuseUploads { error, upload_ids: upload_ids.clone() }));
+                }
             }
             _ => {}
         }

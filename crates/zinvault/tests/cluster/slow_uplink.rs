@@ -72,14 +72,14 @@ fn files_pass_a_slow_uplink_once() {
 }
 
 #[test]
-#[ignore = "takes 5 minutes on 32 cores, and needs a release build"]
+#[ignore = "takes 3 minutes, and needs 32 cores, 20 GB of disk and a release build"]
 fn uploads_use_most_of_every_uplink() {
     std::thread::scope(|scope| {
-        for link_mbit_s in [1, 10, 100] {
-            for file_size in [100_000, 1_000_000, link_mbit_s * 11_250_000] {
+        for (link_mbit_s, duration_s) in [(1, 64), (10, 64), (100, 32)] {
+            for file_size in [100_000, 1_000_000, link_mbit_s * 125_000 * duration_s] {
                 scope.spawn(move || {
                     let devnet = Devnet::start("--operators 6 --profile production --link-delay-ms 200");
-                    assert!(check_uplink(&devnet, link_mbit_s, file_size, 90) >= 0.85);
+                    assert!(check_uplink(&devnet, link_mbit_s, file_size, duration_s) >= 0.85);
                 });
             }
         }
