@@ -3,6 +3,7 @@
 //! The ledger holds one pointer for each account, which names the catalog's head, and a log of the entries that the
 //! head has not absorbed. `docs/catalog.md` has the design.
 
+mod commit_content;
 mod compaction;
 mod condition;
 mod log;

@@ -6,7 +6,7 @@
 //! | `C` time, previous head | the price of one commit |
 //! | `D` nonce, path | nothing; the path was deleted |
 //! | `F` file id, 0, height | a [`ListedDeal`] |
-//! | `F` file id, 1, path | as with 3, in a catalog of release 0.2.0 |
+//! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
 //! | `F` file id, 2 | the proofs of the first receipt |
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
 //! | `N` path | the current content, or none after a deletion |
@@ -49,7 +49,7 @@ fn add_nonce(path: &[u8], time_ms: u64) -> Vec<u8> {
     [&time_ms.to_le_bytes()[..NONCE_LENGTH], path].concat()
 }
 
-/// Converts `key` for a catalog that release 0.2.0 may read. It keeps one version for each path and content.
+/// Converts `key` for a catalog that clients of protocol version 2 may read. It keeps one version for each path and content.
 pub(super) fn to_released_key(key: bytes::Bytes) -> bytes::Bytes {
     match ListedFile::split_key(&key).filter(|_| key[0] == FILE_SECTION) {
         Some((file_id, [VERSION_TAG, suffix @ ..])) => {

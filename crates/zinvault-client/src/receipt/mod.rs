@@ -38,6 +38,8 @@ pub enum ReceiptError {
     MalformedProof { field: &'static str, cause: String },
     #[error("cannot read the shared chain proof {chain_hash}: {cause}")]
     MissingChainProof { chain_hash: Hash, cause: std::io::Error },
+    #[error("the receipt is for a catalog entry, which has not paid the price of a file")]
+    CatalogEntry,
     #[error(transparent)]
     Chain(#[from] ChainProofError),
     #[error(transparent)]

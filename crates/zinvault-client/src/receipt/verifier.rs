@@ -64,6 +64,9 @@ impl ReceiptVerifier {
         };
         let volume = VolumeProof::verify(decode_proof("saved", &saved)?, self.verify_chain_proof(&chain)?)?;
         let receipt = Receipt::new(decode_proof("deal", &deal)?, volume)?;
+        if receipt.entry().is_catalog_entry() {
+            return Err(ReceiptError::CatalogEntry);
+        }
 
         let found = serde_json::from_slice(json).map_err(ReceiptError::Json)?;
         let expected = serde_json::to_value(receipt.to_document(form)).map_err(ReceiptError::Json)?;

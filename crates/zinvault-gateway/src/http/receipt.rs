@@ -52,6 +52,9 @@ pub(super) async fn get_receipt(
     let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
+            if timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
+                return Ok(build_pending_response(file_id, upload.get_progress()));
+            }
             return match upload.result.get() {
                 Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
                     Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await)

@@ -64,7 +64,7 @@ pub(super) async fn post_file(
         return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result?)).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
-    if services.uploads.list_uploads(&file_id).len() > 1 {
+    if services.uploads.list_uploads(&file_id).len() > 1 || !upload.pending_names.is_closed() {
         location += &format!("?account_id={}", upload.account_id);
     }
     Ok(([(header::LOCATION, location)], build_pending_response(file_id, upload.get_progress())).into_response())

@@ -14,7 +14,7 @@ use zinvault_ledger::codec;
 const ABANDONMENT_TIME_UNITS: u32 = 3;
 const RETRY_TIME_UNITS: u32 = 6;
 
-/// A spool record's metadata. Release 0.2.0 wrote the first three variants.
+/// A spool record's metadata. The release of protocol version 2 wrote the first three variants.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredListing {
     Unnamed { content_type: Option<String> },

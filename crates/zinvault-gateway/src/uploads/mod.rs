@@ -254,7 +254,9 @@ impl Uploads {
             }
         };
         let Admission { pending_slot, spool_bytes, .. } = admission;
-        let task = UploadTask { upload: upload.clone(), request, listing, record, pending_slot, spool_bytes };
+        let _pending_name = (request.is_none() && listing.has_path()).then(|| upload.pending_names.subscribe());
+        let task =
+            UploadTask { upload: upload.clone(), _pending_name, request, listing, record, pending_slot, spool_bytes };
         self.spawn_task(self.clone().run_upload(Box::new(task)));
         upload
     }
@@ -306,6 +308,8 @@ struct UploadTask {
     /// `None` if another task sends the same bytes.
     request: Option<UploadRequest>,
     listing: Listing,
+    /// See [`Upload::pending_names`].
+    _pending_name: Option<tokio::sync::watch::Receiver<()>>,
     record: SpoolRecord,
     pending_slot: Reservation,
     spool_bytes: Reservation,

@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use zinvault_client::archive::term::has_most_of_term_left;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
@@ -26,6 +26,8 @@ pub(crate) struct Upload {
     /// Zero for a failure that was restored from its marker.
     pub size: u64,
     pub result: SetOnce<Result<Receipt, WireError>>,
+    /// Each further request for these bytes has a receiver until the network has its name.
+    pub pending_names: watch::Sender<()>,
     progress: Mutex<Progress>,
     stage_timer: Mutex<StageTimer>,
     /// Held until three holders have acknowledged the bytes.
@@ -48,6 +50,7 @@ impl Upload {
             account_id,
             size,
             result: SetOnce::new(),
+            pending_names: watch::Sender::new(()),
             progress: Mutex::default(),
             stage_timer: Mutex::new(stage_timer),
             unsent_reservation,

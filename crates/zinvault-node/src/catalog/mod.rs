@@ -200,7 +200,10 @@ impl Catalog {
 }
 
 pub(crate) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) -> Vec<FileKey> {
-    entries.into_iter().map(|entry| (&entry.file_id).into()).collect()
+    entries
+        .into_iter()
+        .map(|entry| if entry.is_attached_entry() { FileKey::NONE } else { (&entry.file_id).into() })
+        .collect()
 }
 
 /// Lists the volumes of `entries`, newest first, without expired volumes and voided deals.

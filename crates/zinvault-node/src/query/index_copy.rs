@@ -25,6 +25,9 @@ const MAX_PASS_DEAL_COUNT: u64 = 1 << 20;
 pub(super) type VolumeKeys = BTreeMap<VolumeId, Vec<FileKey>>;
 
 /// Returns the requested entries, or `None` to refuse the request.
+///
+/// Catalog entries have no index entry. So one with [`FileKey::NONE`] states how many of a volume's first leaves the
+/// index covers. It holds the complement of that count, which earlier releases ignore as out of range.
 pub(super) fn scan_shard(index: &FileIndex, request: ShardRequest) -> Option<Vec<IndexEntry>> {
     let ShardRequest { volume_ids, shard_index, shard_count } = request;
     if shard_index >= shard_count || index.count_entries() / u64::from(shard_count) > MAX_SHARD_ENTRY_COUNT {
@@ -32,7 +35,12 @@ pub(super) fn scan_shard(index: &FileIndex, request: ShardRequest) -> Option<Vec
     }
     let get_boundary = |shard_index: u32| (u128::from(shard_index) << u64::BITS) / u128::from(shard_count);
     let keys = FileKey(get_boundary(shard_index) as u64)..=FileKey((get_boundary(shard_index + 1) - 1) as u64);
-    index.scan(keys, |entry| volume_ids.contains(&entry.volume_id)).ok()
+    let describe_coverage = |&volume_id: &VolumeId| {
+        let covered_count = index.list_gaps(volume_id, u32::MAX).first().map_or(0, |gap| gap.start);
+        IndexEntry { key: FileKey::NONE, volume_id, deal_index: !covered_count }
+    };
+    let coverage = Vec::from_iter(volume_ids.iter().map(describe_coverage));
+    Some([coverage, index.scan(keys, |entry| volume_ids.contains(&entry.volume_id)).ok()?].concat())
 }
 
 /// Takes as many of `volumes` as one pass collects.
@@ -72,13 +80,22 @@ async fn collect_keys<F: Future<Output = Option<Vec<IndexEntry>>>>(
     send_request: impl Fn(ShardRequest) -> F,
 ) -> Option<VolumeKeys> {
     let mut slots: BTreeMap<_, _> = deal_counts.iter().map(|(&id, &count)| (id, vec![None; count as usize])).collect();
+    let mut covered_counts = BTreeMap::<VolumeId, u32>::new();
     for shard_index in 0..shard_count {
         let request = ShardRequest { volume_ids: deal_counts.keys().copied().collect(), shard_index, shard_count };
         for entry in send_request(request).await? {
-            if let Some(slot) = slots.get_mut(&entry.volume_id)?.get_mut(entry.deal_index as usize) {
+            let volume_slots = slots.get_mut(&entry.volume_id)?;
+            if entry.key == FileKey::NONE {
+                let covered_count = covered_counts.entry(entry.volume_id).or_insert(u32::MAX);
+                *covered_count = (!entry.deal_index).min(*covered_count);
+            } else if let Some(slot) = volume_slots.get_mut(entry.deal_index as usize) {
                 *slot = Some(entry.key);
             }
         }
+    }
+    for (volume_id, covered_count) in covered_counts {
+        let covered_slots = slots.get_mut(&volume_id)?.iter_mut().take(covered_count as usize);
+        covered_slots.for_each(|slot| *slot = slot.or(Some(FileKey::NONE)));
     }
     Some(slots.into_iter().filter_map(|(id, keys)| Some((id, keys.into_iter().collect::<Option<_>>()?))).collect())
 }

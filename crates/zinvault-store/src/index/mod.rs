@@ -38,9 +38,14 @@ const RUN_SIZE_RATIO: u64 = 3;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct FileKey(pub u64);
 
+impl FileKey {
+    /// The key of a leaf that nobody looks up. The index covers it without an entry.
+    pub const NONE: Self = Self(0);
+}
+
 impl From<&FileId> for FileKey {
     fn from(file_id: &FileId) -> Self {
-        Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]))
+        Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]).max(1))
     }
 }
 
@@ -105,7 +110,7 @@ impl FileIndex {
         let deal_indices = first_deal_index..first_deal_index.saturating_add(keys.len() as u32);
         let entries =
             deal_indices.clone().zip(keys).map(|(deal_index, &key)| IndexEntry { key, volume_id, deal_index });
-        contents.buffer.extend(entries);
+        contents.buffer.extend(entries.filter(|entry| entry.key != FileKey::NONE));
         contents.coverage.insert(volume_id, deal_indices);
         Ok(())
     }

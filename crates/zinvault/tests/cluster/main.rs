@@ -18,6 +18,7 @@ mod last_tickets;
 mod load;
 mod lost_quorum;
 mod money;
+mod names;
 mod openapi;
 mod parity;
 mod partition;

@@ -69,7 +69,7 @@ async fn later_change_wins_whatever_the_clocks_say_also_across_the_upgrade() {
     write_file(&catalog, "a", 2).await;
     add_timed_file(&catalog, "b", 3, now_ms - HOUR_MS).await;
     catalog.publish_changes().await.unwrap();
-    assert!(catalog.get_local_view().snapshot.head.log_state.is_none(), "release 0.2.0 cannot read the head");
+    assert!(catalog.get_local_view().snapshot.head.log_state.is_none(), "a client of version 2 cannot read the head");
 
     fixture.store.0.lock().lacks_log = false;
     write_file(&catalog, "c", 4).await;

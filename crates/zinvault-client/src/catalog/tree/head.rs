@@ -38,7 +38,7 @@ pub struct RunOrder {
     pub max_height: Height,
 }
 
-/// What a head has on a network with catalog logs. Without it, the head has the format of release 0.2.0.
+/// What a head has on a network with catalog logs. Without it, the head has the format of protocol version 2.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct LogState {
     /// The time of the last position that the head has absorbed.

@@ -86,11 +86,31 @@ impl Devnet {
         self.list_holders(&serde_json::json!({ "replicas": self.get_file_status(file_id)["standbys"] }))
     }
 
+    /// Lists the records in the blocks of the first node.
+    pub fn list_records(&self) -> Vec<Value> {
+        let blocks = (1..=self.get_tip_height(0)).map(|height| self.get_node_json(0, &format!("/v1/blocks/{height}")));
+        blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone()).collect()
+    }
+
+    /// Sums the prices of the account's catalog entries that no block has released.
+    pub fn sum_entry_prices(&self) -> u64 {
+        let mut leaves_by_volume = BTreeMap::<_, Vec<Value>>::new();
+        for record in self.list_records() {
+            let leaves = leaves_by_volume.entry(record["volume_id"].as_u64()).or_default();
+            match record["type"].as_str().unwrap() {
+                "deal" | "catalog_entry" => leaves.push(record),
+                "deals_released" => leaves.truncate(record["prefix"]["deal_count"].as_u64().unwrap() as usize),
+                _ => {}
+            }
+        }
+        let account_id = self.cluster.clients[0].account_id.to_string();
+        let is_own_entry = |leaf: &Value| leaf["type"] == "catalog_entry" && leaf["account_id"] == account_id;
+        leaves_by_volume.into_values().flatten().filter(is_own_entry).map(|leaf| leaf["price"].as_u64().unwrap()).sum()
+    }
+
     /// Lists the file ids and prices of the account's deals in the blocks of the first node.
     pub fn list_deals(&self) -> Vec<(String, u64)> {
-        let blocks = (1..=self.get_tip_height(0)).map(|height| self.get_node_json(0, &format!("/v1/blocks/{height}")));
-        let records = blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone());
-        let account_id = self.cluster.clients[0].account_id.to_string();
+        let (account_id, records) = (self.cluster.clients[0].account_id.to_string(), self.list_records().into_iter());
         let deals = records.filter(|record| record["type"] == "deal" && record["account_id"] == account_id);
         deals.map(|deal| (deal["file_id"].as_str().unwrap().to_owned(), deal["price"].as_u64().unwrap())).collect()
     }
@@ -106,7 +126,8 @@ impl Devnet {
         wait_until(&format!("the files have cost {expected} credits"), self.get_intervals(60), || {
             let catalog_deals: BTreeMap<_, _> =
                 self.list_deals().into_iter().filter(|it| is_catalog_file(&it.0)).collect();
-            self.get_balance() + catalog_deals.values().sum::<u64>() + expected == first_balance
+            self.get_balance() + catalog_deals.values().sum::<u64>() + self.sum_entry_prices() + expected
+                == first_balance
         });
     }
 
