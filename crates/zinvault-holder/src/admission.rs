@@ -87,9 +87,11 @@ impl Capacity {
         }
     }
 
-    /// Keeps a quarter of each budget for co-holders' requests, so that most refusals precede the transfer of any bytes.
-    pub fn reduce_for_entry_holder(self) -> Self {
-        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes.saturating_sub(bytes / 4)), ..self }
+    /// Gives an entry holder 3/4 of each budget, and a co-holder twice the budget. A co-holder serves several entry
+    /// holders, and its refusal wastes bytes that have already been sent.
+    pub fn scale_for_role(self, is_entry_holder: bool) -> Self {
+        let quarter_count = if is_entry_holder { 3 } else { 8 };
+        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes.saturating_mul(quarter_count) / 4), ..self }
     }
 }
 

@@ -132,10 +132,12 @@ impl SendPass {
                 context.router.record_success(*target);
                 (self.may_be_accepted, self.accepting_target, self.result) = (true, Some(*target), Some(Ok(())));
             }
-            Ok(()) if self.transfers.iter().all(|other| other.is_asking || other.is_slow) => {
-                self.start_request(context, *target, false);
+            Ok(()) => {
+                context.router.record_admission(*target);
+                if self.transfers.iter().all(|other| other.is_asking || other.is_slow) {
+                    self.start_request(context, *target, false);
+                }
             }
-            Ok(()) => {}
             Err(failure) => self.handle_failure(context, &transfer, failure),
         }
     }
@@ -205,6 +207,9 @@ impl SendPass {
             ErrorCode::Busy => {
                 let retry = refusal.retry.unwrap_or_default();
                 context.router.record_refusal(context.now_ms, target, self.deal.account_id, retry);
+                if retry.scope != RetryScope::Volume {
+                    context.window.record_overload(context.now_ms);
+                }
                 self.attempts.busy_targets.push(target);
             }
             ErrorCode::InsufficientBalance

@@ -15,6 +15,8 @@ use crate::NodeHealth;
 /// The bounds on the pause that a refusal can ask for.
 const MIN_PAUSE_MS: u64 = 100;
 const MAX_PAUSE_MS: u64 = 3_000;
+/// A target that has refused is asked by one upload in this time, until it admits one.
+const PROBE_INTERVAL_MS: u64 = 500;
 /// After a refusal, even small files are announced before they are sent, for this long after the pause.
 const ASKING_DURATION_MS: u64 = 2_000;
 /// The same after an overload, for all targets. An overload returns after short breaks.
@@ -78,7 +80,8 @@ struct TargetRecord {
     has_new_attempt: bool,
     loss_end_ms: u64,
     pause_end_ms: u64,
-    is_network_pause: bool,
+    /// Set from a refusal of all accounts to the next admission.
+    refusal_scope: Option<RetryScope>,
     asking_end_ms: u64,
     /// Keeps this sender alone below the entry holder's limit.
     rate_limiter: VolumeRateLimiter,
@@ -115,10 +118,7 @@ impl Router {
         self.volumes = volumes;
     }
 
-    /// Selects where to send `deal` next.
-    ///
-    /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
-    /// a spare one, which shows the ledger that it is bypassed.
+    /// Does [`Self::find_target`], and notes that a request to the result starts.
     pub fn select_target(
         &mut self,
         now_ms: u64,
@@ -126,6 +126,25 @@ impl Router {
         deal: &Deal,
         attempts: &Attempts,
     ) -> Selection {
+        let selection = self.find_target(now_ms, parameters, deal, attempts);
+        if let Selection::Send { target, .. } = selection {
+            let record = self.records.entry(target).or_default();
+            record.health.record_attempt(now_ms);
+            record.has_new_attempt = true;
+            if record.refusal_scope.is_some() {
+                record.pause_end_ms = now_ms.saturating_add(PROBE_INTERVAL_MS);
+            } else if target.volume_id.is_some() && !parameters.is_bulk_file(deal.size) {
+                record.rate_limiter.add_file(now_ms, deal.size);
+            }
+        }
+        selection
+    }
+
+    /// Finds where to send `deal` next.
+    ///
+    /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
+    /// a spare one, which shows the ledger that it is bypassed.
+    pub fn find_target(&self, now_ms: u64, parameters: &Parameters, deal: &Deal, attempts: &Attempts) -> Selection {
         let Attempts { failed_targets, busy_targets, wait_count, is_resend, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
@@ -155,23 +174,32 @@ impl Router {
             if is_failing(&target) {
                 continue;
             } else if ready_ms <= now_ms && !busy_targets.contains(&target) {
-                return self.start_transfer(now_ms, target, deal, is_bulk);
-            } else if self.get_record(&target).is_network_pause && *wait_count < MAX_WAIT_COUNT {
+                return self.describe_target(now_ms, target);
+            } else if self.get_record(&target).refusal_scope == Some(RetryScope::Network)
+                && *wait_count < MAX_WAIT_COUNT
+            {
                 return Selection::Wait { end_ms: ready_ms };
             }
             wait_end_ms = Some(wait_end_ms.map_or(ready_ms, |end_ms| end_ms.min(ready_ms)));
         }
 
-        // A file enters a volume of the other class only if none of its own class works.
+        // A file enters a volume of the other class, or is relayed, only if none of its own class works.
         let other_class = self.volumes.iter().rev().filter(|it| it.is_bulk != is_bulk && wait_end_ms.is_none());
-        let mut fallbacks = list_volumes().chain(other_class.map(Target::from)).chain(list_relays(true));
+        let mut fallbacks =
+            list_volumes().chain(other_class.map(Target::from)).chain(list_relays(wait_end_ms.is_none()));
         let is_untried = |target: &Target| !failed_targets.contains(target) && !busy_targets.contains(target);
         let fallback = fallbacks.find(|target| is_untried(target) && self.get_ready_ms(target, deal) <= now_ms);
         match (fallback.filter(|_| wait_end_ms.is_none() || *wait_count >= MAX_WAIT_COUNT), wait_end_ms) {
-            (Some(target), _) => self.start_transfer(now_ms, target, deal, is_bulk),
+            (Some(target), _) => self.describe_target(now_ms, target),
             (None, Some(end_ms)) => Selection::Wait { end_ms },
             (None, None) => Selection::Exhausted,
         }
+    }
+
+    /// Notes that `target` has room again.
+    pub fn record_admission(&mut self, target: Target) {
+        let record = self.records.entry(target).or_default();
+        (record.pause_end_ms, record.refusal_scope) = (0, None);
     }
 
     /// Notes that `target` has reported three acknowledgements.
@@ -203,12 +231,12 @@ impl Router {
         record.health.record_success();
         record.asking_end_ms = end_ms.saturating_add(ASKING_DURATION_MS);
         if retry.scope == RetryScope::Account {
+            (record.pause_end_ms, record.refusal_scope) = (0, None);
             self.account_pause_ends_ms.retain(|_, end_ms| now_ms < *end_ms);
             self.account_pause_ends_ms.insert((target, account_id), end_ms);
         } else {
-            record.pause_end_ms = end_ms;
+            (record.pause_end_ms, record.refusal_scope) = (end_ms, Some(retry.scope));
         }
-        record.is_network_pause = retry.scope == RetryScope::Network;
         if retry.scope != RetryScope::Volume {
             self.asking_end_ms = end_ms.saturating_add(OVERLOAD_ASKING_DURATION_MS);
         }
@@ -225,15 +253,10 @@ impl Router {
         record.pause_end_ms.max(account_end_ms).max(record.rate_limiter.get_sender_ready_ms())
     }
 
-    fn start_transfer(&mut self, now_ms: u64, target: Target, deal: &Deal, is_bulk: bool) -> Selection {
-        let record = self.records.entry(target).or_default();
-        record.health.record_attempt(now_ms);
-        (record.has_new_attempt, record.is_network_pause) = (true, false);
-        if target.volume_id.is_some() && !is_bulk {
-            record.rate_limiter.add_file(now_ms, deal.size);
-        }
+    fn describe_target(&self, now_ms: u64, target: Target) -> Selection {
+        let record = self.get_record(&target);
         let is_skipped = self.volumes.iter().any(|it| it.role == VolumeRole::Skipped && Target::from(it) == target);
-        let has_refused = now_ms < record.asking_end_ms.max(self.asking_end_ms);
+        let has_refused = record.refusal_scope.is_some() || now_ms < record.asking_end_ms.max(self.asking_end_ms);
         Selection::Send { target, may_refuse: is_skipped || has_refused || record.health.is_backing_off(now_ms) }
     }
 

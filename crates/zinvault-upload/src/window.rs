@@ -1,9 +1,10 @@
 //! Limits the bytes that a client has in transfer to what it has recently delivered in a few seconds.
 //!
 //! The limit follows acknowledgements alone, so one rule serves a slow uplink and a busy network. Bulk files have a lane
-//! of their own. Within a lane, accounts get equal bytes, and each account's files start in order.
+//! of their own, and so do the first few files of each account, which thus wait for no busy account. Within a lane,
+//! accounts get equal bytes, and each account's files start in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::AccountId;
 use zinvault_wire::MIN_BODY_BYTES_PER_SECOND;
@@ -14,7 +15,7 @@ use crate::LatencyEstimate;
 const INITIAL_LIMIT_BYTES: u64 = 1 << 20;
 const MIN_LIMIT_BYTES: u64 = 256 << 10;
 /// Bounds the memory, since small files are held during their transfer.
-const MAX_LIMIT_BYTES: u64 = 192 << 20;
+const MAX_LIMIT_BYTES: u64 = 128 << 20;
 /// The rate that is assumed before any acknowledgement, in bytes a second.
 const INITIAL_RATE: u64 = 100_000;
 /// The length of a request without its body.
@@ -30,6 +31,8 @@ const BULK_LIMIT_FACTOR: u64 = 4;
 const MAX_COUNTED_BYTES: u64 = 128 << 20;
 /// The longest gap between two paced starts, which covers an ordinary acknowledgement.
 const MAX_PACING_GAP_US: u64 = 300_000;
+/// An account's further files leave the lane for light accounts.
+const MAX_LIGHT_SLOT_COUNT: u64 = 4;
 /// Each transfer has a connection.
 const MAX_TRANSFER_COUNT: u64 = 4_096;
 const MAX_BULK_TRANSFER_COUNT: u64 = 16;
@@ -40,13 +43,21 @@ pub struct Slot {
     /// The position in start-time fair queuing.
     start_bytes: u64,
     number: u64,
-    is_bulk: bool,
+    account_id: AccountId,
+    lane_kind: LaneKind,
     counted_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum LaneKind {
+    Light,
+    Ordinary,
+    Bulk,
 }
 
 #[derive(Debug, Default)]
 struct Lane {
-    waiting_slots: BTreeMap<Slot, AccountId>,
+    waiting_slots: BTreeSet<Slot>,
     /// The position after each account's last waiting slot.
     account_end_bytes: BTreeMap<AccountId, u64>,
     /// The position of the slot that started last.
@@ -59,7 +70,7 @@ struct Lane {
 impl Lane {
     fn start_next_slot(&mut self, limit_bytes: u64, max_count: u64) -> Option<Slot> {
         let has_room = self.running_bytes < limit_bytes && self.running_count < max_count;
-        let slot = *self.waiting_slots.keys().next().filter(|_| has_room)?;
+        let slot = *self.waiting_slots.first().filter(|_| has_room)?;
         self.remove_waiting_slot(&slot);
         self.current_bytes = slot.start_bytes;
         self.running_bytes = self.running_bytes.saturating_add(slot.counted_bytes);
@@ -68,11 +79,11 @@ impl Lane {
     }
 
     fn remove_waiting_slot(&mut self, slot: &Slot) -> bool {
-        let Some(account_id) = self.waiting_slots.remove(slot) else { return false };
+        let account_id = slot.account_id;
         if self.account_end_bytes.get(&account_id) == Some(&slot.start_bytes.saturating_add(slot.counted_bytes)) {
             self.account_end_bytes.remove(&account_id);
         }
-        true
+        self.waiting_slots.remove(slot)
     }
 }
 
@@ -86,9 +97,13 @@ pub(crate) struct DeliveryMark {
 /// The flow control of all uploads of one client.
 #[derive(Debug)]
 pub struct Window {
+    light_lane: Lane,
     lane: Lane,
     bulk_lane: Lane,
     slot_count: u64,
+    /// The waiting and running slots of each account.
+    account_slot_counts: BTreeMap<AccountId, u64>,
+    next_decrease_ms: u64,
     limit_bytes: u64,
     delivered_bytes: u64,
     /// In bytes a second. The link is at least this fast.
@@ -110,7 +125,10 @@ impl Default for Window {
         Self {
             lane: Lane::default(),
             bulk_lane: Lane::default(),
+            light_lane: Lane::default(),
             slot_count: 0,
+            account_slot_counts: BTreeMap::new(),
+            next_decrease_ms: 0,
             limit_bytes: INITIAL_LIMIT_BYTES,
             delivered_bytes: 0,
             delivery_rate: INITIAL_RATE,
@@ -129,24 +147,38 @@ impl Window {
     pub(crate) fn enqueue_upload(&mut self, account_id: AccountId, size: u64, is_bulk: bool) -> Slot {
         self.slot_count = self.slot_count.wrapping_add(1);
         let (number, counted_bytes) = (self.slot_count, count_request_bytes(size).min(MAX_COUNTED_BYTES));
-        let lane = self.get_lane(is_bulk);
+        let account_slot_count = self.account_slot_counts.entry(account_id).or_default();
+        *account_slot_count = account_slot_count.saturating_add(1);
+        let lane_kind = match *account_slot_count {
+            _ if is_bulk => LaneKind::Bulk,
+            ..=MAX_LIGHT_SLOT_COUNT => LaneKind::Light,
+            _ => LaneKind::Ordinary,
+        };
+        let lane = self.get_lane(lane_kind);
         let end_bytes = lane.account_end_bytes.entry(account_id).or_default();
-        let slot = Slot { start_bytes: lane.current_bytes.max(*end_bytes), number, is_bulk, counted_bytes };
+        let slot =
+            Slot { start_bytes: lane.current_bytes.max(*end_bytes), number, account_id, lane_kind, counted_bytes };
         *end_bytes = slot.start_bytes.saturating_add(counted_bytes);
-        lane.waiting_slots.insert(slot, account_id);
+        lane.waiting_slots.insert(slot);
         slot
     }
 
     /// Returns the next slot that may start. Call it until it returns `None` after each queued or released slot.
     pub fn poll_slot(&mut self) -> Option<Slot> {
         let bulk_limit_bytes = self.limit_bytes.saturating_mul(BULK_LIMIT_FACTOR);
-        (self.lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
+        (self.light_lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
+            .or_else(|| self.lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
             .or_else(|| self.bulk_lane.start_next_slot(bulk_limit_bytes, MAX_BULK_TRANSFER_COUNT))
     }
 
     /// Ends `slot`, whether or not it has started.
     pub fn release_slot(&mut self, slot: Slot) {
-        let lane = self.get_lane(slot.is_bulk);
+        let is_last_slot = |_: &AccountId, slot_count: &mut u64| {
+            *slot_count = slot_count.saturating_sub(1);
+            *slot_count == 0
+        };
+        self.account_slot_counts.extract_if(slot.account_id..=slot.account_id, is_last_slot).for_each(drop);
+        let lane = self.get_lane(slot.lane_kind);
         if !lane.remove_waiting_slot(&slot) {
             lane.running_bytes = lane.running_bytes.saturating_sub(slot.counted_bytes);
             lane.running_count = lane.running_count.saturating_sub(1);
@@ -181,11 +213,19 @@ impl Window {
         self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
     }
 
+    /// Takes a refusal for overload, which halves the limit at most once in the target latency.
+    pub(crate) fn record_overload(&mut self, now_ms: u64) {
+        if self.next_decrease_ms <= now_ms {
+            self.next_decrease_ms = now_ms.saturating_add(MIN_TARGET_LATENCY_MS);
+            self.limit_bytes = (self.limit_bytes / 2).max(MIN_LIMIT_BYTES);
+        }
+    }
+
     /// Returns the time at which a pass should begin.
     ///
     /// Transfers that start together on a full link also end together, and leave it idle until they are acknowledged.
     pub(crate) fn reserve_start_time(&mut self, now_ms: u64, size: u64, is_bulk: bool) -> u64 {
-        let (rate, lane) = (self.pacing_rate, self.get_lane(is_bulk));
+        let (rate, lane) = (self.pacing_rate, self.get_lane(if is_bulk { LaneKind::Bulk } else { LaneKind::Ordinary }));
         let Some(rate) = rate.filter(|_| !lane.waiting_slots.is_empty()) else { return now_ms };
         let gap_us = count_request_bytes(size).saturating_mul(1_000_000).div_ceil(rate).min(MAX_PACING_GAP_US);
         let start_us = lane.next_start_us.max(now_ms.saturating_mul(1_000));
@@ -219,8 +259,12 @@ impl Window {
         is_permitted
     }
 
-    fn get_lane(&mut self, is_bulk: bool) -> &mut Lane {
-        if is_bulk { &mut self.bulk_lane } else { &mut self.lane }
+    fn get_lane(&mut self, kind: LaneKind) -> &mut Lane {
+        match kind {
+            LaneKind::Light => &mut self.light_lane,
+            LaneKind::Ordinary => &mut self.lane,
+            LaneKind::Bulk => &mut self.bulk_lane,
+        }
     }
 }
 

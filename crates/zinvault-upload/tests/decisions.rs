@@ -132,7 +132,11 @@ fn entry_holders_that_claim_a_busy_network_only_delay_an_upload() {
         match pass.poll_action(&mut fixture.context) {
             Some(PassAction::StartTransfer(target) | PassAction::RequestAdmission(target)) => {
                 let failure = TransferFailure { error: build_busy_error(RetryScope::Network), description: "".into() };
-                pass.handle_result(&mut fixture.context, &target, target.volume_id.map_or(Ok(()), |_| Err(failure)));
+                pass.handle_result(
+                    &mut fixture.context,
+                    &target,
+                    if target.volume_id < Some(4) { Err(failure) } else { Ok(()) },
+                );
             }
             _ => fixture.context.now_ms = pass.poll_timeout(),
         }

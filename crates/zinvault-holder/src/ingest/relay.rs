@@ -5,7 +5,7 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_upload::{Attempts, Selection, Target};
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
-use super::{CoHolder, Ingest};
+use super::{CoHolder, Destination, Ingest};
 
 /// After this many entry holders the client tries another operator.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -52,10 +52,7 @@ impl Ingest<'_> {
         }
         relay.target = match router.select_target(now_ms, state.parameters(), deal, attempts) {
             Selection::Send { target, .. } => Some(target),
-            Selection::Wait { end_ms } => {
-                let wait_ms = end_ms.saturating_sub(now_ms);
-                return Err(WireError::new_busy(RetryScope::Holder, wait_ms, "all entry holders are busy"));
-            }
+            Selection::Wait { end_ms } => return Err(build_busy_error(now_ms, end_ms)),
             Selection::Exhausted => None,
         };
         let describe_target = |Target { operator_id: id, volume_id }| {
@@ -67,6 +64,22 @@ impl Ingest<'_> {
 
     /// Notes that the last target of `relay` has accepted the upload.
     pub fn finish_relay(&mut self, relay: Relay) {
-        relay.target.into_iter().for_each(|target| self.state.router.record_success(target));
+        if let Some(target) = relay.target {
+            self.state.router.record_admission(target);
+            self.state.router.record_success(target);
+        }
     }
+
+    /// Refuses `deal` before its body is read if all entry holders have recently been busy.
+    pub(super) fn admit_relay(&self, deal: &Deal) -> Result<Destination, WireError> {
+        let now_ms = self.context.now_ms;
+        match self.state.router.find_target(now_ms, self.context.parameters(), deal, &Attempts::default()) {
+            Selection::Wait { end_ms } => Err(build_busy_error(now_ms, end_ms)),
+            Selection::Send { .. } | Selection::Exhausted => Ok(Destination::Relay),
+        }
+    }
+}
+
+fn build_busy_error(now_ms: u64, end_ms: u64) -> WireError {
+    WireError::new_busy(RetryScope::Holder, end_ms.saturating_sub(now_ms), "all entry holders are busy")
 }

@@ -48,6 +48,8 @@ struct VolumeQueue {
     /// When the next group that is not full may start. An upload that finds the volume idle does not wait.
     next_group_ms: u64,
     rate_limiter: VolumeRateLimiter,
+    /// Until then the volume takes no uploads, because a co-holder has been busy.
+    pause_end_ms: u64,
 }
 
 #[derive(Default)]
@@ -71,7 +73,14 @@ impl Replications {
             let message = format!("a batch of volume {volume_id} has waited {delay_ms} ms for its acknowledgements");
             return Err(WireError::new_busy(RetryScope::Volume, interval_ms, message));
         }
-        let rate_limiter = &mut self.queues.entry(volume_id).or_default().rate_limiter;
+        let VolumeQueue { rate_limiter, pause_end_ms, .. } = self.queues.entry(volume_id).or_default();
+        if let wait_ms @ 1.. = pause_end_ms.saturating_sub(now_ms) {
+            return Err(WireError::new_busy(
+                RetryScope::Holder,
+                wait_ms,
+                format!("a holder of volume {volume_id} is busy"),
+            ));
+        }
         if let wait_ms @ 1.. = rate_limiter.get_ready_ms().saturating_sub(now_ms) {
             let message = format!("volume {volume_id} is at its rate limit");
             return Err(WireError::new_busy(RetryScope::Volume, wait_ms.max(interval_ms), message));
@@ -115,7 +124,7 @@ impl Ingest<'_> {
         self.state.replications.queues.retain(|&volume_id, queue| {
             let has_uploads = !queue.uploads.is_empty();
             due_ids.extend((has_uploads && self.context.is_due(queue.next_group_ms)).then_some(volume_id));
-            has_uploads || now_ms < queue.next_group_ms || !queue.rate_limiter.is_idle(now_ms)
+            has_uploads || now_ms < queue.next_group_ms.max(queue.pause_end_ms) || !queue.rate_limiter.is_idle(now_ms)
         });
         due_ids.into_iter().for_each(|volume_id| self.start_queued_group(volume_id));
     }
@@ -184,6 +193,15 @@ impl Ingest<'_> {
         self.state.co_holders.record_refusal(self.context, co_holder_id, group.start_ms, is_bulk, is_busy);
         let message = format!("holder {co_holder_id} of volume {volume_id} did not acknowledge: {reason}");
         tracing::debug!("{message}");
+        // A batch of one account may have been refused for that account's sake.
+        if is_busy
+            && deals
+                .windows(2)
+                .any(|pair| matches!(pair, [left, right] if left.deal.account_id != right.deal.account_id))
+        {
+            self.state.replications.queues.entry(*volume_id).or_default().pause_end_ms =
+                self.context.add_delay(MAX_ANSWER_DELAY_MS);
+        }
         let code = if is_busy { ErrorCode::Busy } else { ErrorCode::NoWritableVolume };
         self.refuse_uploads(group.upload_ids, WireError::new(code, message));
     }

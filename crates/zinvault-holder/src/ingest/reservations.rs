@@ -32,7 +32,7 @@ impl Reservations {
         let price = context.tip().check_deal(deal).map_err(convert_deal_error)?;
         let balance = context.tip().get_account(&deal.account_id).map_or(0, |account| account.balance);
         let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..self.capacity };
-        let capacity = if is_entry_holder { capacity.reduce_for_entry_holder() } else { capacity };
+        let capacity = capacity.scale_for_role(is_entry_holder);
         self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
     }
 }

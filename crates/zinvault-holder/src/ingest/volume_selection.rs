@@ -71,12 +71,12 @@ impl Ingest<'_> {
             return self.select_unordered_volume(deal, is_connected).map(Destination::Volume);
         }
         let volume_id = requested_id.filter(|&id| get_writable_volume(self.context, id, deal.size).is_ok());
-        let Some(volume) = volume_id.and_then(|id| state.get_volume(id)) else { return Ok(Destination::Relay) };
+        let Some(volume) = volume_id.and_then(|id| state.get_volume(id)) else { return self.admit_relay(deal) };
         let listed = self.state.order.iter().find(|listed| listed.volume_id == volume.id).copied();
         let has_just_closed = volume.closed_height >= Some(state.height().saturating_sub(MAX_CLOSED_BLOCKS))
             && volume.closed_tick >= Some(state.tick().saturating_sub(2));
         if !listed.map_or(has_just_closed, |listed| listed.entry_holder_id == self.context.operator_id) {
-            return Ok(Destination::Relay);
+            return self.admit_relay(deal);
         }
 
         let is_bulk = state.parameters().is_bulk_file(deal.size);

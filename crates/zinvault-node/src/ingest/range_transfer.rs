@@ -22,8 +22,8 @@ use super::errors::{convert_content_mismatch, convert_store_error};
 use super::messages::{MAX_CONTROL_LENGTH, RangeRequest};
 use crate::run_blocking;
 
-/// The segments that a co-holder requests ahead. At a round trip of 0.4 s it allows 30 MB/s for each file.
-const FETCH_WINDOW_SEGMENTS: usize = 12;
+/// The segments that a co-holder requests ahead. At a round trip of 0.4 s it allows 60 MB/s for each file.
+const FETCH_WINDOW_SEGMENTS: usize = 24;
 const MAX_CONCURRENT_READS: usize = 8;
 /// A co-holder that fetches a file more slowly than this counts as failed.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 10;
