@@ -92,3 +92,24 @@ Simulated with `mass-failure`, without standbys. The repair time includes the sh
 Upload path, simulated with `load-swing` on 20 operators, volumes of 32 MiB and no standbys. Receipt p99 without and with
 parity was 55.8 s and 61.7 s for one seed, and 60.0 s and 62.3 s for another. Two seeds do not separate that from noise.
 The simulator charges the sealing of shards, but not the signers' traffic, which is six fetches of each byte.
+
+## Short groups
+
+Version 2 formed a group of any size after `parity_wait_ms`, and never merged. An archive that closes one volume at a time got
+groups of one, and stored over 9 bytes for each byte. Its standbys would have stored 5.
+
+| option | result |
+| --- | --- |
+| Form only groups of twelve or more | No merging, but eleven volumes of each size stay at five copies, and version 2's groups stay (on paper) |
+| Fill a group with any smaller volumes | Four long and twelve tiny members make a full group at 4.5x that can never merge (on paper) |
+| **Form a group if its shards are smaller than the standbys and half of the shards that it replaces** | Chosen: one rule forms and merges |
+
+In a ledger test on twelve operators, one volume at a time never stores over 5.0x. The factor is at most 3.61 from 60 equal volumes on, and
+under 3.6 from 72. Sizes that an uploader chooses reach 5.0 and no more. These figures leave out shards that are still being sealed, since the
+standbys must outlast that. The price is traffic: a group that grows from 4 to 12 members is encoded up to five times (calculated).
+
+Members may now differ in expiry by a sixteenth of the term instead of 1/256, or a volume every two days would never find eleven
+others. That keeps a slow archive's volumes about 3% longer. A merge refunds the old shards' escrow by length; an even split would
+have paid the holders of short members from the escrow of long ones.
+
+A group with two lost members can decode those two, but no third. It therefore lapses at two, not at three.

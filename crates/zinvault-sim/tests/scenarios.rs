@@ -47,12 +47,7 @@ fn one_seed_replays_exactly() {
 
 #[test]
 fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
-    let options = ScenarioOptions {
-        nodes: Some(110),
-        blocks: Some(8),
-        uploads_per_minute: Some(2_500),
-        ..ScenarioOptions::default()
-    };
+    let options = ScenarioOptions { nodes: Some(110), blocks: Some(8), ..ScenarioOptions::default() };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
     assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
@@ -131,10 +126,29 @@ fn mass_failure_is_repaired_in_time_although_two_more_partitions_hit_the_last_re
     assert!(report.violations == 0 && report.extra_figures["aimed_partitions"] == 2.0, "{report:#?}");
 }
 
-#[test]
-fn mass_failure_is_repaired_in_time_although_a_quarter_sabotages() {
+fn assert_sabotage_is_repaired(seeds: Range<u64>) {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
-    let report = run_seed(Scenario::MassFailureSabotage, 0, &options);
+    let report = run_seeds(Scenario::MassFailureSabotage, seeds, &options, |_| ());
     assert!(report.violations == 0 && report.extra_figures["demands"] > 500.0, "{report:#?}");
+}
+
+#[test]
+fn mass_failure_is_repaired_in_time_although_a_quarter_sabotages() {
+    assert_sabotage_is_repaired(0..2);
+}
+
+#[test]
+#[ignore = "long run"]
+fn mass_failure_is_repaired_in_time_under_sabotage_in_twenty_seeds() {
+    assert_sabotage_is_repaired(0..20);
+}
+
+/// Repairs on ten operators make groups lapse, and a preloaded volume that joins a new group repeats its `Saved`.
+#[test]
+fn regrouped_volumes_have_true_receipts() {
+    let (nodes, blocks, uploads_per_minute) = (Some(10), Some(120), Some(6));
+    let options = ScenarioOptions { nodes, operators: nodes, blocks, uploads_per_minute, ..ScenarioOptions::default() };
+    let report = run_seed(Scenario::MassFailure, 1, &options);
+    assert!(report.violations == 0 && report.extra_figures.contains_key("parity_s"), "{report:#?}");
 }

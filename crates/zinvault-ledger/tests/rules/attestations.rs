@@ -214,16 +214,24 @@ fn replacement_that_gives_up_by_declaring_a_full_disk_has_stalled() {
 
 /// A holder reports an intact copy as lost and ignores its attesters, so that the ledger audits that copy.
 #[test]
-fn scan_that_a_holder_causes_is_not_a_scheduled_one() {
-    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 7);
-    let (volume_id, [holder_id, attester_id, _]) = save_upload(&mut chain, 20_000);
+fn scan_that_a_holder_causes_leaves_its_storage_estimate_unchanged() {
+    let mut chain =
+        start_chain_with(Parameters { audit_period_ms: 60_000, audits_per_scan: 1, ..build_parameters() }, 3);
+    let (volume_id, [holder_id, attester_id, _]) = save_upload(&mut chain, 60_000);
     chain.non_attester_ids.insert(attester_id);
+    let is_audited = |state: &State| state.list_obligations(&holder_id).any(|(id, _)| id == volume_id);
+    // The report withdraws a scheduled audit, which lowers the estimate.
+    chain.run_until(is_audited);
     let replica_root = get_replica(&chain, volume_id, holder_id).version.replica_root;
     let report = chain.sign_operator_action(holder_id, OperatorAction::ReportLoss { volume_id, replica_root });
     include_batch(&mut chain, report);
-    chain.run_until(|state| state.list_obligations(&holder_id).next().is_some());
+    chain.run_until(is_audited);
     let (_, obligation) = chain.state.list_obligations(&holder_id).next().unwrap();
     assert!(!obligation.scan.as_ref().unwrap().is_scheduled);
+    let before = get_operator(&chain, holder_id).clone();
+    assert!(before.storage_estimate.stored_ppm < 950_000, "{before:?}");
+    chain.run_until(|state| state.get_operator(&holder_id).unwrap().passed_audit_count > before.passed_audit_count);
+    assert_eq!(get_operator(&chain, holder_id).storage_estimate, before.storage_estimate);
 }
 
 #[test]
