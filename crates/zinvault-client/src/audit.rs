@@ -12,7 +12,7 @@ use zinvault_ledger::volume::Replica;
 
 use crate::transport::CallError;
 use crate::wire::ChunkProofRequest;
-use crate::{Client, ClientError};
+use crate::{AccountKey, Client, ClientError};
 
 /// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
 const MAX_VERSION_RETRY_COUNT: usize = 4;
@@ -69,11 +69,13 @@ impl FileAudit {
 
 impl Client {
     /// Has each holder of the deal of [`Client::get_latest_receipt`] prove `sample_count` random chunks, or all of them.
+    /// A withheld deal needs its account as `reader`.
     pub async fn audit_file(
         &self,
         file_id: FileId,
         account_id: Option<AccountId>,
         sample_count: u64,
+        reader: Option<&AccountKey>,
     ) -> Result<FileAudit, ClientError> {
         let receipt = self.get_latest_receipt(file_id, account_id).await?;
         let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
@@ -82,30 +84,43 @@ impl Client {
         let audits = volume
             .holders()
             .iter()
-            .map(|holder| self.audit_copy(volume_id, holder.clone(), draw_positions(entry, sample_count)));
+            .map(|holder| self.audit_copy(volume_id, holder.clone(), draw_positions(entry, sample_count), reader));
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
     }
 
-    async fn audit_copy(&self, volume_id: VolumeId, mut holder: Replica, positions: Vec<u64>) -> CopyAudit {
-        let mut result = self.check_chunks(volume_id, &holder, &positions).await;
+    async fn audit_copy(
+        &self,
+        volume_id: VolumeId,
+        mut holder: Replica,
+        positions: Vec<u64>,
+        reader: Option<&AccountKey>,
+    ) -> CopyAudit {
+        let mut result = self.check_chunks(volume_id, &holder, &positions, reader).await;
         for _ in 0..MAX_VERSION_RETRY_COUNT {
             let Err(AuditVerdict::NoProof { .. }) = result else { break };
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { break };
             let current = volume.find_replica(&holder.operator_id);
             let Some(current) = current.filter(|current| current.version != holder.version) else { break };
             holder = current.clone();
-            result = self.check_chunks(volume_id, &holder, &positions).await;
+            result = self.check_chunks(volume_id, &holder, &positions, reader).await;
         }
         CopyAudit { operator_id: holder.operator_id, verdict: result.err().unwrap_or(AuditVerdict::Passed) }
     }
 
-    async fn check_chunks(&self, volume_id: VolumeId, holder: &Replica, positions: &[u64]) -> Result<(), AuditVerdict> {
+    async fn check_chunks(
+        &self,
+        volume_id: VolumeId,
+        holder: &Replica,
+        positions: &[u64],
+        reader: Option<&AccountKey>,
+    ) -> Result<(), AuditVerdict> {
         let nodes = self.light_client.resolve_operators(&BTreeSet::from([holder.operator_id])).await;
         let node = nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
         let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
         for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
             let request = ChunkProofRequest { volume_id, version: holder.version, positions: positions.to_vec() };
-            let proofs: Vec<ChunkProof> = self.send_unhedged_request(node, &request).await?;
+            let response = node.send_read_request(self, &request, reader);
+            let proofs: Vec<ChunkProof> = self.limit_unhedged_call(response).await?;
             if !proofs.iter().map(|proof| &proof.position).eq(positions) {
                 return Err(AuditVerdict::InvalidProof {
                     cause: format!("the proofs are not those of positions {positions:?}"),

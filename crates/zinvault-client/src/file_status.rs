@@ -54,6 +54,8 @@ pub enum Availability {
     Unreachable,
     /// The paid term has ended, so the holders may delete the file.
     Expired,
+    /// Only the accounts that stored the file may read it.
+    Withheld,
 }
 
 /// A recorded sealed copy of an operator in good standing.
@@ -186,11 +188,14 @@ impl Client {
 
     /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether a holder answers.
     pub async fn get_deal_status(&self, deal: &FileDeal) -> Result<FileStatus, ClientError> {
-        let volume = self.state.volumes.run_query(deal.volume_id).await?;
+        let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
+        let (volume, access) = tokio::join!(self.state.volumes.run_query(deal.volume_id), access);
+        let (volume, is_withheld) = (volume?, access.is_err_and(|error| error.is_withheld()));
         let copies = volume.iter().flat_map(|volume| volume.list_good_copies(deal.entry.end_chunk()));
         let availability = match deal.receipt {
             None => None,
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
+            Some(_) if is_withheld => Some(Availability::Withheld),
             Some(_) => {
                 Some(self.probe_holders(volume.iter().flat_map(|volume| volume.list_source_ids()).collect()).await)
             }

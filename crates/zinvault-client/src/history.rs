@@ -14,8 +14,8 @@ use zinvault_ledger::volume::Volume;
 use crate::receipt::Receipt;
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
-use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest, Request};
-use crate::{Client, ClientError};
+use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest};
+use crate::{Client, ClientError, OrderDocument};
 
 /// The attempts to fill a gap that may be due only to keepers that have not indexed the latest blocks.
 const MAX_RECENT_GAP_RETRY_COUNT: usize = 3;
@@ -78,6 +78,8 @@ pub struct FileHistory {
     pub counted_from_height: Option<Height>,
     /// Whether `events` is proven to have every event since the deal.
     pub is_complete: bool,
+    /// The orders that withhold or reinstate any of `deals`, oldest first.
+    pub orders: Vec<OrderDocument>,
     /// The number of nodes whose events were merged.
     pub source_count: usize,
 }
@@ -125,6 +127,8 @@ impl Client {
         let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
         nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
 
+        let account_ids = receipts.iter().map(|receipt| receipt.entry().account_id).collect();
+        let orders = self.list_orders(file_id, account_ids).await?;
         let mut merged = MergedEvents::default();
         self.merge_events(&nodes, volume_id, &mut merged).await;
         if !merged.is_complete(&volume, entry.height) {
@@ -161,6 +165,7 @@ impl Client {
                 outcome: proof.outcome.clone(),
             });
         Ok(FileHistory {
+            orders,
             file_id,
             volume_id,
             deal: (&receipts[0]).into(),
@@ -196,7 +201,7 @@ impl Client {
         let (mut request, mut events) =
             (HistoryRequest { volume_id, after: OutcomePosition::default() }, BTreeMap::new());
         loop {
-            let page = self.send_unhedged_request(node, &request).await?;
+            let page = self.limit_unhedged_call(node.send_request(&request)).await?;
             self.light_client.verify_anchor(node, &page.anchor).await?;
             let is_last_page = page.events.len() < HISTORY_PAGE_LENGTH;
             for (proof, block) in page.events {
@@ -217,13 +222,12 @@ impl Client {
         }
     }
 
-    /// Sends a request that no other node can answer instead. A frozen node delays the caller for a few blocks.
-    pub(crate) async fn send_unhedged_request<R: Request>(
+    /// Awaits a call that no other node can answer instead. A frozen node delays the caller for a few blocks.
+    pub(crate) async fn limit_unhedged_call<T>(
         &self,
-        node: &Node,
-        request: &R,
-    ) -> Result<R::Response, CallError> {
-        let response = tokio::time::timeout(3 * self.network().time_unit(), node.send_request(request));
+        call: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
+        let response = tokio::time::timeout(3 * self.network().time_unit(), call);
         response.await.map_err(|_| CallError::Timeout)?
     }
 }

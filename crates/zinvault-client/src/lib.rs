@@ -34,6 +34,7 @@ pub mod receipt;
 mod secrets;
 mod transport;
 mod upload;
+mod withholding;
 
 pub use account::{AccountKey, AccountStatus};
 pub use audit::{AuditVerdict, CopyAudit, FileAudit};
@@ -48,5 +49,6 @@ pub use read::FileReader;
 pub use secrets::SecretScanner;
 pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
 pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};
+pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_wire::{self as wire, run_blocking, time};

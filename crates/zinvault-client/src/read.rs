@@ -15,8 +15,10 @@ use zinvault_seal::content::{ContentError, Subtree, count_segments};
 use crate::lookup::DealState;
 use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
-use crate::wire::{RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation};
-use crate::{Client, ClientError};
+use crate::wire::{
+    ErrorCode, RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation,
+};
+use crate::{AccountKey, Client, ClientError};
 
 /// Selects the last segment of a file whose size is not known yet.
 const LAST_SEGMENT_INDEX: u64 = u64::MAX;
@@ -49,9 +51,19 @@ pub struct FileReader {
 impl Client {
     /// Opens a file by fetching its last segment, which proves the size. For most files that is the only one.
     pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<FileReader, ClientError> {
+        self.open_file_as(file_id, None).await
+    }
+
+    /// Like [`Client::open_file`], and also from the withheld deals of `reader`.
+    pub async fn open_file_as(
+        self: &Arc<Self>,
+        file_id: FileId,
+        reader: Option<Arc<AccountKey>>,
+    ) -> Result<FileReader, ClientError> {
         let source = Arc::new(SegmentSource {
             client: self.clone(),
             file_id,
+            reader,
             holders: Mutex::default(),
             is_recovering: false.into(),
         });
@@ -116,6 +128,7 @@ impl FileReader {
 struct SegmentSource {
     client: Arc<Client>,
     file_id: FileId,
+    reader: Option<Arc<AccountKey>>,
     holders: Mutex<Vec<Arc<Node>>>,
     /// Set once a node without a copy has supplied a segment.
     is_recovering: AtomicBool,
@@ -124,6 +137,7 @@ struct SegmentSource {
 enum SegmentAnswer {
     Segment(VerifiedSegment),
     NotHeld(Vec<VolumeLocation>),
+    Withheld,
 }
 
 impl SegmentSource {
@@ -145,7 +159,14 @@ impl SegmentSource {
         let referral_count = &AtomicUsize::new(if is_recovering { RECOVERING_REFERRALS.start } else { 0 });
         let early_referrers = &Mutex::new(Vec::new());
         let call_node = |node: Arc<Node>| async move {
-            match node.send_request(&SegmentRequest { file_id, segment_index }).await? {
+            let request = SegmentRequest { file_id, segment_index };
+            let response = match node.send_read_request(&self.client, &request, self.reader.as_deref()).await {
+                Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::Withheld => {
+                    return Ok(SegmentAnswer::Withheld);
+                }
+                result => result?,
+            };
+            match response {
                 SegmentResponse::NotHeld { volumes, .. } if volumes.is_empty() => Ok(SegmentAnswer::NotHeld(volumes)),
                 SegmentResponse::NotHeld { volumes, .. } => {
                     let referral_index = referral_count.fetch_add(1, Ordering::Relaxed);
@@ -165,7 +186,7 @@ impl SegmentSource {
         };
         let mut hedge = Hedge::new(directory.list_nodes(), &self.client.segment_delay, call_node);
         hedge.prioritize_nodes(sort_by_health(self.holders.lock().clone()));
-        let (mut has_looked_up, mut has_index_answer) = (false, false);
+        let (mut has_looked_up, mut has_index_answer, mut has_checked_access) = (false, false, false);
         while let Some((node, answer)) = hedge.wait_for_response().await {
             let volumes = match answer {
                 SegmentAnswer::Segment(segment) => {
@@ -173,6 +194,15 @@ impl SegmentSource {
                     return Ok(segment);
                 }
                 SegmentAnswer::NotHeld(volumes) => volumes,
+                // The node may lie, and other holders may have another account's deal.
+                SegmentAnswer::Withheld => {
+                    if !std::mem::replace(&mut has_checked_access, true) {
+                        let reader_id = self.reader.as_ref().map(|reader| reader.id);
+                        Box::pin(self.client.check_read_access(file_id, reader_id)).await?;
+                    }
+                    self.holders.lock().retain(|holder| !Arc::ptr_eq(holder, &node));
+                    continue;
+                }
             };
             has_index_answer = true;
             if volumes.is_empty() && !std::mem::replace(&mut has_looked_up, true) {

@@ -21,6 +21,7 @@ mod sealer;
 mod services;
 mod tasks;
 pub mod transfer;
+mod withholding;
 
 pub use self::audit::AttestationRequest;
 pub use context::{NodeContext, report_store_error};

@@ -65,6 +65,7 @@ impl Node {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,
             config,
             genesis,
+            start_time: std::time::Instant::now(),
             network_id,
             keyring,
             operator_id,

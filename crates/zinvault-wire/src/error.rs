@@ -33,6 +33,8 @@ pub enum ErrorCode {
     FileTooLarge,
     /// A queue or an account's share of it is full.
     Busy,
+    /// An order on the ledger forbids serving the file.
+    Withheld,
     /// The node is catching up.
     Syncing,
     /// The operator has no open volume whose other holders are reachable.
@@ -57,6 +59,7 @@ impl ErrorCode {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::AlreadyRecorded => StatusCode::CONFLICT,
             Self::UploadFailed => StatusCode::GONE,
+            Self::Withheld => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
             Self::FileTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Syncing | Self::NoWritableVolume | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,

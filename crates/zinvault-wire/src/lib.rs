@@ -6,7 +6,7 @@
 //!
 //! A response field is either proven, or a *hint*: a wrong hint may cost the client time, but never a wrong result.
 //!
-//! A node that is catching up answers [`TipRequest`], and [`SegmentRequest`] for the files that it holds. It answers
+//! A node that is catching up answers [`TipRequest`], and [`SegmentRequest`] if it has no peer. It answers
 //! everything else with [`ErrorCode::Syncing`].
 
 mod blocking;
@@ -21,6 +21,7 @@ mod status;
 mod submit;
 pub mod time;
 mod upload;
+mod withholding;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -34,6 +35,7 @@ pub use state::*;
 pub use status::*;
 pub use submit::*;
 pub use upload::*;
+pub use withholding::*;
 
 /// The longest request body that a node decodes.
 pub const MAX_REQUEST_LENGTH: usize = 1 << 20;
@@ -83,5 +85,8 @@ define_routes! {
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
     "/rpc/v1/upload-order": UploadOrderRequest => UploadOrder, 1;
     "/rpc/v1/admission": AdmissionRequest => (), 1;
+    "/rpc/v1/orders": OrdersRequest => (StateAnchor, zinvault_ledger::state::OrderProof), 32;
+    "/rpc/v1/owner-segment": SignedOwnerRequest<SegmentRequest> => SegmentResponse, 2;
+    "/rpc/v1/owner-chunk-proofs": SignedOwnerRequest<ChunkProofRequest> => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

@@ -9,7 +9,7 @@ use tempfile::NamedTempFile;
 use zinvault_ledger::ids::FileId;
 
 use super::{ArchiveError, IoContext, run_blocking};
-use crate::{Client, FileReader};
+use crate::{AccountKey, Client, FileReader};
 use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file};
 
 impl Client {
@@ -17,8 +17,18 @@ impl Client {
     ///
     /// If `output_path` is a symbolic link, its target is written.
     pub async fn download_file(self: &Arc<Self>, file_id: FileId, output_path: &Path) -> Result<u64, ArchiveError> {
+        self.download_file_as(file_id, None, output_path).await
+    }
+
+    /// Like [`Client::download_file`], and also from the withheld deals of `reader`.
+    pub async fn download_file_as(
+        self: &Arc<Self>,
+        file_id: FileId,
+        reader: Option<Arc<AccountKey>>,
+        output_path: &Path,
+    ) -> Result<u64, ArchiveError> {
         let path = zinvault_fs::resolve_output_path(output_path).with_path("replace", output_path)?;
-        let file = download_to_temporary_file(self.open_file(file_id).await?, &path).await?;
+        let file = download_to_temporary_file(self.open_file_as(file_id, reader).await?, &path).await?;
         let size = file.as_file().metadata().with_path("write", output_path)?.len();
         run_blocking(move || commit_file(file, &path)).await.with_path("write", output_path)?;
         Ok(size)

@@ -94,8 +94,12 @@ impl Archive {
     async fn renew_deal(&self, deal: &DealEntry, timeout: Duration) -> Result<Receipt, ArchiveError> {
         let permit = self.reserve_download(deal.size).await;
         let path = std::env::temp_dir().join(deal.file_id.to_string());
-        let path =
-            download_to_temporary_file(self.client.open_file(deal.file_id).await?, &path).await?.into_temp_path();
+        let path = download_to_temporary_file(
+            self.client.open_file_as(deal.file_id, Some(self.account.clone())).await?,
+            &path,
+        )
+        .await?
+        .into_temp_path();
         drop(permit);
         let content = Content::File { path: (*path).into(), offset: 0 };
         let mut request = UploadRequest::new(self.account.clone(), deal.into(), content);

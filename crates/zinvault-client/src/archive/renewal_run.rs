@@ -22,7 +22,8 @@ const FILES_PER_PUBLICATION: usize = 30_000;
 /// Settings of [`Archive::renew_files`] and [`Archive::quote_renewals`].
 #[derive(Debug, Clone, Copy)]
 pub struct RenewalOptions {
-    /// A file whose term ends later gets no new deal.
+    /// A file whose term ends later gets no new deal. `u64::MAX` is for files that the user names, and alone renews
+    /// withheld ones.
     pub end_ms: u64,
     /// Also renews a file whose last renewal has over half of its term left.
     pub is_forced: bool,
@@ -106,8 +107,12 @@ impl Archive {
         report_file: ReportFile<'_>,
     ) -> Vec<Renewal> {
         let plan_file = |file_id: FileId| async move {
-            let mut renewal =
-                self.plan_renewal(file_id).await.map_err(|error| report_file(file_id, Err(error))).ok()?;
+            let report_error = |error| report_file(file_id, Err(error));
+            if options.end_ms < u64::MAX {
+                let order = self.client.find_active_order(file_id, self.account.id).await;
+                order.map_err(|error| report_error(error.into())).ok().filter(Option::is_none)?;
+            }
+            let mut renewal = self.plan_renewal(file_id).await.map_err(report_error).ok()?;
             renewal.is_due =
                 (renewal.is_due || options.is_forced) && renewal.last_deal().expires_at_ms <= options.end_ms;
             Some(renewal)

@@ -99,7 +99,7 @@ impl Archive {
         if !is_missing.with_path("restore", &path)? {
             return Ok(());
         }
-        let reader = self.client.open_file(entry.digest.file_id).await?;
+        let reader = self.client.open_file_as(entry.digest.file_id, Some(self.account.clone())).await?;
         if reader.size() > MAX_GROUPED_FILE_SIZE {
             let file = download_to_temporary_file(reader, &path).await?;
             return run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await;

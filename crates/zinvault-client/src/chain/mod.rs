@@ -21,7 +21,7 @@ use zinvault_ledger::version::UnsupportedVersion;
 pub use checkpoint::read_checkpoint;
 pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
-pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader};
+pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results};
 
 use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};
 use crate::{Network, SetupError};

@@ -19,6 +19,7 @@ use super::LightClient;
 use crate::ClientError;
 use crate::transport::{Batch, Batcher, CallError, Node};
 use crate::wire::{ErrorCode, MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse, TransfersRequest, WireError};
+use crate::withholding::OrderReader;
 
 /// How far the state may lag behind the checkpoint. A receipt's seal records lie at least two blocks below the final
 /// block that proves it, so state within this bound shows the charge and the copies of every receipt.
@@ -36,6 +37,7 @@ pub(crate) struct StateOrigin {
 pub(crate) struct StateReader {
     pub accounts: Batcher<AccountId, (StateOrigin, Option<Account>)>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
+    pub orders: OrderReader,
 }
 
 impl StateReader {
@@ -43,6 +45,7 @@ impl StateReader {
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
         let (account_client, volume_client) = (light_client.clone(), light_client.clone());
         Self {
+            orders: OrderReader::spawn(light_client),
             accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
             volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
         }
@@ -69,11 +72,15 @@ async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Opt
     send_results(batch, &ids, result.await);
 }
 
-fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
+pub(crate) fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
     batch.iter().map(|(key, _)| *key).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-fn send_results<K: Ord, V: Clone>(batch: Batch<K, V>, sorted_keys: &[K], result: Result<Vec<V>, ClientError>) {
+pub(crate) fn send_results<K: Ord, V: Clone>(
+    batch: Batch<K, V>,
+    sorted_keys: &[K],
+    result: Result<Vec<V>, ClientError>,
+) {
     for (key, sender) in batch {
         let index = sorted_keys.partition_point(|sorted_key| *sorted_key < key);
         let _ = sender.send(result.as_ref().map(|values| values[index].clone()).map_err(ClientError::clone));
@@ -111,7 +118,7 @@ impl LightClient {
     }
 
     /// Returns the header of `anchor`, if it is final and not much older than `known_block`.
-    pub(super) async fn verify_state_anchor<'a>(
+    pub async fn verify_state_anchor<'a>(
         &self,
         node: &Node,
         anchor: &'a StateAnchor,

@@ -11,10 +11,10 @@ use futures::{StreamExt, TryStreamExt};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{ClientError, FileReader};
+use zinvault_client::{AccountKey, ClientError, FileReader};
 use zinvault_ledger::ids::FileId;
 
-use super::extract::FileIdParameter;
+use super::extract::{FileIdParameter, authenticate_account};
 use super::range::{Selection, select_range};
 use super::{Services, acquire_permit};
 use crate::uploads::Upload;
@@ -31,7 +31,10 @@ pub(super) async fn get_file(
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
     let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
-    let reader = open_file(&services, file_id).await?;
+    let account = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.clone());
+    // The file can be withheld at any time, and with a token it may be withheld already.
+    let cache_control = if account.is_some() { "private, no-cache" } else { "public, no-cache" };
+    let reader = open_file(&services, file_id, account).await?;
     let (size, etag) = (reader.size(), format!("\"{file_id}\""));
     let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
     let is_match = |tag: &str| tag == etag || tag == "*";
@@ -41,7 +44,7 @@ pub(super) async fn get_file(
     }
     let is_cached = list_tags(&headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
     let range = get_header(header::RANGE).filter(|_| get_header(header::IF_RANGE).is_none_or(|tag| tag == etag));
-    let cache_headers = [(header::ETAG, &*etag), (header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+    let cache_headers = [(header::ETAG, &*etag), (header::CACHE_CONTROL, cache_control)];
     if is_cached {
         return Ok((StatusCode::NOT_MODIFIED, cache_headers).into_response());
     }
@@ -72,9 +75,14 @@ pub(super) async fn get_file(
 }
 
 /// Streams the verified bytes in `range` of a file whose size the caller knows.
-pub(super) async fn open_body(services: &Services, file_id: FileId, range: Range<u64>) -> Result<Body, WireError> {
+pub(super) async fn open_body(
+    services: &Services,
+    file_id: FileId,
+    account: Option<Arc<AccountKey>>,
+    range: Range<u64>,
+) -> Result<Body, WireError> {
     let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
-    stream_range(services, file_id, open_file(services, file_id).await?, range).await
+    stream_range(services, file_id, open_file(services, file_id, account).await?, range).await
 }
 
 /// A failure of the first part can still be a status. A later one closes the connection short of the length.
@@ -98,10 +106,15 @@ fn list_tags(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str
     headers.get_all(name).into_iter().flat_map(|value| value.to_str().unwrap_or_default().split(',')).map(str::trim)
 }
 
-async fn open_file(services: &Services, file_id: FileId) -> Result<FileReader, WireError> {
+/// `account` may also read its withheld deals.
+async fn open_file(
+    services: &Services,
+    file_id: FileId,
+    account: Option<Arc<AccountKey>>,
+) -> Result<FileReader, WireError> {
     let is_unexpired = |receipt: &Receipt| receipt.entry().expires_at_ms > get_current_time_ms();
     let is_expected = |upload: &Arc<Upload>| upload.result.get().is_none_or(|it| it.as_ref().is_ok_and(is_unexpired));
-    match services.client.open_file(file_id).await {
+    match services.client.open_permitted_file(file_id, account).await {
         Err(ClientError::NotFound { .. }) if services.uploads.list_uploads(&file_id).iter().any(is_expected) => {
             Err(WireError::new(ErrorCode::Unavailable, format!("file {file_id} is not saved yet")))
         }

@@ -7,12 +7,15 @@ import { formatCount, formatTime } from "./format.js";
 /**
  * @typedef {{height: number, recorded_at: string, account_id?: string | null}} HistoryRecord
  * @typedef {HistoryRecord & {type: string, operator_id?: string, reason?: string}} HistoryEvent
- * @typedef {{deals: HistoryRecord[], events: HistoryEvent[]}} FileHistory
+ * @typedef {{deals: HistoryRecord[], events: HistoryEvent[], orders: HistoryEvent[],
+ *   gaps: {missing_count: number}[]}} FileHistory
  */
 
 /** @type {Record<string, string>} */
 const EVENT_TEXTS = {
   deal_recorded: "Stored",
+  withhold: "Withheld from the public",
+  reinstate: "No longer withheld",
   audit_failed: "A copy failed a check",
   fraud_proven: "A copy was proven false",
   copy_suspended: "A copy stopped counting",
@@ -31,9 +34,10 @@ const EVENT_TEXTS = {
 function createEventRow(event) {
   const text = EVENT_TEXTS[event.type] ?? event.type.replaceAll("_", " ");
   const facts = [
+    event.account_id === null && "the archive's treasury",
     event.account_id && `account ${event.account_id.slice(0, 8)}`,
     event.operator_id && `operator ${event.operator_id.slice(0, 8)}`,
-    event.reason?.replaceAll("_", " "),
+    "sequence" in event ? event.reason && `“${event.reason}”` : event.reason?.replaceAll("_", " "),
     `block ${event.height.toLocaleString()}`,
   ];
   const time = createElement("time", { dateTime: event.recorded_at }, formatTime(event.recorded_at));
@@ -47,16 +51,21 @@ function createEventRow(event) {
  */
 export async function describeHistory(fileId, signal) {
   /** @type {FileHistory} */
-  const { deals, events } = await fetchJson(`v1/files/${fileId}/history`, { signal });
+  const { deals, events, orders, gaps } = await fetchJson(`v1/files/${fileId}/history`, { signal });
   const notableEvents = [
     ...deals.map((deal) => ({ ...deal, type: "deal_recorded" })),
+    ...orders,
     ...events.filter(({ type }) => type !== "audit_opened" && type !== "audit_passed"),
   ];
   notableEvents.sort((left, right) => left.height - right.height).reverse();
   const list = createElement("ol", { className: "history" }, ...notableEvents.map(createEventRow));
   const passedAudits = events.filter(({ type }) => type === "audit_passed");
   const lastAudit = passedAudits.at(-1);
-  if (!lastAudit) return [list];
+  const missingCount = gaps.reduce((sum, gap) => sum + gap.missing_count, 0);
   const countText = formatCount(passedAudits.length, "routine check");
-  return [createNote(`The copies have passed ${countText}, the last on ${formatTime(lastAudit.recorded_at)}.`), list];
+  const sentences = [
+    lastAudit && `The copies have passed ${countText}, the last on ${formatTime(lastAudit.recorded_at)}.`,
+    missingCount > 0 && `No operator that answers has ${formatCount(missingCount, "further event")} of this history.`,
+  ];
+  return [createNote(sentences.filter(Boolean).join(" ")), list];
 }

@@ -1,11 +1,11 @@
 /** @file Signing in and out. The token stays in the tab's session storage, so it survives a reload but not the tab. */
 
 import { ApiError, fetchJson } from "./api.js";
-import { getElement } from "./dom.js";
+import { createNotice, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { ResultArea } from "./result-area.js";
 
-/** @typedef {{token: string, accountId: string, balance: number}} Session */
+/** @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null}} Session */
 
 const STORAGE_KEY = "session";
 
@@ -21,15 +21,18 @@ export const session = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null")
  */
 async function fetchSession(token) {
   if (!/^[ -~]+$/.test(token)) throw new ApiError("unauthorized", "a token consists of printable ASCII characters");
-  /** @type {{account_id: string, balance: number}} */
+  /** @type {{account_id: string, balance: number, expiry_warning: string | null}} */
   const account = await fetchJson("v1/account", { token });
-  return { token, accountId: account.account_id, balance: account.balance };
+  return { token, accountId: account.account_id, balance: account.balance, expiryWarning: account.expiry_warning };
 }
 
 function showAccount() {
   if (!session) return;
   const text = `Account ${session.accountId.slice(0, 8)} · ${formatCount(session.balance, "credit")}`;
   getElement("account-summary", HTMLElement).textContent = text;
+  const advice = `Tell your administrator: ${session.expiryWarning}.`;
+  const notices = session.expiryWarning ? [createNotice("warning", "Some files may need renewal.", advice)] : [];
+  getElement("account-warning", HTMLElement).replaceChildren(...notices);
 }
 
 /** Keeps the last known balance if the gateway cannot supply it. */

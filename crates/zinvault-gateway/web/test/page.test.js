@@ -176,12 +176,23 @@ test("a lawyer checks a receipt without an account", async (context) => {
     await page.goBack();
   });
 
-  await context.test("451 is explained, and the receipt stays available", async () => {
-    await page.route(`**/v1/files/${getFilingId()}`, createErrorHandler(451, "withheld"));
+  await context.test("451 is explained, the receipt stays available, and the owner can download", async () => {
+    /** @param {string[]} options */
+    const runCommand = (...options) =>
+      execFileSync(cluster.gateways[0].command[0], [...options, getFilingId(), "--config", cluster.clients[0].config]);
+    runCommand("withhold", "--reason=<b>order_17</b>");
     await clickButton(page, "Look up");
     await waitForText(page, "This file is withheld from the public.");
+    await waitForText(findRow(page, "Withheld"), "“<b>order_17</b>”");
     await assertNoText(page, /^Download$/);
     await clickDownload(page.getByRole("main"), "Download receipt");
+    await checkLayout(page, "withheld");
+
+    const ownerPage = await openPage(context, cluster.clients[0].token);
+    await ownerPage.goto(`/#${getFilingId()}`);
+    const download = await clickDownload(ownerPage.getByRole("main"), "Download");
+    assert.deepEqual([download.name, download.content], ["Müller v. State.pdf", filing]);
+    runCommand("reinstate");
   });
 });
 

@@ -39,8 +39,8 @@ impl Auditor {
     }
 
     pub async fn build_answer(self: Arc<Self>, volume_id: VolumeId, obligation: Obligation) -> Event {
-        let (replicas, obligation_id) = (self.context.replicas.clone(), obligation.id);
-        let result = run_blocking(move || answers::build_answer(&replicas, volume_id, &obligation)).await;
+        let (context, obligation_id) = (self.context.clone(), obligation.id);
+        let result = run_blocking(move || answers::build_answer(&context, volume_id, &obligation)).await;
         self.answer_count.inc_by(result.is_ok().into());
         Event::AnswerBuilt { obligation_id, result: result.map_err(|error| error.to_string()) }
     }

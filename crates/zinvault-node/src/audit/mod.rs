@@ -12,6 +12,7 @@ mod spot_check;
 use std::sync::Arc;
 
 use zinvault_net::Protocol;
+use zinvault_store::replica::ReplicaStore;
 
 pub(crate) use self::actions::Auditor;
 pub use self::attestation::AttestationRequest;
@@ -20,16 +21,20 @@ pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
 use crate::transfer::{serve_protocol, serve_volumes};
+use crate::withholding::{Access, Reader, locate_withheld_deals};
 
 /// Starts the scrubber and the servers that answer other holders.
 pub(crate) fn start(context: &Arc<NodeContext>, holder: &Arc<HolderHandle>) -> Arc<Auditor> {
     let (network, replicas) = (&context.network, &context.replicas);
     let shared = context.clone();
-    let find_staged = move |file_id| shared.staging.find_file(file_id);
-    context.spawn_service("volume server", serve_volumes(network.clone(), replicas.clone(), find_staged));
-    let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), spot_check::build_proofs);
+    let answer = move |replicas: &ReplicaStore, peer, request| {
+        build_proofs(replicas, &Access::new(&shared, Reader::Peer(peer)), request)
+    };
+    context.spawn_service("volume server", serve_volumes(context.clone()));
+    let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), answer);
     context.spawn_service("proof server", proof_server);
     context.spawn_service("attestation server", attestation::serve_co_holders(context.clone(), holder.clone()));
     context.spawn_service("scrubber", scrubber::run_scrubber(context.clone()));
+    context.spawn_service("withheld deal locator", locate_withheld_deals(context.clone()));
     Auditor::new(context)
 }

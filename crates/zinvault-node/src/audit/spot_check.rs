@@ -13,6 +13,7 @@ use zinvault_wire::ChunkProofRequest;
 
 use super::AttestationRequest;
 use crate::transfer::{PeerError, Refusal, send_request};
+use crate::withholding::{Access, Reader};
 use crate::{NodeContext, run_blocking};
 
 impl From<PeerError> for CheckFailure {
@@ -22,8 +23,14 @@ impl From<PeerError> for CheckFailure {
 }
 
 /// Answers `request` from the replica store.
-pub(crate) fn build_proofs(replicas: &ReplicaStore, request: ChunkProofRequest) -> Result<Vec<ChunkProof>, Refusal> {
-    build_limited_proofs(replicas, request, MAX_DEMAND_POSITIONS)
+pub(crate) fn build_proofs(
+    replicas: &ReplicaStore,
+    access: &Access,
+    request: ChunkProofRequest,
+) -> Result<Vec<ChunkProof>, Refusal> {
+    let volume_id = request.volume_id;
+    let proofs = build_limited_proofs(replicas, request, MAX_DEMAND_POSITIONS)?;
+    proofs.iter().try_for_each(|proof| access.check_proof(volume_id, proof)).map(|()| proofs)
 }
 
 pub(super) fn build_limited_proofs(
@@ -44,12 +51,21 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
         ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
     let holder = context.chain.get_view().tip.state.get_operator(&check.holder_id).map(|holder| holder.keys);
     let peer = holder.ok_or_else(|| PeerError::invalid("the holder is no longer an operator"))?.transport_key;
+    let access = Access::new(context, Reader::Public);
     let proofs: Vec<ChunkProof> = match check.kind {
         SpotCheckKind::Attestation { .. } => {
             send_request(&context.network, peer, Protocol::Attestation, &AttestationRequest::Prove(request), timeout)
                 .await?
         }
-        _ => send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?,
+        _ => match send_request(&context.network, peer, Protocol::Audit, &request, timeout).await {
+            // A check from outside the volume tests only that the holder is alive.
+            Err(PeerError::Refused(Refusal::Withheld))
+                if !access.is_custodian(check.volume_id, context.network.local_key()) =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        },
     };
     if !check.matches_proofs(&proofs) {
         return Err(PeerError::invalid(
@@ -63,7 +79,7 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
         proofs.into_iter().try_for_each(|proof| {
             proof.verify(&network_id, &check.holder_id, &check.version, seal_rounds).map_err(|error| CheckFailure {
                 cause: error.to_string(),
-                report: build_report(&replicas, &check, proof),
+                report: build_report(&replicas, &access, &check, proof),
             })
         })
     })
@@ -71,10 +87,20 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
 }
 
 /// Completes `proof` with the real plaintext and its path, both from this node's copy of the volume.
-fn build_report(replicas: &ReplicaStore, check: &SpotCheck, mut proof: ChunkProof) -> Option<Box<BadChunkReport>> {
+///
+/// A report is public, so a withheld chunk has none.
+fn build_report(
+    replicas: &ReplicaStore,
+    access: &Access,
+    check: &SpotCheck,
+    mut proof: ChunkProof,
+) -> Option<Box<BadChunkReport>> {
     let volume = replicas.get_volume(check.volume_id).ok()??;
     let own_version = volume.find_version_with(&check.version.prefix)?;
-    let chunk = own_version.read_plaintext(proof.position..proof.position + 1).ok()?.pop()?;
+    let (positions, (_, entry)) =
+        (proof.position..proof.position + 1, own_version.deals().find_by_position(proof.position)?);
+    access.check_chunks(check.volume_id, entry, positions.clone()).ok()?;
+    let chunk = own_version.read_plaintext(positions).ok()?.pop()?;
     let length = Subtree::for_chunk(proof.deal.entry.size, proof.get_chunk_index().ok()?).ok()?.byte_count();
     proof.chunk.content_path = own_version.build_content_path(proof.position).ok()?;
     Some(Box::new(BadChunkReport {

@@ -77,7 +77,12 @@ impl Catalog {
             let mut prover = LazyCell::new(|| self.recent_saves.find_prover(queries[0].volume_id));
             for query in queries {
                 let mut result = match &copy {
-                    Some(copy) => copy.describe_deals(final_state, query, &self.list_matches(copy, query)?, &mut table),
+                    Some(copy) => copy.describe_deals(
+                        final_state,
+                        query,
+                        &self.list_matches(final_state, copy, query)?,
+                        &mut table,
+                    ),
                     None => is_removed.then(Vec::new),
                 };
                 if result.is_none()
@@ -123,8 +128,13 @@ impl Catalog {
         Ok(longest.map(|(version, final_deal_count)| FinalCopy { volume, stored, version, final_deal_count }))
     }
 
-    /// Lists the deals of `copy` that match `query`, saved ones first, then newer ones first.
-    fn list_matches(&self, copy: &FinalCopy<'_>, query: &DealQuery) -> StoreResult<Vec<(u32, DealEntry)>> {
+    /// Lists the deals of `copy` that match `query`, saved ones first, then public ones, then newer ones.
+    fn list_matches(
+        &self,
+        state: &State,
+        copy: &FinalCopy<'_>,
+        query: &DealQuery,
+    ) -> StoreResult<Vec<(u32, DealEntry)>> {
         // Gaps are searched first, so that a deal that is indexed in between is found by the look-up.
         let mut candidates: Vec<_> = self.search_gaps(&copy.version, copy.final_deal_count, &query.file_id).collect();
         candidates.extend(self.index.look_up(&query.file_id)?);
@@ -132,7 +142,9 @@ impl Catalog {
             .filter_map(|candidate| Some((candidate.deal_index, *copy.version.deals().get(candidate.deal_index)?)))
             .filter(|(_, entry)| is_match(query, entry))
             .collect();
-        matches.sort_by_key(|&(deal_index, _)| Reverse((deal_index < copy.volume.saved_prefix.deal_count, deal_index)));
+        matches.sort_by_key(|&(deal_index, ref entry)| {
+            Reverse((deal_index < copy.volume.saved_prefix.deal_count, !state.is_withheld(entry), deal_index))
+        });
         matches.dedup();
         // The first deal proves the filing date, so later ones must not displace it.
         let omitted_matches = matches.split_off(matches.len().min(MAX_QUERY_DEALS - 1));

@@ -23,6 +23,10 @@ use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
 
 pub(crate) use self::deals::{describe_saved_deal, is_match};
 use self::recent_saves::RecentSaves;
+use crate::transfer::Refusal;
+
+/// Decides whether the reader may have some positions of a deal.
+pub(crate) type AccessCheck<'a> = &'a dyn Fn(VolumeId, &DealEntry, std::ops::Range<u64>) -> Result<(), Refusal>;
 
 /// A final state up to which the indexer has processed every block that the node has.
 #[derive(Debug)]
@@ -159,7 +163,7 @@ impl Catalog {
         Ok(entries.into_iter().collect())
     }
 
-    /// Reads a segment from the newest of `candidates` that this node has sealed and can read.
+    /// Reads a segment from the newest of `candidates` that this node has sealed, can read and may serve.
     ///
     /// The replica store verifies the bytes, and queues a damaged copy for healing.
     pub(crate) fn read_segment(
@@ -167,13 +171,14 @@ impl Catalog {
         candidates: &[IndexEntry],
         file_id: &FileId,
         segment_index: u64,
-    ) -> StoreResult<Option<Segment>> {
-        let mut result = Ok(None);
+        check_access: AccessCheck<'_>,
+    ) -> StoreResult<Result<Segment, Refusal>> {
+        let mut result = Ok(Err(Refusal::NotStored));
         for candidate in candidates.iter().rev() {
-            match self.read_candidate(candidate, file_id, segment_index) {
-                Ok(None) => {}
-                Ok(segment) => return Ok(segment),
-                Err(error) => result = Err(error),
+            match self.read_candidate(candidate, file_id, segment_index, check_access) {
+                Ok(Err(Refusal::NotStored)) => {}
+                Ok(Ok(segment)) => return Ok(Ok(segment)),
+                failure => result = failure,
             }
         }
         result
@@ -184,18 +189,23 @@ impl Catalog {
         candidate: &IndexEntry,
         file_id: &FileId,
         segment_index: u64,
-    ) -> StoreResult<Option<Segment>> {
-        let Some(stored) = self.replicas.get_volume(candidate.volume_id)? else { return Ok(None) };
-        for version in stored.versions().iter().rev() {
+        check_access: AccessCheck<'_>,
+    ) -> StoreResult<Result<Segment, Refusal>> {
+        let stored = self.replicas.get_volume(candidate.volume_id)?;
+        for version in stored.iter().flat_map(|stored| stored.versions().iter().rev()) {
             let Some(entry) = version.deals().get(candidate.deal_index) else { continue };
             let segment_index = segment_index.min(count_segments(entry.size) - 1);
-            let end_position = entry.first_chunk + Subtree::for_segment(entry.size, segment_index)?.chunk_range().end;
-            if entry.file_id == *file_id && end_position <= version.chunk_count() {
+            let chunks = Subtree::for_segment(entry.size, segment_index)?.chunk_range();
+            let positions = entry.first_chunk + chunks.start..entry.first_chunk + chunks.end;
+            if entry.file_id == *file_id && positions.end <= version.chunk_count() {
+                if let Err(refusal) = check_access(candidate.volume_id, entry, positions) {
+                    return Ok(Err(refusal));
+                }
                 let verified = version.read_segment(candidate.deal_index, segment_index)?;
-                return Ok(Some(Segment { file_size: entry.size, path: verified.path, bytes: verified.content }));
+                return Ok(Ok(Segment { file_size: entry.size, path: verified.path, bytes: verified.content }));
             }
         }
-        Ok(None)
+        Ok(Err(Refusal::NotStored))
     }
 }
 

@@ -7,13 +7,13 @@ use zinvault_consensus::{ChainReader, ChainView};
 use zinvault_ledger::header::SignedHeader;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{ChainProof, FinalityProof, HeaderProof, TrustedVoters};
-use zinvault_ledger::state::ParametersProof;
+use zinvault_ledger::state::{OrderProof, ParametersProof};
 use zinvault_seal::Hash;
 use zinvault_store::chain::ChainStore;
 use zinvault_wire::time::CHAIN_PROOF_WAIT_TIME_UNITS;
 use zinvault_wire::{
-    ChainProofRequest, ErrorCode, HeaderProofResponse, StateAnchor, StateRequest, StateResponse, TransfersRequest,
-    TransfersResponse, WireError,
+    ChainProofRequest, ErrorCode, HeaderProofResponse, OrdersRequest, StateAnchor, StateRequest, StateResponse,
+    TransfersRequest, TransfersResponse, WireError,
 };
 
 use crate::NodeContext;
@@ -171,6 +171,13 @@ impl<'a> Prover<'a> {
         let proof =
             proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, "protocol version 1 lists no transfers"))?;
         Ok(TransfersResponse { anchor: self.build_state_anchor(request.known_anchor_hash), proof })
+    }
+
+    pub(super) fn prove_orders(&self, request: OrdersRequest) -> Result<(StateAnchor, OrderProof), WireError> {
+        let proof = self.view.finalized.state.prove_orders(&request.scopes);
+        let proof =
+            proof.ok_or_else(|| WireError::new(ErrorCode::NotFound, "this protocol version has no withholding"))?;
+        Ok((self.build_state_anchor(request.known_anchor_hash), proof))
     }
 
     pub(super) fn prove_parameters(

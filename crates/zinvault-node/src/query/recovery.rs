@@ -20,6 +20,7 @@ use super::routes::check_batch_length;
 use crate::catalog::{describe_saved_deal, is_match};
 use crate::context::report_store_error;
 use crate::transfer::VolumeSource;
+use crate::withholding::{Access, Reader};
 use crate::{NodeContext, run_blocking};
 
 /// Bounds the traffic that clients can cause, since a decoded byte is fetched from each volume of its group.
@@ -89,6 +90,7 @@ pub(super) async fn handle_segment(
     request: RecoverSegmentRequest,
 ) -> Result<Segment, WireError> {
     let (QueryService { context, recovery, .. }, SegmentRequest { file_id, segment_index }) = (&*service, request.0);
+    let access = Access::wait_until_current(context, Reader::Public).await?;
     let _permit = recovery.permits.acquire().await;
     let look_up =
         move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);
@@ -100,6 +102,7 @@ pub(super) async fn handle_segment(
             let remote = recovery.open_volume(context, &view.finalized.state, volume).await?;
             let entry = remote.entries.get(candidate.deal_index as usize).filter(|entry| entry.file_id == file_id);
             let entry = entry.ok_or_else(|| build_error(format_args!("volume {} lacks file {file_id}", volume.id)))?;
+            access.check_chunks(volume.id, entry, entry.first_chunk..entry.end_chunk())?;
             let segment_index = segment_index.min(count_segments(entry.size) - 1);
             remote
                 .source

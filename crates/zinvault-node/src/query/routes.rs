@@ -7,7 +7,7 @@ use axum::Router;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::light::{ChainProof, FinalityProof};
-use zinvault_ledger::state::ParametersProof;
+use zinvault_ledger::state::{OrderProof, ParametersProof};
 use zinvault_store::StoreResult;
 use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
@@ -21,6 +21,7 @@ use crate::catalog::list_locations;
 use crate::chain::{load_headers, load_proof};
 use crate::context::report_store_error;
 use crate::transfer::Refusal;
+use crate::withholding::{Access, Reader};
 
 /// The most blocks that one request for deals reads, for volumes that the node does not hold.
 const MAX_BLOCK_READS: usize = 32;
@@ -43,11 +44,14 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(super::catalog_log::handle_change)
         .route_request(handle_lookup)
         .route_request(handle_deals)
-        .route_request(handle_segment)
+        .route_request(|service, request| handle_segment(service, request, Reader::Public))
+        .route_request(handle_owner_segment)
         .route_request(recovery::handle_segment)
         .route_request(recovery::handle_deals)
         .route_request(handle_history)
-        .route_request(handle_chunk_proofs)
+        .route_request(|service, request| handle_chunk_proofs(service, request, Reader::Public))
+        .route_request(handle_owner_chunk_proofs)
+        .route_request(handle_orders)
 }
 
 async fn handle_tip(service: Service, request: TipRequest) -> Result<TipResponse, WireError> {
@@ -109,6 +113,11 @@ async fn handle_transfers(service: Service, request: TransfersRequest) -> Result
     run_prover(&service, move |prover| prover.prove_transfers(request)).await
 }
 
+async fn handle_orders(service: Service, request: OrdersRequest) -> Result<(StateAnchor, OrderProof), WireError> {
+    check_batch_length("scopes", &request.scopes)?;
+    run_prover(&service, move |prover| prover.prove_orders(request)).await
+}
+
 async fn handle_key_owner(service: Service, request: KeyOwnerRequest) -> Result<Option<AccountId>, WireError> {
     let view = service.context.require_synced()?;
     service.run_query(move |_| Ok(view.finalized.state.find_key_owner(&request.key))).await
@@ -147,32 +156,57 @@ async fn handle_deals(service: Service, request: DealsRequest) -> Result<DealsRe
     service.run_query(find_deals).await
 }
 
-async fn handle_segment(service: Service, request: SegmentRequest) -> Result<SegmentResponse, WireError> {
-    let read = move |service: &QueryService| read_own_segment(&service.context, request).map_err(report_store_error);
-    if let Some(segment) = service.run_query(read).await? {
-        return Ok(SegmentResponse::Segment(segment));
+async fn handle_owner_segment(
+    service: Service,
+    signed: SignedOwnerRequest<SegmentRequest>,
+) -> Result<SegmentResponse, WireError> {
+    let reader = Reader::authenticate_owner(&service.context, &signed)?;
+    handle_segment(service, signed.body.request, reader).await
+}
+
+async fn handle_segment(
+    service: Service,
+    request: SegmentRequest,
+    reader: Reader,
+) -> Result<SegmentResponse, WireError> {
+    let access = Access::wait_until_current(&service.context, reader).await?;
+    let read =
+        move |service: &QueryService| read_own_segment(&service.context, request, &access).map_err(report_store_error);
+    match service.run_query(read).await? {
+        Err(Refusal::NotStored) => {}
+        result => return Ok(SegmentResponse::Segment(result?)),
     }
     let LookupResponse { indexed_height, mut files } =
         handle_lookup(service, LookupRequest { file_ids: vec![request.file_id] }).await?;
     Ok(SegmentResponse::NotHeld { indexed_height, volumes: files.pop().unwrap_or_default() })
 }
 
-/// Works whether or not the node is synced, because readers verify the bytes.
-fn read_own_segment(context: &NodeContext, request: SegmentRequest) -> StoreResult<Option<Segment>> {
+/// Also works on a node that has no peer to sync with, because readers verify the bytes.
+fn read_own_segment(
+    context: &NodeContext,
+    request: SegmentRequest,
+    access: &Access,
+) -> StoreResult<Result<Segment, Refusal>> {
     let (catalog, SegmentRequest { file_id, segment_index }) = (&context.catalog, request);
     if file_id == context.genesis.founding_file.file_id {
         // The genesis document limits this file to one segment.
         let bytes = context.genesis.founding_file.content.clone().into_bytes();
-        return Ok(Some(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
+        return Ok(Ok(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
     }
+    let check_access = |volume_id, entry: &_, positions| access.check_chunks(volume_id, entry, positions);
     let indexed_deals = catalog.index.look_up(&file_id)?;
-    let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index)?;
+    let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index, &check_access)?;
     let view = context.chain.get_view();
     let can_refer_to_holders = !indexed_deals.is_empty() && view.is_synced() && view.pause_reason.is_none();
-    if segment.is_some() || can_refer_to_holders {
+    if segment != Err(Refusal::NotStored) || can_refer_to_holders {
         return Ok(segment);
     }
-    catalog.read_segment(&catalog.search_unindexed_deals(&view.finalized.state, &file_id)?, &file_id, segment_index)
+    catalog.read_segment(
+        &catalog.search_unindexed_deals(&view.finalized.state, &file_id)?,
+        &file_id,
+        segment_index,
+        &check_access,
+    )
 }
 
 async fn handle_history(service: Service, request: HistoryRequest) -> Result<HistoryResponse, WireError> {
@@ -196,16 +230,34 @@ async fn handle_history(service: Service, request: HistoryRequest) -> Result<His
     run_prover(&service, prove_events).await
 }
 
-async fn handle_chunk_proofs(service: Service, request: ChunkProofRequest) -> Result<Vec<ChunkProof>, WireError> {
+async fn handle_owner_chunk_proofs(
+    service: Service,
+    signed: SignedOwnerRequest<ChunkProofRequest>,
+) -> Result<Vec<ChunkProof>, WireError> {
+    let reader = Reader::authenticate_owner(&service.context, &signed)?;
+    handle_chunk_proofs(service, signed.body.request, reader).await
+}
+
+async fn handle_chunk_proofs(
+    service: Service,
+    request: ChunkProofRequest,
+    reader: Reader,
+) -> Result<Vec<ChunkProof>, WireError> {
     service.context.require_synced()?;
-    let prove_chunks = move |service: &QueryService| {
-        crate::audit::build_proofs(&service.context.replicas, request).map_err(|refusal| match refusal {
-            Refusal::NotStored => WireError::new(ErrorCode::NotFound, refusal),
-            Refusal::Unreadable => WireError::new(ErrorCode::Unavailable, refusal),
-            Refusal::TooLarge => WireError::new(ErrorCode::BadRequest, refusal),
-        })
-    };
-    service.run_query(prove_chunks).await
+    let access = Access::new(&service.context, reader);
+    service.run_query(move |service| Ok(crate::audit::build_proofs(&service.context.replicas, &access, request)?)).await
+}
+
+impl From<Refusal> for WireError {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::NotStored => ErrorCode::NotFound,
+            Refusal::Unreadable => ErrorCode::Unavailable,
+            Refusal::TooLarge => ErrorCode::BadRequest,
+            Refusal::Withheld => ErrorCode::Withheld,
+        };
+        Self::new(code, refusal)
+    }
 }
 
 async fn run_prover<T: Send + 'static>(

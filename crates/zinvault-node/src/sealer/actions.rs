@@ -16,6 +16,7 @@ use zinvault_seal::Hash;
 use super::sealing_job::{Progress, SealingJob};
 use super::{Sealer, refresh};
 use crate::run_blocking;
+use crate::withholding::{Access, Reader};
 
 impl From<Progress> for SealedVersion {
     fn from(Progress { version, ticket }: Progress) -> Self {
@@ -58,6 +59,8 @@ impl Sealer {
 
     pub async fn offer_ticket(self: Arc<Self>, offer: TicketOffer) {
         run_blocking(move || match self.prove_ticket(&offer) {
+            Ok(proof)
+                if Access::new(&self.context, Reader::Public).check_proof(offer.record.volume_id, &proof).is_err() => {}
             Ok(proof) => self.context.chain.submit_ticket(offer.into_ticket(proof)),
             Err(error) => tracing::warn!(%error, volume_id = offer.record.volume_id, "cannot prove an upload ticket"),
         })

@@ -8,6 +8,7 @@ use zinvault_consensus::{ChainView, LocalTicket};
 use zinvault_holder::sealing::WorkClass;
 use zinvault_ledger::block::{TicketKind, TicketProof};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::operator::RefreshJob;
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
@@ -44,9 +45,14 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     let version = stored.as_ref().and_then(|stored| stored.find_version_with(&prefix));
     let version = version.with_context(|| format!("volume {volume_id} is not stored"))?;
     let salt = view.challenge;
-    let SealedChunks { chunks, leaves } = reseal_positions(sealer, version, positions.clone(), salt)?;
+    let window = reseal_positions(sealer, version, positions.clone(), salt, |_| false)?;
 
-    let (_, position) = leaves.into_iter().zip(positions.clone()).min().context("the refresh window is empty")?;
+    let is_withheld = |entry: &DealEntry| view.tip.state.is_withheld(entry);
+    let mut deals = positions.clone().filter_map(|position| version.deals().find_by_position(position));
+    let seal_tickets = || reseal_positions(sealer, version, positions.clone(), salt, is_withheld);
+    let tickets = deals.any(|(_, entry)| is_withheld(entry)).then(seal_tickets).transpose()?;
+    let SealedChunks { chunks, leaves } = tickets.as_ref().unwrap_or(&window);
+    let (_, position) = leaves.iter().zip(positions.clone()).min().context("the refresh window is empty")?;
     let deal = (version.deals().find_by_position(position))
         .and_then(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
         .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
@@ -58,7 +64,8 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     // A window that is not written now counts as missed, and is sealed when the job ends.
     if sealer.holder.get_free_disk_bytes() > 0
         && job.renews_copy(&view.tip.state)
-        && let Err(error) = sealer.context.replicas.write_refresh_window(volume_id, positions.start, salt, &chunks)
+        && let Err(error) =
+            sealer.context.replicas.write_refresh_window(volume_id, positions.start, salt, &window.chunks)
     {
         tracing::warn!(%error, volume_id, "cannot write a refresh window");
     }
@@ -83,7 +90,7 @@ pub(super) async fn finish_refresh(
                 anyhow::ensure!(sealer.holder.get_free_disk_bytes() > 0, "the disk is full");
                 let (worker, source) = (sealer.clone(), source.clone());
                 let seal_gap = move || -> anyhow::Result<()> {
-                    let chunks = reseal_positions(&worker, &source, positions.clone(), salt)?.chunks;
+                    let chunks = reseal_positions(&worker, &source, positions.clone(), salt, |_| false)?.chunks;
                     Ok(worker.context.replicas.write_refresh_window(volume_id, positions.start, salt, &chunks)?)
                 };
                 sealer.pool.submit_work(WorkClass::Bulk, seal_gap).await?;
@@ -97,12 +104,14 @@ pub(super) async fn finish_refresh(
     anyhow::bail!("windows of the refresh copy fail their checksums repeatedly")
 }
 
-/// Decodes `positions` of `version`, checks them against their file ids, and seals them under `salt`.
+/// Decodes `positions` of `version`, checks them against their file ids, and seals them under `salt`. It seals
+/// zeros for the deals that pass `is_blank`.
 fn reseal_positions(
     sealer: &Sealer,
     version: &StoredVersion,
     positions: Range<u64>,
     salt: Hash,
+    is_blank: impl Fn(&DealEntry) -> bool,
 ) -> anyhow::Result<SealedChunks> {
     let mut chunks = version.read_plaintext(positions.clone())?;
     let (mut runs, mut remaining_chunks, mut position) = (Vec::new(), &mut chunks[..], positions.start);
@@ -111,6 +120,9 @@ fn reseal_positions(
         let end = entry.end_chunk().min(positions.end);
         let run_chunks;
         (run_chunks, remaining_chunks) = remaining_chunks.split_at_mut((end - position) as usize);
+        if is_blank(entry) {
+            run_chunks.as_flattened_mut().fill(0);
+        }
         let (key, first_index) = (sealer.derive_seal_key(entry), position - entry.first_chunk);
         runs.push(ChunkRun { key, salt, first_index, chunks: run_chunks });
         position = end;

@@ -22,7 +22,7 @@ use crate::Node;
 use crate::config::NodeConfig;
 use crate::holder_driver::create_holder;
 use crate::node::build_network_config;
-use crate::transfer::serve_volumes;
+use crate::transfer::serve_volumes_unchecked;
 
 /// One holder of an empty volume.
 pub struct SealerFixture {
@@ -85,7 +85,7 @@ impl SealerFixture {
                 Ok(())
             });
             context
-                .spawn_service("co-holder volume server", serve_volumes(network.clone(), replicas.clone(), |_| None));
+                .spawn_service("co-holder volume server", serve_volumes_unchecked(network.clone(), replicas.clone()));
             network.set_addresses([(context.network.local_key(), context.network.listen_address().to_string())]);
             while !context.network.is_connected(&network.local_key()) {
                 network.connect(context.network.local_key());

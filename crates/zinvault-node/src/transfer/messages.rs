@@ -46,6 +46,8 @@ pub enum Refusal {
     Unreadable,
     #[error("the request exceeds the limits of the protocol")]
     TooLarge,
+    #[error("the data is withheld")]
+    Withheld,
 }
 
 impl From<StoreError> for Refusal {

@@ -1,29 +1,47 @@
-//! Answers peers from the stores. It needs no ledger state, so it also serves while the node catches up.
+//! Answers peers from the stores. A node that is catching up serves only the operators that its state assigns to a volume.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 use zinvault_net::{Network, Protocol};
+use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
 use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume};
 use zinvault_store::staging::StagedFile;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
-use crate::run_blocking;
+use crate::withholding::{Access, Reader};
+use crate::{NodeContext, run_blocking};
 
 /// The requests of one protocol that are answered at a time. Further ones wait in the network's queue for each peer.
 const WORKER_COUNT: usize = 4;
 
 /// Serves the replica protocol until the future is dropped.
 ///
-/// `find_staged` supplies the files that are not sealed yet, so that standbys need not wait for the holders' sealing.
-pub async fn serve_volumes(
-    network: Network,
-    replicas: Arc<ReplicaStore>,
-    find_staged: impl Fn(FileId) -> Option<StagedFile> + Clone + Send + Sync + 'static,
-) -> anyhow::Result<()> {
-    let answer = move |replicas: &ReplicaStore, request| answer_request(replicas, &find_staged, request);
+/// It also serves the files that are not sealed yet, so that standbys need not wait for the holders' sealing.
+pub async fn serve_volumes(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let (network, replicas) = (context.network.clone(), context.replicas.clone());
+    let answer = move |replicas: &ReplicaStore, peer, request: Request| {
+        let (access, volume_id) = (Access::new(&context, Reader::Peer(peer)), request.volume_id);
+        let find_staged = |id| context.staging.find_file(id).filter(|staged| access.is_public(id, staged.account_id()));
+        answer_request(
+            replicas,
+            find_staged,
+            |entry, positions| access.check_chunks(volume_id, entry, positions),
+            request,
+        )
+    };
+    serve_protocol(network, Protocol::Replica, replicas, answer).await
+}
+
+/// Serves `replicas` to every peer, without a ledger.
+#[cfg(any(test, feature = "test-utils"))]
+pub(crate) async fn serve_volumes_unchecked(network: Network, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
+    let answer = |replicas: &ReplicaStore, _, request| answer_request(replicas, |_| None, |_, _| Ok(()), request);
     serve_protocol(network, Protocol::Replica, replicas, answer).await
 }
 
@@ -32,7 +50,7 @@ pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: Bors
     network: Network,
     protocol: Protocol,
     replicas: Arc<ReplicaStore>,
-    answer: impl Fn(&ReplicaStore, R) -> Result<T, Refusal> + Clone + Send + Sync + 'static,
+    answer: impl Fn(&ReplicaStore, PublicKey, R) -> Result<T, Refusal> + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<()> {
     let run_worker = || async {
         loop {
@@ -41,8 +59,8 @@ pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: Bors
                 network.report_misbehavior(inbound.peer);
                 continue;
             };
-            let (replicas, answer) = (replicas.clone(), answer.clone());
-            inbound.responder.respond(run_blocking(move || codec::encode(&answer(&replicas, request))).await);
+            let (replicas, answer, peer) = (replicas.clone(), answer.clone(), inbound.peer);
+            inbound.responder.respond(run_blocking(move || codec::encode(&answer(&replicas, peer, request))).await);
         }
     };
     futures::future::join_all((0..WORKER_COUNT).map(|_| run_worker())).await;
@@ -70,12 +88,13 @@ impl BorshSerialize for Response {
 
 /// Returns the encoded value that `request` yields.
 pub(super) fn answer_locally(replicas: &ReplicaStore, request: Request) -> Result<Vec<u8>, Refusal> {
-    answer_request(replicas, |_| None, request).map(|response| codec::encode(&response))
+    answer_request(replicas, |_| None, |_, _| Ok(()), request).map(|response| codec::encode(&response))
 }
 
 fn answer_request(
     replicas: &ReplicaStore,
     find_staged: impl Fn(FileId) -> Option<StagedFile>,
+    check_access: impl Fn(&DealEntry, Range<u64>) -> Result<(), Refusal>,
     request: Request,
 ) -> Result<Response, Refusal> {
     // A file leaves the staging store only after a version has it, so the volume is read second.
@@ -103,7 +122,14 @@ fn answer_request(
             let segments = requested.into_iter().map(|(file, segment_index)| {
                 let segment = match find_staged(file.file_id).map(|staged| staged.read_proven_segment(segment_index)) {
                     Some(Ok(segment)) => segment,
-                    _ => find_version(&*read_volume()?, file)?.read_segment(file.deal_index, segment_index)?,
+                    _ => {
+                        let version = find_version(&*read_volume()?, file)?.clone();
+                        let segment = version.read_segment(file.deal_index, segment_index)?;
+                        let entry = version.deals().get(file.deal_index).ok_or(Refusal::NotStored)?;
+                        let start = entry.first_chunk + segment_index * SEGMENT_CHUNK_COUNT;
+                        check_access(entry, start..start + SEGMENT_CHUNK_COUNT)?;
+                        segment
+                    }
                 };
                 remaining_length = remaining_length.checked_sub(segment.content.len()).ok_or(Refusal::TooLarge)?;
                 Ok((segment.content, segment.path))

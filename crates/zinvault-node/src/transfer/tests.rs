@@ -50,7 +50,7 @@ impl TestHolder {
         let replicas = Arc::new(open_store(directory.path(), DEFAULT_CACHE_BYTES));
         let mut writer = replicas.begin_version(0, None).unwrap();
         files.iter().for_each(|file| file.append_to(&mut writer));
-        tokio::spawn(serve_volumes(network.clone(), replicas.clone(), |_| None));
+        tokio::spawn(serve_volumes_unchecked(network.clone(), replicas.clone()));
         Self { directory, network, replicas, version: writer.commit().unwrap() }
     }
 

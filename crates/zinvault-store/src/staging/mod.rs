@@ -99,6 +99,11 @@ enum Location {
 }
 
 impl StagedFile {
+    /// Returns the account of the file's deal.
+    pub fn account_id(&self) -> zinvault_ledger::ids::AccountId {
+        self.deal.account_id
+    }
+
     /// Returns the last height at which a block may record the file's deal.
     pub fn expiry_tick(&self) -> Tick {
         self.deal.expiry_tick

@@ -142,6 +142,28 @@ fn get_counter(devnet: &Devnet, name: &str) -> u64 {
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()
 }
 
+/// Starts a peer that is no operator, and has it dial the target node.
+pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyring: &Keyring) -> Network {
+    let (node, genesis) =
+        (&devnet.cluster.nodes[TARGET_NODE], zinvault_client::read_genesis(&devnet.cluster.genesis).unwrap());
+    let config = NetworkConfig {
+        network_id: genesis.compute_network_id(),
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        advertise_address: None,
+        founder_addresses: vec!["127.0.0.1:0".into()],
+        bootstrap_addresses: vec![format!("127.0.0.1:{}", node.p2p_port)],
+        max_connection_count: 8,
+        topics: Vec::new(),
+        time_unit: devnet.get_intervals(1),
+        // A devnet's connections start with the header of its fault injection.
+        faults: NodeConfig::read_file(&node.config).unwrap().devnet,
+    };
+    let _guard = runtime.enter();
+    let (network, service) = Network::start(config, keyring).unwrap();
+    runtime.spawn(service);
+    network
+}
+
 #[test]
 fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages() {
     let devnet = Devnet::start("--operators 4");
@@ -151,21 +173,7 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     let node_key =
         State::from_genesis(&genesis).unwrap().get_operator(&node.operator_id.unwrap()).unwrap().keys.transport_key;
     let start_peer = |(index, (channel, build_body))| {
-        let config = NetworkConfig {
-            network_id: genesis.compute_network_id(),
-            listen_address: ([127, 0, 0, 1], 0).into(),
-            advertise_address: None,
-            founder_addresses: vec!["127.0.0.1:0".into()],
-            bootstrap_addresses: vec![format!("127.0.0.1:{}", node.p2p_port)],
-            max_connection_count: 8,
-            topics: Vec::new(),
-            time_unit: devnet.get_intervals(1),
-            // A devnet's connections start with the header of its fault injection.
-            faults: NodeConfig::read_file(&node.config).unwrap().devnet,
-        };
-        let _guard = runtime.enter();
-        let (network, service) = Network::start(config, &Keyring::from_seed(&[index; 32])).unwrap();
-        runtime.spawn(service);
+        let network = start_mock_peer(&devnet, &runtime, &Keyring::from_seed(&[index; 32]));
         FloodingPeer { network, channel, build_body }
     };
     let peers: Vec<_> = (0..).zip(list_floods()).map(start_peer).collect();

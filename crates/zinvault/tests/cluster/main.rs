@@ -31,3 +31,4 @@ mod slow_uplink;
 mod standbys;
 mod upgrade;
 mod upload_path;
+mod withholding;

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, write_toml_file};
 
-use crate::harness::{Devnet, compute_file_id};
+use crate::harness::{Devnet, compute_file_id, run_command};
 
 const DOCUMENT_URL: &str = "urn:zinvault:openapi";
 
@@ -127,6 +127,12 @@ fn gateway_responds_as_its_openapi_document_says() {
     ] {
         checker.check_request(request, expected_status);
     }
+    let file_id = compute_file_id(b"content");
+    run_command(&[&"withhold", &file_id, &"--reason=order 17", &"--config", &clients[0].config]);
+    for (suffix, expected_status) in [("", 451), ("/status", 200), ("/history", 200)] {
+        checker.check_request(build_read(suffix), expected_status);
+    }
+    run_command(&[&"reinstate", &file_id, &"--config", &clients[0].config]);
     // While no node answers, the gateway cannot know that the key is wrong.
     (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
     checker.check_request(devnet.build_upload(&clients[2].token, b"accepted"), 202);

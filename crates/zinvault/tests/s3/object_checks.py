@@ -92,6 +92,16 @@ def check_presigned_urls_allow_only_what_was_signed(fixture):
         assert send_request(get_url, "DELETE")[0] == send_request(get_url.split("?")[0])[0] == 403
 
 
+def check_withheld_object_is_served_to_its_account_only(fixture):
+    client, target = fixture.create_client("withheld"), {"Bucket": "withheld", "Key": "sealed.pdf"}
+    file_id = fixture.get_receipt(client.put_object(**target, Body=b"sealed filing"))["file_id"]
+    fixture.run_zinvault("withhold", file_id, "--reason", "order 17")
+    assert client.get_object(**target)["Body"].read() == b"sealed filing"
+    for version in ["s3", "s3v4"]:
+        url = fixture.create_client(signature_version=version).generate_presigned_url("get_object", target)
+        assert send_request(url)[0] == 451
+
+
 def send_chunked_body(fixture, body):
     headers = {
         "x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",

@@ -143,7 +143,10 @@ impl Session<'_> {
             Some(Ok(Range::Int { last: Some(_), .. })) => return Err(s3_error!(InvalidRange)),
             Some(_) => return Err(s3_error!(InvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST")),
         };
-        let body = CheckedBody::from_stream(self.open_content(&source, range.clone()).await?, range.end - range.start)?;
+        let body = CheckedBody::from_stream(
+            self.open_content(&source, range.clone(), super::read::is_presigned(&request.uri)).await?,
+            range.end - range.start,
+        )?;
         let e_tag = Some(ETag::Strong(self.store_part(upload, input.part_number, body).await?.md5));
         let result =
             CopyPartResult { e_tag, last_modified: Some(to_timestamp(get_current_time_ms())), ..Default::default() };

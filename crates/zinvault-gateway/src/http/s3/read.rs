@@ -59,10 +59,18 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
     Ok(Selection { status, range, headers })
 }
 
+/// Returns whether the query has a signature, which `s3s` prefers to an `Authorization` header.
+pub(super) fn is_presigned(uri: &axum::http::Uri) -> bool {
+    let query = axum::extract::Query::<Vec<(String, String)>>::try_from_uri(uri);
+    query.ok().is_none_or(|query| query.iter().any(|(key, _)| key == "Signature" || key == "X-Amz-Signature"))
+}
+
 impl Session<'_> {
-    /// Streams verified bytes of the object `entry`.
-    pub async fn open_content(&self, entry: &Entry, range: Range<u64>) -> S3Result<StreamingBlob> {
-        let body = open_body(&self.backend.services, entry.digest.file_id, range).await.map_err(to_s3_error)?;
+    /// Streams verified bytes of the object `entry`. Anybody may hold a presigned URL, so that gets no withheld file.
+    pub async fn open_content(&self, entry: &Entry, range: Range<u64>, is_presigned: bool) -> S3Result<StreamingBlob> {
+        let account = (!is_presigned).then(|| self.account.key.clone());
+        let body =
+            open_body(&self.backend.services, entry.digest.file_id, account, range).await.map_err(to_s3_error)?;
         Ok(s3s::Body::http_body_unsync(body).into())
     }
 
@@ -72,7 +80,7 @@ impl Session<'_> {
         let Selection { range, headers, .. } = select_content(&request, &entry, input.range)?;
         // `s3s` derives the status from `content_range`.
         let content_range = get_header(&headers, "content-range").map(str::to_owned);
-        let body = Some(self.open_content(&entry, range).await?);
+        let body = Some(self.open_content(&entry, range, is_presigned(&request.uri)).await?);
         Ok(S3Response::with_headers(GetObjectOutput { body, content_range, ..GetObjectOutput::default() }, headers))
     }
 

@@ -144,13 +144,17 @@ fn sealed_file_is_served_although_the_holder_never_saw_its_block() {
     let file_id = &file.entry.file_id;
     let candidates = holder.catalog.search_unindexed_deals(&holder.chain.state, file_id).unwrap();
     for (requested_index, segment_index) in [(0, 0), (1, 1), (u64::MAX, 1)] {
-        let segment = holder.catalog.read_segment(&candidates, file_id, requested_index).unwrap().unwrap();
+        let segment =
+            holder.catalog.read_segment(&candidates, file_id, requested_index, &|_, _, _| Ok(())).unwrap().unwrap();
         Subtree::for_segment(segment.file_size, segment_index)
             .unwrap()
             .verify(file_id, &segment.bytes, &segment.path)
             .unwrap();
     }
-    assert_eq!(holder.catalog.read_segment(&candidates, &Hash::ZERO, 0).unwrap(), None);
+    assert_eq!(
+        holder.catalog.read_segment(&candidates, &Hash::ZERO, 0, &|_, _, _| Ok(())).unwrap(),
+        Err(crate::transfer::Refusal::NotStored)
+    );
 }
 
 #[test]

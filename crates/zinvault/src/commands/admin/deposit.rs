@@ -1,18 +1,16 @@
 //! `zinvault deposit`. Each treasurer signs offline, and anyone submits the signatures.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use zinvault_client::key_file::read_key_file;
-use zinvault_client::{Client, read_genesis};
+use zinvault_client::Client;
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::crypto::{PublicKey, Signature};
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{AccountId, Credits};
-use zinvault_ledger::records::{Deposit, KeyedSignature, Signable, SignedDeposit};
+use zinvault_ledger::records::{Deposit, SignedDeposit};
 use zinvault_ledger::state::TransferKind;
 
-use super::{ConfigArguments, parse_public_key, read_json_file, write_json_file};
+use super::parse_public_key;
+use super::signatures::{SignArguments, SubmitArguments};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -24,23 +22,11 @@ pub enum Command {
     Sign {
         #[command(flatten)]
         terms: Terms,
-        /// The treasury key file.
-        #[arg(long, value_name = "FILE")]
-        treasury_key: PathBuf,
-        #[arg(long, value_name = "FILE")]
-        genesis: PathBuf,
-        /// The signature file to write. It holds no secret.
-        #[arg(long = "output", value_name = "FILE")]
-        output_path: PathBuf,
+        #[command(flatten)]
+        signer: SignArguments,
     },
     /// Submit a deposit with enough treasury signatures, and wait until it is final.
-    Submit {
-        /// The files from `sign`.
-        #[arg(required = true)]
-        signatures: Vec<PathBuf>,
-        #[command(flatten)]
-        config: ConfigArguments,
-    },
+    Submit(SubmitArguments),
 }
 
 #[derive(Clone, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -66,45 +52,19 @@ impl From<Terms> for Deposit {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SignatureFile {
-    terms: Terms,
-    treasury_key: PublicKey,
-    signature: Signature,
-}
-
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Sign { terms, treasury_key, genesis, output_path } => {
-            let (genesis, keyring) = (read_genesis(&genesis)?, read_key_file(&treasury_key)?);
-            let is_treasurer = genesis.treasury.keys.contains(&keyring.public_key());
-            ensure!(is_treasurer, "--treasury-key {} is not a treasury key of this network", treasury_key.display());
-            let signer = Deposit::from(terms.clone()).sign(&genesis.compute_network_id(), &keyring).signer;
-            let file = SignatureFile { terms, treasury_key: signer.key, signature: signer.signature };
-            write_json_file(&output_path, &file)?;
-            output.print_result(&file, format_args!("Wrote {}.", output_path.display()))
-        }
-        Command::Submit { signatures, config } => {
-            let signed = combine_signatures(&signatures)?;
-            run_async(config.run_with_client(async |client, _| {
+        Command::Sign { terms, signer } => signer.write_signature(terms.clone(), Deposit::from(terms), output),
+        Command::Submit(arguments) => {
+            let (terms, signers) = arguments.combine_signatures::<Terms>()?;
+            let signed = SignedDeposit { deposit: terms.into(), signers };
+            run_async(arguments.config.run_with_client(async |client, _| {
                 let account = client.get_account(submit_deposit(client, signed).await?).await?;
                 let text = format!("Account {} now has {} credits.", account.account_id, account.balance);
                 output.print_result(&account, text)
             }))
         }
     }
-}
-
-fn combine_signatures(paths: &[PathBuf]) -> Result<SignedDeposit> {
-    let (mut first_terms, mut signers) = (None, Vec::new());
-    for path in paths {
-        let SignatureFile { terms, treasury_key, signature } = read_json_file(path)?;
-        let is_same_deposit = *first_terms.get_or_insert_with(|| terms.clone()) == terms;
-        ensure!(is_same_deposit, "{} signs another deposit than the first file", path.display());
-        signers.push(KeyedSignature { key: treasury_key, signature });
-    }
-    Ok(SignedDeposit { deposit: first_terms.context("no signature file is given")?.into(), signers })
 }
 
 async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<AccountId> {

@@ -6,6 +6,7 @@ mod genesis;
 mod key;
 mod operator;
 mod parameters;
+mod signatures;
 mod treasury;
 mod withdraw;
 
@@ -40,7 +41,7 @@ pub enum Command {
     Deposit(deposit::Command),
     /// Remove credits from the account, for the treasury to pay out.
     Withdraw(withdraw::Arguments),
-    /// List deposits and withdrawals, and show the next deposit's sequence number.
+    /// List deposits and withdrawals, and withhold a file under every account.
     #[command(subcommand)]
     Treasury(treasury::Command),
 }

@@ -1,11 +1,14 @@
-//! `zinvault treasury`. It needs no key, and every line is proven against a final block.
+//! `zinvault treasury`. Every listed line is proven against a final block.
 
 use anyhow::{Context, Result};
 use zinvault_client::Client;
 use zinvault_client::time::format_timestamp;
 use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind};
+use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
 
 use super::ConfigArguments;
+use super::signatures::{SignArguments, SubmitArguments};
+use crate::commands::client::withholding::{OrderArguments, print_order};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -17,6 +20,23 @@ pub enum Command {
     Withdrawals(ListArguments),
     /// List the credited deposits, oldest first.
     Deposits(ListArguments),
+    /// Sign an order that withholds a file under every account, with one treasury key, offline.
+    Withhold(OrderSignArguments),
+    /// Sign an order that undoes the treasury's `withhold`, with one treasury key, offline.
+    Reinstate(OrderSignArguments),
+    /// Submit such an order with enough treasury signatures, and wait until it is final.
+    Submit(SubmitArguments),
+}
+
+#[derive(clap::Args)]
+pub struct OrderSignArguments {
+    #[command(flatten)]
+    order: OrderArguments,
+    /// The number of the treasury's earlier orders for the file [default: 0 to withhold, 1 to reinstate].
+    #[arg(long)]
+    sequence: Option<u64>,
+    #[command(flatten)]
+    signer: SignArguments,
 }
 
 #[derive(clap::Args)]
@@ -31,6 +51,14 @@ pub struct ListArguments {
 pub fn run(command: Command, output: Output) -> Result<()> {
     let lists_withdrawals = matches!(command, Command::Withdrawals(_));
     match command {
+        Command::Withhold(arguments) => sign_order(OrderKind::Withhold, arguments, output),
+        Command::Reinstate(arguments) => sign_order(OrderKind::Reinstate, arguments, output),
+        Command::Submit(arguments) => {
+            let (order, signers) = arguments.combine_signatures()?;
+            run_async(arguments.config.run_with_client(async |client, _| {
+                print_order(client, client.submit_order(order, signers).await?, output).await
+            }))
+        }
         Command::Status(config) => run_async(config.run_with_client(async |client, _| {
             let (counters, _) = fetch_page(client, TransferIndex::MAX).await?;
             output.print_result(
@@ -52,6 +80,15 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             }))
         }
     }
+}
+
+fn sign_order(kind: OrderKind, arguments: OrderSignArguments, output: Output) -> Result<()> {
+    arguments.order.check_reason(kind)?;
+    let OrderSignArguments { order: OrderArguments { file_id, reason }, sequence, signer } = arguments;
+    let sequence = sequence.unwrap_or((kind == OrderKind::Reinstate).into());
+    let order = Order { kind, file_id, account_id: None, sequence, reason };
+    order.validate_format()?;
+    signer.write_signature(order.clone(), WithholdingRecord::Order(order), output)
 }
 
 async fn fetch_page(client: &Client, index: TransferIndex) -> Result<(TransferCounters, Vec<Transfer>)> {

@@ -5,6 +5,7 @@ use zinvault_client::{AuditVerdict, CopyAudit, FileAudit};
 use zinvault_ledger::ids::REPLICA_COUNT;
 
 use super::history::DealArguments;
+use super::session::read_optional_key;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -18,8 +19,12 @@ pub struct Arguments {
 
 pub async fn audit_file(arguments: Arguments, output: Output) -> Result<()> {
     let Arguments { deal: DealArguments { file_id, account, config }, samples } = arguments;
-    let audit =
-        config.run_with_client(async |client, _| Ok(client.audit_file(file_id, account, samples).await?)).await?;
+    let audit = config
+        .run_with_client(async |client, config| {
+            let reader = read_optional_key(config).unwrap_or_default();
+            Ok(client.audit_file(file_id, account, samples, reader.as_deref()).await?)
+        })
+        .await?;
     output.print_result(&audit, format_audit(&audit))?;
     let failure_count = audit.count_failures();
     ensure!(failure_count == 0, "{failure_count} of {REPLICA_COUNT} copies of file {file_id} did not pass the audit");

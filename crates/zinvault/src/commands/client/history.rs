@@ -53,6 +53,7 @@ fn format_history(history: &FileHistory) -> String {
         );
         rows.push((history.deal.height.max(*first_height), text));
     }
+    rows.extend(history.orders.iter().map(|order| (order.height, order.to_string())));
     rows.sort_by_key(|(height, _)| *height);
     let FileHistory { file_id, volume_id, deal: HistoryDeal { size, recorded_at, .. }, .. } = history;
     let title = format!("{file_id}: {size} bytes in volume {volume_id}, first recorded at {recorded_at}");

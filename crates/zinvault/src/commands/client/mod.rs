@@ -12,8 +12,10 @@ pub(super) mod session;
 mod statement;
 mod status;
 mod verify;
+pub(super) mod withholding;
 
 use anyhow::{Result, bail};
+use zinvault_ledger::withholding::OrderKind;
 
 use crate::output::Output;
 use crate::process::{build_runtime, listen_for_shutdown};
@@ -56,6 +58,10 @@ pub enum Command {
     Expiries(renewal::ExpiriesArguments),
     /// Pay for a new term for some of the account's files, or stop renewing a path.
     Renew(renewal::RenewArguments),
+    /// Stop the serving of one of the account's files to others, for a fee. Nothing is erased.
+    Withhold(withholding::Arguments),
+    /// Undo `withhold`.
+    Reinstate(withholding::Arguments),
 }
 
 impl Command {
@@ -86,6 +92,8 @@ impl Command {
             Self::Statement(arguments) => statement::show_statement(arguments, output).await,
             Self::Expiries(arguments) => renewal::list_expiries(arguments, output).await,
             Self::Renew(arguments) => renewal::renew_files(arguments, output).await,
+            Self::Withhold(arguments) => withholding::issue_order(OrderKind::Withhold, arguments, output).await,
+            Self::Reinstate(arguments) => withholding::issue_order(OrderKind::Reinstate, arguments, output).await,
         }
     }
 }

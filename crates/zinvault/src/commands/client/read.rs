@@ -12,7 +12,7 @@ use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::FileId;
 
 use super::report::{describe_path, format_path, merge_fields};
-use super::session::{ConfigArguments, open_optional_catalog};
+use super::session::{ConfigArguments, open_optional_catalog, read_optional_key};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -44,7 +44,9 @@ pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
     let GetArguments { source, config, output: path } = arguments;
     let operation = config.run_with_client(async |client, config| {
         let file_id = resolve_file_id(client, config, &source).await?;
-        Ok((file_id, client.download_file(file_id, &path).await?))
+        // A public file needs no key, so an unreadable key file must not prevent its download.
+        let reader = read_optional_key(config).unwrap_or_default();
+        Ok((file_id, client.download_file_as(file_id, reader, &path).await?))
     });
     let (file_id, size) = operation.await?;
     let fields = merge_fields(describe_path(&path), json!({"file_id": file_id, "size": size}));

@@ -40,10 +40,14 @@ impl ConfigArguments {
     }
 }
 
+/// Reads the account's key if `config` has one.
+pub fn read_optional_key(config: &ClientConfig) -> Result<Option<Arc<AccountKey>>> {
+    Ok(config.key_file.as_ref().map(|_| AccountKey::from_config(config)).transpose()?)
+}
+
 /// Opens the account's catalog if `config` has a key.
 pub fn open_optional_catalog(client: &Client, config: &ClientConfig) -> Result<Option<Arc<Catalog>>> {
-    let open_catalog = |_| Ok(client.open_catalog(&AccountKey::from_config(config)?)?);
-    config.key_file.as_ref().map(open_catalog).transpose()
+    Ok(read_optional_key(config)?.map(|key| client.open_catalog(&key)).transpose()?)
 }
 
 #[derive(clap::Args)]

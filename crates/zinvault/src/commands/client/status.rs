@@ -43,6 +43,7 @@ fn format_file_status(status: &FileStatus) -> String {
         None => "pending".into(),
         Some(Availability::Available) => "saved".into(),
         Some(Availability::Unreachable) => "unreachable (it has a receipt, but no holder answers)".into(),
+        Some(Availability::Withheld) => "withheld (`zinvault history` shows why)".into(),
         Some(Availability::Expired) => format!("expired at {}", status.expires_at.as_deref().unwrap_or_default()),
     };
     let (file_id, size, replica_count) = (status.file_id, status.size, status.replicas.len());

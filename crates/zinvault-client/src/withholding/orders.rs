@@ -1,0 +1,77 @@
+//! Reads orders from the state of a recent final block.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use zinvault_ledger::rules::Rules;
+use zinvault_ledger::withholding::{OrderScope, OrderStatus};
+
+use crate::ClientError;
+use crate::chain::{LightClient, list_distinct_keys, send_results};
+use crate::transport::{Batcher, CallError, Node};
+use crate::wire::{ErrorCode, OrdersRequest, StateRequest};
+
+/// Batches concurrent reads of orders.
+pub(crate) struct OrderReader {
+    source: Arc<OrderSource>,
+    batcher: Batcher<OrderScope, OrderStatus>,
+}
+
+struct OrderSource {
+    light_client: Arc<LightClient>,
+    /// No block below this height has an order.
+    min_order_height: AtomicU64,
+}
+
+impl OrderReader {
+    /// Spawns the batching task.
+    pub fn spawn(light_client: &Arc<LightClient>) -> Self {
+        let source = Arc::new(OrderSource { light_client: light_client.clone(), min_order_height: 0.into() });
+        let shared_source = source.clone();
+        let batcher = Batcher::spawn(move |batch| {
+            let (source, scopes) = (shared_source.clone(), list_distinct_keys(&batch));
+            async move { send_results(batch, &scopes, source.fetch_statuses(&scopes).await) }
+        });
+        Self { source, batcher }
+    }
+
+    pub async fn read_status(&self, scope: OrderScope) -> Result<OrderStatus, ClientError> {
+        self.batcher.run_query(scope).await
+    }
+
+    /// Returns false if the ledger had no order at all as of the checkpoint, which may be one time unit old.
+    pub fn may_have_orders(&self) -> bool {
+        self.source.light_client.get_finalized_height() >= self.source.min_order_height.load(Ordering::Relaxed)
+    }
+}
+
+impl OrderSource {
+    async fn fetch_statuses(&self, scopes: &[OrderScope]) -> Result<Vec<OrderStatus>, ClientError> {
+        let light_client = &self.light_client;
+        let known_block = light_client.get_recent_final_block().await;
+        let request = &OrdersRequest { known_anchor_hash: known_block.hash, scopes: scopes.to_vec() };
+        let call_node = |node: Arc<Node>| async move {
+            let (anchor, proof) = match node.send_request(request).await {
+                Ok((anchor, proof)) => (anchor, Some(proof)),
+                Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => {
+                    let request = StateRequest { known_anchor_hash: known_block.hash, ..Default::default() };
+                    (node.send_request(&request).await?.anchor, None)
+                }
+                Err(error) => return Err(error),
+            };
+            let header = light_client.verify_state_anchor(&node, &anchor, known_block).await?;
+            let statuses = match &proof {
+                Some(proof) => proof.verify(&header.state_root, scopes).map_err(CallError::from_invalid)?,
+                None if Rules::for_version(header.protocol_version).has_withholding => {
+                    return Err(CallError::from_invalid("the proof of the orders is missing"));
+                }
+                None => vec![OrderStatus::default(); scopes.len()],
+            };
+            if proof.is_none_or(|proof| !proof.has_orders()) {
+                self.min_order_height.fetch_max(header.height + 1, Ordering::Relaxed);
+            }
+            Ok(statuses)
+        };
+        light_client.hedge_across_nodes(call_node).get_first_response("the withholding orders").await
+    }
+}

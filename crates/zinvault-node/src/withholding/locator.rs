@@ -1,0 +1,105 @@
+//! Tells the ledger where the withheld deals in this operator's volumes lie, so that audits leave them out.
+//!
+//! Two changes can add such a deal: an order, which the file index maps to volumes, and the growth of a volume.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use zinvault_consensus::ChainView;
+use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::state::State;
+use zinvault_ledger::withholding::{DealLocations, MAX_LOCATED_DEALS, WithholdingRecord};
+use zinvault_store::StoreResult;
+
+use crate::catalog::IndexedState;
+use crate::{NodeContext, run_blocking};
+
+struct Locator {
+    context: Arc<NodeContext>,
+    operator_id: OperatorId,
+    /// The tip whose orders have been looked up, the indexed state at that time, and whether the index was complete.
+    last_search: Option<(State, Arc<IndexedState>, bool)>,
+    /// The volumes that may have withheld deals which no final block has located.
+    pending_ids: BTreeSet<VolumeId>,
+}
+
+/// Examines each view until the future is dropped.
+pub(crate) async fn locate_withheld_deals(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let Some(operator_id) = context.operator_id else { return std::future::pending().await };
+    let (mut views, indexed_states) = (context.chain.subscribe(), context.catalog.subscribe());
+    let mut locator = Locator { context, operator_id, last_search: None, pending_ids: BTreeSet::new() };
+    let mut tip_hash = None;
+    loop {
+        let is_due = |view: &Arc<ChainView>| {
+            view.is_synced() && view.tip.state.has_orders() && Some(view.tip.block.hash) != tip_hash
+        };
+        let Ok(view) = views.wait_for(is_due).await.map(|view| view.clone()) else {
+            return std::future::pending().await;
+        };
+        tip_hash = Some(view.tip.block.hash);
+        let Some(indexed) = indexed_states.borrow().clone() else { continue };
+        locator = run_blocking(move || {
+            locator.examine_view(&view, indexed);
+            locator
+        })
+        .await;
+    }
+}
+
+impl Locator {
+    fn examine_view(&mut self, view: &ChainView, indexed: Arc<IndexedState>) {
+        if let Err(error) = self.add_changed_volumes(&view.tip.state, indexed) {
+            tracing::warn!(%error, "cannot look up withheld files");
+        }
+        for volume_id in std::mem::take(&mut self.pending_ids) {
+            let is_pending = self.submit_locations(view, volume_id).unwrap_or_else(|error| {
+                tracing::warn!(%error, volume_id, "cannot locate withheld deals");
+                true
+            });
+            self.pending_ids.extend(is_pending.then_some(volume_id));
+        }
+    }
+
+    fn add_changed_volumes(&mut self, tip: &State, indexed: Arc<IndexedState>) -> StoreResult<()> {
+        let catalog = &self.context.catalog;
+        let is_complete = catalog.is_complete_for(&indexed);
+        let last_search = self.last_search.as_ref().filter(|(.., was_complete)| *was_complete || !is_complete);
+        for file_id in tip.list_ordered_files(last_search.map(|(last_tip, ..)| last_tip)) {
+            self.pending_ids.extend(catalog.index.look_up(&file_id)?.iter().map(|entry| entry.volume_id));
+        }
+        if let Some((_, last_indexed, _)) = last_search {
+            self.pending_ids.extend(indexed.state.list_changed_volumes(&last_indexed.state, &self.operator_id));
+        }
+        self.last_search = Some((tip.clone(), indexed, is_complete));
+        Ok(())
+    }
+
+    /// Submits one record if the tip lacks some locations. Returns whether the last final block lacks any.
+    fn submit_locations(&self, view: &ChainView, volume_id: VolumeId) -> StoreResult<bool> {
+        let (Self { context, operator_id, .. }, tip) = (self, &view.tip.state);
+        let volume = tip.get_volume(volume_id).filter(|volume| volume.find_replica(operator_id).is_some());
+        let Some(volume) = volume else { return Ok(false) };
+        let Some(stored) = context.replicas.get_volume(volume_id)? else { return Ok(false) };
+        let (mut prefixes, mut is_pending) = (Vec::from_iter(volume.list_recorded_prefixes()), false);
+        prefixes.dedup();
+        for prefix in prefixes {
+            let Some(version) = stored.find_version_with(&prefix) else { continue };
+            let deals: Vec<_> = (version.deals().iter_from(0).take(prefix.deal_count as usize))
+                .filter(|(_, entry)| tip.is_withheld(entry) && !view.finalized.state.is_located(volume_id, entry))
+                .inspect(|_| is_pending = true)
+                .filter(|(_, entry)| !tip.is_located(volume_id, entry))
+                .filter_map(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
+                .take(MAX_LOCATED_DEALS)
+                .collect();
+            if !deals.is_empty() {
+                let record =
+                    WithholdingRecord::Locations(DealLocations { operator_id: *operator_id, volume_id, prefix, deals });
+                let batch = record.sign_batch(&context.network_id, &[&context.keyring]);
+                context.chain.queue_batch(VerifiedBatch::assume_verified(batch));
+                break;
+            }
+        }
+        Ok(is_pending)
+    }
+}

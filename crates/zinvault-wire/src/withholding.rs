@@ -1,0 +1,39 @@
+//! Calls about withheld files. Nodes answer them from protocol version 3 on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::Hash;
+use zinvault_ledger::ids::{AccountId, OperatorId};
+use zinvault_ledger::records::{Signable, Signed};
+use zinvault_ledger::withholding::OrderScope;
+
+use crate::{ChunkProofRequest, SegmentRequest};
+
+/// Asks any node for the orders of some scopes, as of its last final block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrdersRequest {
+    /// See [`crate::StateRequest::known_anchor_hash`].
+    pub known_anchor_hash: Hash,
+    pub scopes: Vec<OrderScope>,
+}
+
+/// A request that a holder also answers from the withheld deals of `account_id`, whose current key signs it.
+///
+/// It needs no expiry: a replay yields only the response that followed it on the same connection.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerRequest<R> {
+    pub account_id: AccountId,
+    /// The receiver, which therefore cannot pass the request on to a holder.
+    pub operator_id: OperatorId,
+    pub request: R,
+}
+
+/// The body of a call with an [`OwnerRequest`].
+pub type SignedOwnerRequest<R> = Signed<OwnerRequest<R>>;
+
+impl Signable for OwnerRequest<SegmentRequest> {
+    const DOMAIN: &'static str = "owner-segment";
+}
+
+impl Signable for OwnerRequest<ChunkProofRequest> {
+    const DOMAIN: &'static str = "owner-chunk-proofs";
+}

@@ -1,0 +1,221 @@
+//! A withheld file reaches its owner and nobody else, through restarts, audits and a repair from parity.
+
+mod outsider;
+
+use std::sync::Arc;
+
+use serde_json::Value;
+use tokio::runtime::Runtime;
+use zinvault_client::config::ClientConfig;
+use zinvault_client::wire::{SegmentRequest, SegmentResponse};
+use zinvault_client::{AccountKey, Client, read_genesis};
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::records::{AccountAction, AuditDemand, OperatorAction};
+use zinvault_ledger::state::State;
+use zinvault_node::config::NodeConfig;
+use zinvault_store::chain::ChainStore;
+
+use self::outsider::{ALL_ROUTES, Outsider, Target, call_node, fetch_volume, locate_file};
+use crate::harness::{
+    Devnet, compute_file_id, generate_content, poll_until, run_command, run_failing_command, wait_until,
+};
+use crate::repair::{REPAIR_DEADLINE_INTERVALS, wait_for_record};
+
+const FILE_CHUNKS: u64 = 250;
+
+fn read_key(devnet: &Devnet, client_index: usize) -> Arc<AccountKey> {
+    AccountKey::from_config(&ClientConfig::read_file(&devnet.cluster.clients[client_index].config).unwrap()).unwrap()
+}
+
+/// Reads `content` through the gateway, without a token and then with each of the first two clients' tokens.
+fn list_read_statuses(devnet: &Devnet, content: &[u8]) -> [u16; 3] {
+    [None, Some(0), Some(1)].map(|client_index| {
+        let request = devnet.build_get(&format!("/v1/files/{}", compute_file_id(content)));
+        let tokens = client_index.iter().map(|&index: &usize| &devnet.cluster.clients[index].token);
+        let response = tokens.fold(request, |request, token| request.bearer_auth(token)).send().unwrap();
+        let status = response.status().as_u16();
+        assert!(status != 200 || response.headers()["cache-control"].to_str().unwrap().ends_with("no-cache"));
+        assert!(status != 200 || response.bytes().unwrap() == content);
+        status
+    })
+}
+
+fn save_file_as(devnet: &Devnet, client_index: usize, content: &[u8]) {
+    let (path, receipts) = (devnet.get_path("filing.pdf"), devnet.get_path(&format!("receipts-{client_index}")));
+    std::fs::write(&path, content).unwrap();
+    run_command(&[
+        &"put",
+        &path,
+        &"--receipt-dir",
+        &receipts,
+        &"--config",
+        &devnet.cluster.clients[client_index].config,
+    ]);
+}
+
+fn issue_order(devnet: &Devnet, kind: &str, client_index: usize, file_id: &str) -> Value {
+    let config = &devnet.cluster.clients[client_index].config;
+    run_command(&[&kind, &file_id, &"--reason", &"order 17", &"--config", config]).remove(0)
+}
+
+fn issue_treasury_order(devnet: &Devnet, kind: &str, file_id: &str) -> Value {
+    let (cluster, path) = (&devnet.cluster, devnet.get_path("order.json"));
+    let (key, genesis) = (&cluster.treasury_key, &cluster.genesis);
+    run_command(&[
+        &"treasury",
+        &kind,
+        &file_id,
+        &"--reason=order 18",
+        &"--treasury-key",
+        key,
+        &"--genesis",
+        genesis,
+        &"--output",
+        &path,
+    ]);
+    run_command(&[&"treasury", &"submit", &path, &"--config", &cluster.clients[3].config]).remove(0)
+}
+
+#[test]
+fn orders_apply_to_their_author_s_deals_or_to_all() {
+    let (devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 1_100_000));
+    let (file_id, configs) =
+        (compute_file_id(&content), Vec::from_iter(devnet.cluster.clients.iter().map(|it| &it.config)));
+    let fetch_json = |suffix: &str| {
+        devnet.build_get(&format!("/v1/files/{file_id}/{suffix}")).send().unwrap().json::<Value>().unwrap()
+    };
+    save_file_as(&devnet, 0, &content);
+    assert!(
+        run_failing_command(&[&"withhold", &file_id, &"--reason=mine", &"--config", configs[1]])
+            .contains("has no deal")
+    );
+    assert!(run_failing_command(&[&"withhold", &file_id, &"--config", configs[0]]).contains("--reason"));
+    assert!(run_failing_command(&[&"reinstate", &file_id, &"--config", configs[0]]).contains("has no order"));
+
+    let order = issue_order(&devnet, "withhold", 0, &file_id);
+    assert_eq!((&order["is_public"], list_read_statuses(&devnet, &content)), (&false.into(), [451, 200, 451]));
+    assert_eq!(issue_order(&devnet, "withhold", 0, &file_id), order);
+    assert_eq!(fetch_json("status")["availability"], "withheld");
+    devnet.wait_for_receipt(&file_id);
+    let (output, receipts) = (devnet.get_path("copy"), devnet.get_path("receipts-0"));
+    assert!(run_failing_command(&[&"get", &file_id, &"-o", &output, &"--config", configs[1]]).contains("order 17"));
+    run_command(&[&"get", &file_id, &"-o", &output, &"--config", configs[0]]);
+    assert!(std::fs::read(&output).unwrap() == content);
+    run_command(&[&"audit", &file_id, &"--config", configs[0]]);
+    let renew_files = |selection: &str| {
+        let lines =
+            run_command(&[&"renew", &selection, &"--force", &"--receipt-dir", &receipts, &"--config", configs[0]]);
+        lines.iter().any(|line| line["file_id"] == file_id)
+    };
+    assert_eq!([renew_files("--within=20years"), renew_files(&file_id)], [false, true]);
+    assert_eq!(list_read_statuses(&devnet, &content), [451, 200, 451]);
+
+    save_file_as(&devnet, 1, &content);
+    assert_eq!(list_read_statuses(&devnet, &content), [200; 3]);
+    assert_eq!(issue_order(&devnet, "withhold", 0, &file_id)["is_public"], true);
+    issue_treasury_order(&devnet, "withhold", &file_id);
+    assert_eq!(issue_order(&devnet, "reinstate", 0, &file_id)["is_public"], false);
+    save_file_as(&devnet, 2, &content);
+    assert_eq!(list_read_statuses(&devnet, &content), [451, 200, 200]);
+    assert_eq!(issue_treasury_order(&devnet, "reinstate", &file_id)["is_public"], true);
+    wait_until("the file is public", devnet.get_intervals(5), || list_read_statuses(&devnet, &content) == [200; 3]);
+    let orders = fetch_json("history")["orders"].take();
+    let describe_order =
+        |it: &Value| format!("{} {} {}", it["type"], it["account_id"].is_null(), it["reason"]).replace('"', "");
+    assert_eq!(
+        Vec::from_iter(orders.as_array().unwrap().iter().map(describe_order)),
+        ["withhold false order 17", "withhold true order 18", "reinstate false order 17", "reinstate true order 18"]
+    );
+}
+
+/// Has a stranger demand 32 withheld positions of the first holder, and waits until that holder has passed.
+fn demand_chunks(devnet: &Devnet, runtime: &Runtime, client: &Client, Target { volume_id, position, .. }: Target) {
+    let (key, [holder_id, ..]) = (read_key(devnet, 1), fetch_volume(devnet, volume_id).holder_ids());
+    let action =
+        AccountAction::DemandAudit(AuditDemand { volume_id, holder_id, positions: (position..).take(32).collect() });
+    let nonce = runtime.block_on(client.get_account(key.id)).unwrap().nonce;
+    runtime.block_on(client.submit_account_action(&key, nonce, action)).unwrap();
+    let (_, opened) =
+        wait_for_record(devnet, 0, |it| it["volume_id"] == volume_id && it["demander"]["account"].is_string());
+    wait_for_record(devnet, 0, |it| it["type"] == "audit_passed" && it["obligation_id"] == opened["obligation_id"]);
+}
+
+/// Stops a node, and returns for each of its final blocks whether that reveals a chunk of `file` or of its shards.
+fn find_revealing_blocks(devnet: &Devnet, node_index: usize, file: Target, shard: Target) -> Vec<bool> {
+    devnet.kill_nodes(&[node_index]);
+    let genesis = read_genesis(&devnet.cluster.genesis).unwrap();
+    let directory = NodeConfig::read_file(&devnet.cluster.nodes[node_index].config).unwrap().chain_directory();
+    let ((store, _), state) =
+        (ChainStore::open(&directory, &genesis, None).unwrap(), State::from_genesis(&genesis).unwrap());
+    let is_secret = |volume_id, proof: &ChunkProof| {
+        [file.volume_id, shard.volume_id, shard.volume_id + 1].contains(&volume_id)
+            && (file.position..file.position + FILE_CHUNKS).contains(&proof.position)
+    };
+    let has_secret = |batch: &Arc<Batch>| {
+        let Batch::Operator(signed) = &**batch else { return false };
+        let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return false };
+        answer.samples.iter().chain(&answer.hits).any(|proof| is_secret(answer.volume_id, proof))
+    };
+    let blocks = (1..).map_while(|height| store.read_block(height).unwrap()).map(|record| record.stored);
+    Vec::from_iter(blocks.map(|stored| {
+        let (ticket, producer_id) = (&stored.block.ticket, stored.block.header().producer_id);
+        stored.batches.iter().any(has_secret)
+            || is_secret(ticket.volume_id, &ticket.proof) && !ticket.proof.is_blank(&state, &producer_id)
+    }))
+}
+
+#[test]
+fn no_route_hands_withheld_bytes_to_an_outsider() {
+    let mut devnet = Devnet::start(
+        "--operators 10 --set volume_bytes=200000 --set parity_wait_ms=3000 --set audit_period_ms=8000 --set audits_per_scan=1",
+    );
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let config = ClientConfig::read_file(&devnet.cluster.clients[1].config).unwrap();
+    let (client, outsider) =
+        (runtime.block_on(async { Client::from_config(&config) }).unwrap(), Outsider::start(&devnet, &runtime));
+    let content = generate_content(1, (FILE_CHUNKS << 10) as usize);
+    let (holders, file_id) = (devnet.list_holders(&devnet.save_file(&content)), compute_file_id(&content));
+    let receipt = runtime.block_on(client.get_receipt(file_id.parse().unwrap(), None)).unwrap();
+    let volume_id = receipt.saved().volume_id;
+    let file = locate_file(&devnet, holders[0], volume_id, receipt.entry().file_id);
+    assert_eq!(outsider.list_open_routes(&devnet, holders[0], file), ALL_ROUTES.into());
+    wait_for_record(&devnet, 0, |it| it["type"] == "audit_passed" && it["volume_id"] == volume_id);
+
+    // One holder misses the order.
+    devnet.kill_nodes(&holders[..1]);
+    let order_height = issue_order(&devnet, "withhold", 0, &file_id)["height"].as_u64().unwrap();
+    outsider.assert_no_open_route(&devnet, &holders[..1], file);
+    devnet.restart_nodes(&holders[..1]);
+    wait_until("the restarted holder answers 451", devnet.get_intervals(60), || {
+        let response = call_node(&devnet, holders[0], &SegmentRequest { file_id: file.file_id, segment_index: 0 });
+        assert!(!matches!(response, Ok(SegmentResponse::Segment(_))), "the restarted holder serves the file");
+        response == Err(451)
+    });
+
+    let (owner, stranger) = (read_key(&devnet, 0), read_key(&devnet, 1));
+    let impostor = AccountKey::new(stranger.keyring.clone(), Some(owner.id));
+    let statuses = [(&owner, 1), (&owner, 2), (&stranger, 1), (&impostor, 1)].map(|(key, receiver)| {
+        call_node(&devnet, holders[1], &outsider.sign_read(&devnet, key, holders[receiver], file.file_id)).err()
+    });
+    assert_eq!(statuses, [None, Some(400), Some(451), Some(400)]);
+
+    let coverage = poll_until(devnet.get_intervals(120), || fetch_volume(&devnet, volume_id).parity.coverage);
+    let shard = fetch_volume(&devnet, coverage.expect("no parity covers the volume").group_id);
+    let shard_id = shard.parity.shard.unwrap().entry.file_id;
+    let shard = Target { file_id: shard_id, volume_id: shard.id, deal_index: 0, ..file };
+    outsider.assert_no_open_route(&devnet, &[], shard);
+    [file, shard].into_iter().for_each(|target| demand_chunks(&devnet, &runtime, &client, target));
+
+    let holders = devnet.get_holders(&file_id);
+    devnet.kill_nodes(&holders);
+    wait_until("three other operators have decoded the file", devnet.get_intervals(REPAIR_DEADLINE_INTERVALS), || {
+        devnet.get_holders(&file_id).iter().filter(|index| !holders.contains(index)).count() == 3
+    });
+    outsider.assert_no_open_route(&devnet, &holders, file);
+    assert_eq!(list_read_statuses(&devnet, &content), [451, 200, 451]);
+
+    let revealing_flags = find_revealing_blocks(&devnet, devnet.get_holders(&file_id)[0], file, shard);
+    let (before, after) = revealing_flags.split_at((order_height + devnet.cluster.confirmation_depth) as usize);
+    assert!(before.contains(&true) && after.len() > 20 && !after.contains(&true), "{before:?} {after:?}");
+}
