@@ -25,6 +25,10 @@ use crate::context::Context;
 /// In version 1, a finished version waits at most this fraction of the sealing window for the round's other uploads.
 const GROUPING_DIVISOR: u64 = 6;
 
+/// The time units between the records of unfinished repairs. In a mass failure every operator sends those, and they
+/// only tell spare replacements who is ahead.
+const REPAIR_PROGRESS_UNITS: u64 = 3;
+
 /// The lowest leaf hash among the tickets that a version contains.
 #[derive(Debug, Clone, Copy)]
 pub struct UploadTicket {
@@ -207,7 +211,8 @@ impl SealRecords {
             self.unbatched_records.extend((!is_version1).then_some(record));
             self.submitted_records.insert(volume.id, (record, repeat_ms));
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
-                self.repair_progress_ms = repeat_ms;
+                self.repair_progress_ms =
+                    context.add_delay(context.time_unit_ms().saturating_mul(REPAIR_PROGRESS_UNITS));
             }
             if let Some(ticket) = ticket.filter(|ticket| ticket.challenge == view.challenge)
                 && self.best_leaf.is_none_or(|best_leaf| ticket.leaf < best_leaf)

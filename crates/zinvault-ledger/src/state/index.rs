@@ -16,6 +16,9 @@ use crate::standby::{ProtectionCounts, StandbyRequest};
 use crate::transition::find_scan_time_ms;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
+/// With more busy volumes than this, a block changes more of them than a typical operator has.
+const MASS_FAILURE_VOLUME_COUNT: usize = 1_024;
+
 /// A set of copies that can be listed by operator.
 pub(crate) type ReplicaSet = OrdSet<(OperatorId, VolumeId)>;
 
@@ -180,8 +183,19 @@ impl State {
 
     /// Lists the operator's volumes, in this state or in `other`, that may differ between the two.
     ///
-    /// For states with a recent common ancestor, the time grows with the volumes that changed since that ancestor.
+    /// For states with a recent common ancestor, the time grows with the volumes that changed since that ancestor. In
+    /// a mass failure, where thousands do, it grows with the operator's own volumes instead.
     pub fn list_changed_volumes(&self, other: &Self, operator_id: &OperatorId) -> BTreeSet<VolumeId> {
+        let list_ids = |state: &Self| {
+            let keys = state.index.assigned.range((*operator_id, 0)..=(*operator_id, VolumeId::MAX));
+            Vec::from_iter(keys.map(|(_, volume_id)| *volume_id))
+        };
+        if self.index.busy.len() > MASS_FAILURE_VOLUME_COUNT {
+            let get_address = |state: &Self, volume_id| state.get_volume(volume_id).map(std::ptr::from_ref);
+            let mut volume_ids = BTreeSet::from_iter([list_ids(self), list_ids(other)].concat());
+            volume_ids.retain(|&volume_id| get_address(self, volume_id) != get_address(other, volume_id));
+            return volume_ids;
+        }
         let mut volume_ids = BTreeSet::new();
         let collect_id = |volume: &Volume| volume_ids.extend(volume.find_replica(operator_id).map(|_| volume.id));
         self.visit_changed_volumes(other, collect_id);
