@@ -57,7 +57,8 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
         .and_then(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
         .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
     let sealed = Box::new(chunks[(position - positions.start) as usize]);
-    let chunk = SealedChunk { sealed, salt, content_path: version.build_content_path(position)? };
+    let content_path = if is_withheld(&deal.entry) { Vec::new() } else { version.build_content_path(position)? };
+    let chunk = SealedChunk { sealed, salt, content_path };
     let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
     submit_ticket(sealer, view, TicketProof { kind: TicketKind::Refresh, volume_id, proof });
 

@@ -78,8 +78,8 @@ fn issue_treasury_order(devnet: &Devnet, kind: &str, file_id: &str) -> Value {
 }
 
 #[test]
-fn orders_apply_to_their_author_s_deals_or_to_all() {
-    let (devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 1_100_000));
+fn account_withholds_its_own_deals_and_the_treasury_all() {
+    let (devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 1_100_000));
     let (file_id, configs) =
         (compute_file_id(&content), Vec::from_iter(devnet.cluster.clients.iter().map(|it| &it.config)));
     let fetch_json = |suffix: &str| {
@@ -93,7 +93,19 @@ fn orders_apply_to_their_author_s_deals_or_to_all() {
     assert!(run_failing_command(&[&"withhold", &file_id, &"--config", configs[0]]).contains("--reason"));
     assert!(run_failing_command(&[&"reinstate", &file_id, &"--config", configs[0]]).contains("has no order"));
 
+    // A holder that is cut off keeps serving the file, as a dishonest one would.
+    let isolated_index = devnet.list_holders(&devnet.wait_for_receipt(&file_id))[0];
+    devnet.partition_nodes(&[isolated_index], &Vec::from_iter((0..5).filter(|index| *index != isolated_index)));
     let order = issue_order(&devnet, "withhold", 0, &file_id);
+    let request = SegmentRequest { file_id: file_id.parse().unwrap(), segment_index: 0 };
+    assert!(matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_))));
+    for _ in 0..20 {
+        assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
+    }
+    devnet.heal_partition();
+    wait_until("the isolated holder answers 451", devnet.get_intervals(60), || {
+        call_node(&devnet, isolated_index, &request) == Err(451)
+    });
     assert_eq!((&order["is_public"], list_read_statuses(&devnet, &content)), (&false.into(), [451, 200, 451]));
     assert_eq!(issue_order(&devnet, "withhold", 0, &file_id), order);
     assert_eq!(fetch_json("status")["availability"], "withheld");
@@ -168,7 +180,8 @@ fn find_revealing_blocks(devnet: &Devnet, node_index: usize, file: Target, shard
 #[test]
 fn no_route_hands_withheld_bytes_to_an_outsider() {
     let mut devnet = Devnet::start(
-        "--operators 10 --set volume_bytes=200000 --set parity_wait_ms=3000 --set audit_period_ms=8000 --set audits_per_scan=1",
+        "--operators 10 --set volume_bytes=200000 --set parity_group_size=1 \
+         --set audit_period_ms=8000 --set audits_per_scan=1",
     );
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let config = ClientConfig::read_file(&devnet.cluster.clients[1].config).unwrap();
@@ -206,6 +219,11 @@ fn no_route_hands_withheld_bytes_to_an_outsider() {
     let shard = Target { file_id: shard_id, volume_id: shard.id, deal_index: 0, ..file };
     outsider.assert_no_open_route(&devnet, &[], shard);
     [file, shard].into_iter().for_each(|target| demand_chunks(&devnet, &runtime, &client, target));
+    wait_until("a ticket of the withheld file wins a block", devnet.get_intervals(120), || {
+        let mut blocks =
+            (order_height + 1..).map_while(|height| devnet.get_node_json(0, &format!("/v1/blocks/{height}")));
+        blocks.any(|block| block["ticket"]["file_id"] == file_id)
+    });
 
     let holders = devnet.get_holders(&file_id);
     devnet.kill_nodes(&holders);
