@@ -92,6 +92,7 @@ fn list_ingest_cases() -> Vec<Case> {
             ingest::AcknowledgeResponse::Refused { is_busy: true, reason: "busy".into() },
         ]),
         build_borsh_case::<ingest::RangeRequest>([]),
+        build_borsh_case::<ingest::RelayRequest>([]),
     ]
 }
 
