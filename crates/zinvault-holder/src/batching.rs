@@ -3,7 +3,7 @@
 use zinvault_ledger::state::State;
 
 /// Every node receives and verifies every batch, so all active volumes together aim at no more than this rate.
-const NETWORK_BATCHES_PER_SECOND: u64 = 30;
+const NETWORK_BATCHES_PER_SECOND: u64 = 45;
 /// The same for a network without an upload order, in which every operator sends batches.
 const UNORDERED_BATCHES_PER_SECOND: u64 = 80;
 const MIN_BATCH_INTERVAL_MS: u64 = 100;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
@@ -12,7 +13,7 @@ use super::{ConnectionPools, Node, clock};
 use crate::Network;
 
 /// Calls that any node can answer go to this many operators first, because a new connection costs a round trip.
-const PREFERRED_OPERATOR_COUNT: usize = 12;
+pub(super) const PREFERRED_OPERATOR_COUNT: usize = 12;
 /// One of them is replaced at this interval.
 const PREFERENCE_INTERVAL_MS: u64 = 30_000;
 
@@ -86,6 +87,10 @@ impl Directory {
             }
         }
         let is_preferred = |node: &Node| node.operator_id.is_none_or(|id| preferred_ids.contains(&id));
+        let has_choice = nodes.len() > PREFERRED_OPERATOR_COUNT;
+        for node in nodes.iter().filter(|node| node.operator_id.is_some()) {
+            node.is_preferred.store(has_choice && is_preferred(node), Ordering::Relaxed);
+        }
         nodes.sort_by_cached_key(|node| (node.is_backing_off(), !is_preferred(node)));
         nodes
     }

@@ -1,6 +1,7 @@
 //! Calls to one node, and the record of its recent failures.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -84,6 +85,8 @@ pub(crate) struct Node {
     /// `None` for a node from the configuration, which never counts toward a quorum.
     pub operator_id: Option<OperatorId>,
     pub url: String,
+    /// Selects the pool for calls other than uploads.
+    pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
     /// Until then the URL counts as checked.
     url_check_expiry: Mutex<Option<Instant>>,
@@ -96,6 +99,7 @@ impl Node {
         Arc::new(Self {
             operator_id,
             url: url.to_owned(),
+            is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),
             health: Mutex::default(),
@@ -109,7 +113,9 @@ impl Node {
 
     /// Like [`Node::send_request`], for a request that the node may hold for `wait`.
     pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
-        self.send_pooled_request(&self.pools.queries, request, wait).await
+        let is_preferred = self.is_preferred.load(Ordering::Relaxed);
+        let pool = if is_preferred { &self.pools.preferred_queries } else { &self.pools.queries };
+        self.send_pooled_request(pool, request, wait).await
     }
 
     /// Asks whether the node would take an upload, on a connection that the upload can then use.

@@ -13,6 +13,8 @@ use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
 use zinvault_ledger::upload_order::MAX_OPEN_VOLUMES;
 
+use super::directory::PREFERRED_OPERATOR_COUNT;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Behind a proxy, names often have no local answer.
@@ -92,7 +94,7 @@ fn build_client(resolver: &Arc<Resolver>, max_idle_count_per_node: usize) -> Res
         .build()
 }
 
-/// One pool for uploads and one for all other calls. Together they take at most 3/8 of the file descriptors.
+/// Pools for uploads, for calls to the preferred operators and for other calls, with at most 7/16 of the file descriptors.
 ///
 /// A connection keeps a read buffer as large as its largest response. Uploads need over a thousand connections, and in
 /// a shared pool each of them would sooner or later carry a batch of proofs.
@@ -100,6 +102,8 @@ pub(crate) struct ConnectionPools {
     pub network_id: NetworkId,
     pub uploads: Pool,
     pub queries: Pool,
+    /// On a large network, `queries` keeps one idle connection to a node at most.
+    pub preferred_queries: Pool,
     resolver: Arc<Resolver>,
     proxies: Matcher,
 }
@@ -117,7 +121,9 @@ impl ConnectionPools {
         let proxy_host = find_proxy_host(&proxies, "http://operator.invalid");
         let resolver = Arc::new(Resolver { policy: Arc::new(policy), proxy_host });
         let (uploads, queries) = (Pool::new(&resolver, 8)?, Pool::new(&resolver, 16)?);
-        Ok(Arc::new(Self { network_id, uploads, queries, resolver, proxies }))
+        let preferred_queries = Pool::new(&resolver, 32)?;
+        preferred_queries.set_node_count(PREFERRED_OPERATOR_COUNT);
+        Ok(Arc::new(Self { network_id, uploads, queries, preferred_queries, resolver, proxies }))
     }
 
     /// Divides the idle connections among `node_count` nodes, and those for uploads among the entry holders.
