@@ -32,6 +32,10 @@ So exempt chunks count as exactly stored.
 | A founding ticket without the fallback delay. | Needs a second proof in the block, or gives two chances. |
 | **The ticket is a sealing of zeros under the chunk's key.** | Chosen. Same work, same odds, same format, and still one valid ticket for each position. |
 
+The first version passed the ledger's tests and the cluster test, although no blank ticket of a real node was valid: the node
+added a content path that the rule forbids. It leaked nothing, and showed only as a warning in the logs. The cluster test now
+waits until such a ticket wins a block.
+
 ## What was given up
 
 A withheld chunk cannot be audited on the ledger without showing it. Letting two co-holders' word count would let them evict
