@@ -11,23 +11,19 @@ use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, OperatorId, 
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::DEAL_OVERHEAD_BYTES;
-use zinvault_ledger::volume::Append;
 
 /// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
 /// The bulk budget, in admission windows. One bulk file or volume counts for at most one window.
-const BULK_WINDOW_COUNT: u64 = 6;
+const BULK_WINDOW_COUNT: u64 = 8;
+/// On slow links the window is this many blocks, since a deal counts against it for three or four.
+const MIN_WINDOW_BLOCKS: u64 = 6;
 /// An acknowledged deal that is not recorded within these many ticks probably lacks another holder's acknowledgement.
 const RESERVATION_LIFETIME_TICKS: u64 = 3;
 
 /// Returns the sealing time that a holder's ordinary uploads may add up to. It does not vary with the block rate.
 pub fn get_admission_window_ms(parameters: &Parameters) -> u64 {
     (parameters.time_unit_ms() / 5).saturating_mul(3)
-}
-
-/// Returns whether the holders should have sealed `append` by the tip of `state`.
-pub(crate) fn is_overdue(state: &State, append: &Append) -> bool {
-    state.ledger_time_ms().saturating_sub(append.ledger_time_ms) >= state.parameters().time_unit_ms() / 3
 }
 
 /// Why a holder refuses a deal that the ledger would accept.
@@ -63,20 +59,26 @@ impl Capacity {
     pub fn new(state: &State, operator_id: &OperatorId, rate_limit: u64) -> Self {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
         let rate = operator.profile.sealing_rate.min(rate_limit);
-        let window_bytes = (rate / 1000).saturating_mul(get_admission_window_ms(state.parameters()));
+        let window_ms = get_admission_window_ms(state.parameters())
+            .max(state.pace().block_interval_ms().saturating_mul(MIN_WINDOW_BLOCKS));
+        let window_bytes = (rate / 1000).saturating_mul(window_ms);
         let mut backlog_bytes = [0u64, 0];
-        for volume in state.list_unsealed_volumes(operator_id) {
-            let Some(replica) = volume.find_replica(operator_id).filter(|replica| replica.is_holder()) else {
-                continue;
-            };
-            let sealed_chunk_count = replica.version.sealed_chunk_count.max(volume.saved_prefix.chunk_count);
-            let count_bytes = |end_chunk: u64| end_chunk.saturating_sub(sealed_chunk_count).saturating_mul(CHUNK_BYTES);
-            // Recent deals will be sealed in time. A bulk file must not exhaust the ordinary budget.
-            let overdue_append = volume.appends.iter().rfind(|append| is_overdue(state, append));
-            let overdue_bytes = overdue_append.map_or(0, |append| count_bytes(append.prefix.chunk_count));
-            backlog_bytes[0] = backlog_bytes[0].saturating_add(overdue_bytes).min(window_bytes / 2);
-            backlog_bytes[1] =
-                backlog_bytes[1].saturating_add(count_bytes(volume.prefix.chunk_count).min(window_bytes));
+        let held_volumes = state.list_unsealed_volumes(operator_id).filter(|it| it.holder_ids().contains(operator_id));
+        for volume in held_volumes.chain(state.list_incomplete_standby_volumes(operator_id)) {
+            let sealed_chunk_count = volume.find_recorded_version(operator_id).unwrap_or_default().sealed_chunk_count;
+            let mut volume_bytes = 0u64;
+            for append in &volume.appends {
+                let count_bytes =
+                    |start: u64| append.prefix.chunk_count.saturating_sub(start).saturating_mul(CHUNK_BYTES);
+                let unsealed_bytes = count_bytes(append.first_chunk.max(sealed_chunk_count));
+                let mean_size = count_bytes(append.first_chunk).div_ceil(append.deal_ids.len().max(1) as u64);
+                volume_bytes = volume_bytes.saturating_add(unsealed_bytes);
+                // A bulk file must not exhaust the ordinary budget.
+                if !state.parameters().is_bulk_file(mean_size) {
+                    backlog_bytes[0] = backlog_bytes[0].saturating_add(unsealed_bytes);
+                }
+            }
+            backlog_bytes[1] = backlog_bytes[1].saturating_add(volume_bytes.min(window_bytes));
         }
         Self {
             bulk_threshold: state.parameters().get_bulk_threshold(),
@@ -87,11 +89,11 @@ impl Capacity {
         }
     }
 
-    /// Gives an entry holder 3/4 of each budget, and a co-holder twice the budget. A co-holder serves several entry
+    /// Gives an entry holder half of each budget, and a co-holder twice the budget. A co-holder serves several entry
     /// holders, and its refusal wastes bytes that have already been sent.
     pub fn scale_for_role(self, is_entry_holder: bool) -> Self {
-        let quarter_count = if is_entry_holder { 3 } else { 8 };
-        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes.saturating_mul(quarter_count) / 4), ..self }
+        let half_count = if is_entry_holder { 1 } else { 4 };
+        Self { budget_bytes: self.budget_bytes.map(|bytes| bytes.saturating_mul(half_count) / 2), ..self }
     }
 }
 
@@ -244,7 +246,7 @@ mod tests {
     const FILE_SIZE: u64 = 10_000 - DEAL_OVERHEAD_BYTES;
     const CAPACITY: Capacity = Capacity {
         bulk_threshold: 1 << 20,
-        budget_bytes: [900_000, 5_400_000],
+        budget_bytes: [900_000, 7_200_000],
         backlog_bytes: [0, 0],
         unsealed_bytes: 0,
         free_disk_bytes: u64::MAX,

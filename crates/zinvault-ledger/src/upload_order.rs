@@ -3,10 +3,12 @@
 //! Every node receives every batch, and each volume with new deals causes about six batches in a block. Uploads
 //! therefore go to the first few volumes of a queue, and to as many more as the recent load needs.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
+use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::parameters::Parameters;
 use crate::state::State;
 use crate::volume::Volume;
@@ -117,10 +119,16 @@ impl State {
     /// Lists the open volumes in the order in which senders use them. Without `has_upload_order` the list is empty.
     pub fn list_upload_volumes(&self) -> Vec<UploadVolume> {
         let queue = &self.globals.volume_queue;
+        // In a small network the next volumes have the same holders, so moving on to them would deepen their backlog.
+        let ordinary_volumes =
+            queue.volumes.iter().filter(|it| !it.is_bulk).filter_map(|it| self.get_volume(it.volume_id));
+        let late_ids = BTreeSet::from_iter(ordinary_volumes.flat_map(|volume| self.list_late_holders(volume)));
         let mut volumes = Vec::from_iter(queue.volumes.iter().filter_map(|queued| {
             let volume = self.get_volume(queued.volume_id).filter(|volume| volume.is_open())?;
             let entry_holder_id = volume.holder_ids()[usize::from(queued.entry_holder_index) % REPLICA_COUNT];
-            Some((self.assess_volume(volume), queued, entry_holder_id))
+            let has_late_holder = volume.holder_ids().iter().any(|holder_id| late_ids.contains(holder_id));
+            let min_health = if has_late_holder { VolumeHealth::Lagging } else { VolumeHealth::Healthy };
+            Some((self.assess_volume(volume).max(min_health), queued, entry_holder_id))
         }));
         volumes.sort_by_key(|(health, ..)| *health);
         let mut missing_counts = [false, true].map(|is_bulk| self.count_required_volumes(is_bulk));
@@ -146,20 +154,14 @@ impl State {
 
     /// Judges `volume` by its unsaved deals and by its holders' records.
     pub fn assess_volume(&self, volume: &Volume) -> VolumeHealth {
-        let has_expired = |timeout: Timeout, start_height, start_ms| {
-            let duration_ms = self.parameters().time_unit_ms * timeout.unit_percent / 100;
-            self.height() >= start_height + timeout.block_count && self.ledger_time_ms() >= start_ms + duration_ms
-        };
         let holders = volume.holders().iter().filter_map(|holder| self.get_operator(&holder.operator_id));
         let mut heartbeat_requests = holders.filter_map(|holder| holder.find_open_heartbeat_request());
-        if heartbeat_requests.any(|request| has_expired(RESPONSE_TIMEOUT, request.height, request.time_ms)) {
+        if heartbeat_requests.any(|request| self.has_expired(RESPONSE_TIMEOUT, request.height, request.time_ms)) {
             return VolumeHealth::Silent;
         }
-        let sealed_count = volume.holders().iter().map(|holder| holder.version.sealed_chunk_count).min();
-        if volume.appends.iter().any(|append| {
-            let timeout = if sealed_count < Some(append.prefix.chunk_count) { RESPONSE_TIMEOUT } else { SAVE_TIMEOUT };
-            has_expired(timeout, append.height, append.ledger_time_ms)
-        }) {
+        let is_unsaved =
+            volume.appends.first().is_some_and(|it| self.has_expired(SAVE_TIMEOUT, it.height, it.ledger_time_ms));
+        if is_unsaved || self.list_late_holders(volume).next().is_some() {
             return VolumeHealth::Lagging;
         }
         let untried_holders = volume.holders().iter().filter(|_| volume.saved_prefix.deal_count == 0);
@@ -167,6 +169,19 @@ impl State {
             None | Some(0) => VolumeHealth::Healthy,
             Some(stall_count) => VolumeHealth::Suspect(stall_count),
         }
+    }
+
+    /// Lists the holders whose seal record for `volume` is overdue.
+    fn list_late_holders(&self, volume: &Volume) -> impl Iterator<Item = OperatorId> {
+        let overdue =
+            volume.appends.iter().rfind(|it| self.has_expired(RESPONSE_TIMEOUT, it.height, it.ledger_time_ms));
+        let chunk_count = overdue.map_or(0, |append| append.prefix.chunk_count);
+        volume.holders().iter().filter(move |it| it.version.sealed_chunk_count < chunk_count).map(|it| it.operator_id)
+    }
+
+    fn has_expired(&self, timeout: Timeout, start_height: Height, start_ms: u64) -> bool {
+        let duration_ms = self.parameters().time_unit_ms * timeout.unit_percent / 100;
+        self.height() >= start_height + timeout.block_count && self.ledger_time_ms() >= start_ms + duration_ms
     }
 
     /// Queues the oldest open volumes of a migrated state. The next blocks close the others.

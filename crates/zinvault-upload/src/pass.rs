@@ -91,14 +91,14 @@ pub struct SendPass {
 }
 
 impl SendPass {
-    pub(crate) fn new(context: &mut Context, deal: Deal, is_resend: bool) -> Self {
+    pub(crate) fn new(context: &mut Context, deal: Deal, is_resend: bool, was_released: bool) -> Self {
         let is_bulk = context.parameters.is_bulk_file(deal.size);
         Self {
             deal,
             is_bulk,
             start_mark: context.window.mark_delivery(context.now_ms),
             must_ask: is_resend || is_bulk,
-            attempts: Attempts { is_resend, seed: context.rng.random(), ..Attempts::default() },
+            attempts: Attempts { was_released, seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
             wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, is_bulk)),
@@ -207,9 +207,6 @@ impl SendPass {
             ErrorCode::Busy => {
                 let retry = refusal.retry.unwrap_or_default();
                 context.router.record_refusal(context.now_ms, target, self.deal.account_id, retry);
-                if retry.scope != RetryScope::Volume {
-                    context.window.record_overload(context.now_ms);
-                }
                 self.attempts.busy_targets.push(target);
             }
             ErrorCode::InsufficientBalance
@@ -277,7 +274,10 @@ impl SendPass {
                 }
                 self.start_request(context, target, may_refuse || self.must_ask);
             }
-            Selection::Wait { end_ms } if may_wait || !self.transfers.is_empty() => {
+            Selection::Wait { end_ms, are_all_busy } if may_wait || !self.transfers.is_empty() => {
+                if are_all_busy {
+                    context.window.record_overload(now_ms);
+                }
                 let delay_ms = end_ms.saturating_sub(now_ms);
                 let jitter_ms = context.rng.random_range(0..=delay_ms.max(MIN_JITTER_MS));
                 self.wait_end_ms = Some(context.add_delay(delay_ms.saturating_add(jitter_ms)));

@@ -14,7 +14,7 @@ use crate::NodeHealth;
 
 /// The bounds on the pause that a refusal can ask for.
 const MIN_PAUSE_MS: u64 = 100;
-const MAX_PAUSE_MS: u64 = 3_000;
+const MAX_PAUSE_MS: u64 = 2_000;
 /// A target that has refused is asked by one upload in this time, until it admits one.
 const PROBE_INTERVAL_MS: u64 = 500;
 /// After a refusal, even small files are announced before they are sent, for this long after the pause.
@@ -28,7 +28,7 @@ const MAX_REFUSAL_COUNT: usize = 3;
 /// After this many failures the order may be false, so every second attempt lets an operator select the volume.
 const MAX_FAILURE_COUNT: usize = 3;
 /// After this many waits an upload no longer believes that the whole network is behind, nor in earlier failures.
-const MAX_WAIT_COUNT: u32 = 3;
+const MAX_WAIT_COUNT: u32 = 2;
 
 /// An operator that is sent an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +52,8 @@ pub struct Attempts {
     /// The targets that were busy since the last wait.
     pub busy_targets: Vec<Target>,
     pub wait_count: u32,
-    /// An upload that has been lost once prefers the active volumes that have worked for longest.
-    pub is_resend: bool,
+    /// An upload that has been released prefers the active volumes that have worked for longest.
+    pub was_released: bool,
     /// Selects the operators that are asked to relay the upload.
     pub seed: u64,
 }
@@ -66,9 +66,10 @@ pub enum Selection {
         target: Target,
         may_refuse: bool,
     },
-    /// The usable targets are busy until then.
+    /// Until then all usable targets are busy, or else the network is behind.
     Wait {
         end_ms: u64,
+        are_all_busy: bool,
     },
     Exhausted,
 }
@@ -145,7 +146,7 @@ impl Router {
     /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
     /// a spare one, which shows the ledger that it is bypassed.
     pub fn find_target(&self, now_ms: u64, parameters: &Parameters, deal: &Deal, attempts: &Attempts) -> Selection {
-        let Attempts { failed_targets, busy_targets, wait_count, is_resend, seed } = attempts;
+        let Attempts { failed_targets, busy_targets, wait_count, was_released, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
         let is_failing = |target: &Target| {
@@ -153,7 +154,7 @@ impl Router {
             failed_targets.contains(target) || record.health.is_backing_off(now_ms) || now_ms < record.loss_end_ms
         };
         let is_bulk = parameters.is_bulk_file(deal.size);
-        let mut volumes = self.rank_volumes(deal, is_bulk, *is_resend);
+        let mut volumes = self.rank_volumes(deal, is_bulk, *was_released);
         if volumes.first().is_some_and(|&first| is_failing(&first.into())) || busy_targets.len() >= MAX_REFUSAL_COUNT {
             volumes.sort_by_key(|volume| volume.role != VolumeRole::Spare);
         }
@@ -168,6 +169,9 @@ impl Router {
         let doubts_order = failed_targets.len() >= MAX_FAILURE_COUNT && failed_targets.len() % 2 == 1;
         let list_volumes = || volumes.iter().map(|&volume| Target::from(volume));
 
+        let is_network_pause = |target: &Target| self.get_record(target).refusal_scope == Some(RetryScope::Network);
+        // One operator's word does not make an upload wait.
+        let is_network_behind = *wait_count < MAX_WAIT_COUNT && list_volumes().filter(is_network_pause).count() >= 2;
         let mut wait_end_ms = busy_targets.iter().map(|target| self.get_ready_ms(target, deal)).min();
         for target in list_relays(doubts_order || self.volumes.is_empty()).chain(list_volumes()) {
             let ready_ms = self.get_ready_ms(&target, deal);
@@ -175,10 +179,8 @@ impl Router {
                 continue;
             } else if ready_ms <= now_ms && !busy_targets.contains(&target) {
                 return self.describe_target(now_ms, target);
-            } else if self.get_record(&target).refusal_scope == Some(RetryScope::Network)
-                && *wait_count < MAX_WAIT_COUNT
-            {
-                return Selection::Wait { end_ms: ready_ms };
+            } else if is_network_behind && is_network_pause(&target) {
+                return Selection::Wait { end_ms: ready_ms, are_all_busy: false };
             }
             wait_end_ms = Some(wait_end_ms.map_or(ready_ms, |end_ms| end_ms.min(ready_ms)));
         }
@@ -191,7 +193,7 @@ impl Router {
         let fallback = fallbacks.find(|target| is_untried(target) && self.get_ready_ms(target, deal) <= now_ms);
         match (fallback.filter(|_| wait_end_ms.is_none() || *wait_count >= MAX_WAIT_COUNT), wait_end_ms) {
             (Some(target), _) => self.describe_target(now_ms, target),
-            (None, Some(end_ms)) => Selection::Wait { end_ms },
+            (None, Some(end_ms)) => Selection::Wait { end_ms, are_all_busy: true },
             (None, None) => Selection::Exhausted,
         }
     }
@@ -263,7 +265,7 @@ impl Router {
     /// Orders the volumes of one class: the active ones, the spare ones in groups that double in size, and the rest.
     ///
     /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
-    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, is_resend: bool) -> Vec<&UploadVolume> {
+    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, was_released: bool) -> Vec<&UploadVolume> {
         let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
         let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
         for volume in self.volumes.iter().filter(|volume| volume.is_bulk == is_bulk) {
@@ -273,7 +275,7 @@ impl Router {
                 VolumeRole::Skipped => Some(u32::MAX),
             };
             spare_index = spare_index.saturating_add(usize::from(volume.role == VolumeRole::Spare));
-            let hash = (group.is_some() || !is_resend).then(|| compute_hash((key, volume.volume_id)));
+            let hash = (group.is_some() || !was_released).then(|| compute_hash((key, volume.volume_id)));
             ranked.push(((group, hash), volume));
         }
         ranked.sort_by_key(|(rank, _)| *rank);

@@ -13,8 +13,8 @@ use crate::{ChainPosition, Context, MAX_LAG_BLOCKS, SendPass, Slot, Target};
 
 /// An acknowledged deal may miss the next blocks. If it is not recorded within this, it is sent again.
 const RECORD_TIMEOUT: Timeout = Timeout { block_count: 4, half_unit_count: 1 };
-/// That timeout doubles at every second resend, up to this many times.
-const MAX_RESEND_DOUBLINGS: u32 = 3;
+/// That timeout doubles at every fourth resend, up to this many times.
+const MAX_RESEND_DOUBLINGS: u32 = 4;
 /// How often the holders are asked about a final deal that is not saved.
 const PENDING_TIMEOUT: Timeout = Timeout { block_count: 4, half_unit_count: 4 };
 /// The half time units after which the holders are first asked about a recorded deal.
@@ -117,6 +117,7 @@ pub struct Upload {
     /// The target that last reported three acknowledgements.
     accepting_target: Option<Target>,
     is_recorded: bool,
+    was_released: bool,
     /// The permanent error to report once no sent deal can be recorded. Until then, passes keep `live_expiry_tick`.
     failure: Option<UploadError>,
     wait_end_ms: u64,
@@ -141,6 +142,7 @@ impl Upload {
             has_found_deal: false,
             accepting_target: None,
             is_recorded: false,
+            was_released: false,
             failure: None,
             wait_end_ms: 0,
             wait_end_height: 0,
@@ -192,7 +194,7 @@ impl Upload {
     /// every chain, the ledger records the same deal again only after a release.
     pub fn handle_release(&mut self, context: &mut Context) -> Step {
         self.blame_entry_holder(context);
-        (self.send_count, self.is_recorded) = (0, false);
+        (self.send_count, self.is_recorded, self.was_released) = (0, false, true);
         Step::Send { deal_id: self.deal.compute_id() }
     }
 
@@ -223,9 +225,9 @@ impl Upload {
         let expiry_tick = lookup_tick.saturating_add(lifetime).saturating_sub(margin_ticks);
         let is_resend = self.live_expiry_tick.is_some();
         if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
-            return SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend);
+            return SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend, self.was_released);
         }
-        let mut pass = SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend);
+        let mut pass = SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend, self.was_released);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
         }
@@ -241,7 +243,7 @@ impl Upload {
         let is_acknowledged = result.is_ok();
         match result {
             Ok(()) => {
-                self.start_wait(context, RECORD_TIMEOUT, 2u64.pow((self.send_count / 2).min(MAX_RESEND_DOUBLINGS)));
+                self.start_wait(context, RECORD_TIMEOUT, 2u64.pow((self.send_count / 4).min(MAX_RESEND_DOUBLINGS)));
                 (self.send_count, self.retry_count) = (self.send_count.saturating_add(1), 0);
                 (self.failure, self.expired_height) = (None, None);
             }

@@ -25,6 +25,9 @@ const MIN_TARGET_LATENCY_MS: u64 = 3_000;
 const MAX_TARGET_LATENCY_MS: u64 = 8_000;
 /// Keeps the answers that follow a long stall from delaying later hedges as long.
 const MAX_RESPONSE_TIMEOUT_MS: u64 = 30_000;
+/// For this long after an overload, the limit grows by at most this fraction in a round trip.
+const CAUTION_DURATION_MS: u64 = 20_000;
+const CAUTIOUS_INCREASE_DIVISOR: u64 = 8;
 /// The bulk lane's multiple of the limit. The link is idle while a bulk file's holders copy it.
 const BULK_LIMIT_FACTOR: u64 = 4;
 /// The most that one file counts for, so that several of the largest share a fast link.
@@ -104,6 +107,7 @@ pub struct Window {
     /// The waiting and running slots of each account.
     account_slot_counts: BTreeMap<AccountId, u64>,
     next_decrease_ms: u64,
+    caution_end_ms: u64,
     limit_bytes: u64,
     delivered_bytes: u64,
     /// In bytes a second. The link is at least this fast.
@@ -129,6 +133,7 @@ impl Default for Window {
             slot_count: 0,
             account_slot_counts: BTreeMap::new(),
             next_decrease_ms: 0,
+            caution_end_ms: 0,
             limit_bytes: INITIAL_LIMIT_BYTES,
             delivered_bytes: 0,
             delivery_rate: INITIAL_RATE,
@@ -207,14 +212,19 @@ impl Window {
         // A quick pass at a low rate shows only that there was little to send. A round of slow ones halves the limit.
         let is_slow = duration_ms > target_ms;
         let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
+        // Holders acknowledge much faster than they seal, so a fast increase would only fill their backlog again.
+        let is_cautious = now_ms < self.caution_end_ms;
+        let increase_bytes = if is_cautious { count_request_bytes(size) / CAUTIOUS_INCREASE_DIVISOR } else { u64::MAX };
+        let sampled_bytes = sampled_bytes.min(self.limit_bytes.saturating_add(increase_bytes));
         self.limit_bytes = self.limit_bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
         self.delivery_rate = rate.max(if latency_ms > target_ms { self.delivery_rate / 2 } else { self.delivery_rate });
         let paced_bytes = self.limit_bytes.saturating_add(self.limit_bytes / 2);
         self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
     }
 
-    /// Takes a refusal for overload, which halves the limit at most once in the target latency.
+    /// Notes that all volumes are busy, which halves the limit at most once in the target latency.
     pub(crate) fn record_overload(&mut self, now_ms: u64) {
+        self.caution_end_ms = now_ms.saturating_add(CAUTION_DURATION_MS);
         if self.next_decrease_ms <= now_ms {
             self.next_decrease_ms = now_ms.saturating_add(MIN_TARGET_LATENCY_MS);
             self.limit_bytes = (self.limit_bytes / 2).max(MIN_LIMIT_BYTES);

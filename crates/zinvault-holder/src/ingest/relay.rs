@@ -52,7 +52,7 @@ impl Ingest<'_> {
         }
         relay.target = match router.select_target(now_ms, state.parameters(), deal, attempts) {
             Selection::Send { target, .. } => Some(target),
-            Selection::Wait { end_ms } => return Err(build_busy_error(now_ms, end_ms)),
+            Selection::Wait { end_ms, .. } => return Err(build_busy_error(now_ms, end_ms)),
             Selection::Exhausted => None,
         };
         let describe_target = |Target { operator_id: id, volume_id }| {
@@ -74,7 +74,7 @@ impl Ingest<'_> {
     pub(super) fn admit_relay(&self, deal: &Deal) -> Result<Destination, WireError> {
         let now_ms = self.context.now_ms;
         match self.state.router.find_target(now_ms, self.context.parameters(), deal, &Attempts::default()) {
-            Selection::Wait { end_ms } => Err(build_busy_error(now_ms, end_ms)),
+            Selection::Wait { end_ms, .. } => Err(build_busy_error(now_ms, end_ms)),
             Selection::Send { .. } | Selection::Exhausted => Ok(Destination::Relay),
         }
     }

@@ -96,7 +96,14 @@ impl Ingest<'_> {
 
     fn check_lag(&self, volume: &Volume) -> Result<(), WireError> {
         let (state, order) = (self.context.tip(), &self.state.order);
-        if state.assess_volume(volume) != VolumeHealth::Lagging {
+        let is_skipped = order.iter().any(|listed| listed.volume_id == volume.id && listed.role == VolumeRole::Skipped);
+        let is_lagging = match state.assess_volume(volume) {
+            VolumeHealth::Lagging => true,
+            // The holders are connected, so only the heartbeat is late.
+            VolumeHealth::Silent => false,
+            VolumeHealth::Healthy | VolumeHealth::Suspect(_) => is_skipped,
+        };
+        if !is_lagging {
             return Ok(());
         }
         let skipped_count = order.iter().filter(|listed| listed.role == VolumeRole::Skipped).count();
@@ -104,7 +111,7 @@ impl Ingest<'_> {
         Err(WireError::new_busy(
             if is_overload { RetryScope::Holder } else { RetryScope::Volume },
             state.pace().block_interval_ms(),
-            format!("the holders of volume {} are behind with its earlier deals", volume.id),
+            format!("the holders of volume {} are behind with earlier deals", volume.id),
         ))
     }
 

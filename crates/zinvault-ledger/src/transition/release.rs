@@ -10,6 +10,10 @@ use crate::volume::{Append, ProgressMark, Volume};
 
 /// A released deal keeps its first time if that block was confirmed within this many time units, or at half the pace.
 const MAX_CONFIRMATION_UNITS: u64 = 3;
+/// Beyond this size, deals get one more second for each [`EXTENSION_RATE`] bytes. Sealing a large file saturates its
+/// holders, which delays their checks and the standbys, and a release makes the client send all of it again.
+const MAX_UNEXTENDED_BYTES: u64 = 32 << 20;
+const EXTENSION_RATE: u64 = 16 << 20;
 
 impl Transition<'_> {
     /// Releases the unsaved deals once attested bytes have not grown at `min_sealing_rate` for both `release_ms` and
@@ -28,11 +32,14 @@ impl Transition<'_> {
         // The ids of deals from version 1 cannot be freed, so those wait for a replacement until the ids lapse.
         let timeout_ms =
             if oldest.deal_ids.is_empty() { 2 * self.parameters.deal_lifetime_ms } else { self.parameters.release_ms };
+        let oldest_bytes = (oldest.prefix.chunk_count - oldest.first_chunk) * CHUNK_BYTES;
+        let extension_ms = compute_sealing_ms(oldest_bytes.saturating_sub(MAX_UNEXTENDED_BYTES), EXTENSION_RATE)
+            .min(self.state.rules().max_release_extension_units * self.parameters.time_unit_ms);
         self.limit_first_recorded_times(volume);
         if compute_sealing_ms(gained_bytes, self.parameters.min_sealing_rate) > now.time_ms - mark.time_ms {
             volume.progress = Some(now);
         } else if now.height >= mark.height + self.parameters.release_blocks
-            && self.state.confirmed_time_ms() >= mark.time_ms + timeout_ms
+            && self.state.confirmed_time_ms() >= mark.time_ms + timeout_ms + extension_ms
         {
             self.penalize_stall(volume);
             self.release_deals(volume);

@@ -87,7 +87,8 @@ fn volume_is_skipped_while_a_seal_record_or_a_heartbeat_is_overdue() {
             chain.run_block(Vec::new());
         }
         assert_eq!(find_upload_volume(&chain, volume_id).unwrap().role, VolumeRole::Skipped);
-        assert_eq!(list_ordinary_ids(&chain, VolumeRole::Active).len(), 4);
+        let active_ids = list_ordinary_ids(&chain, VolumeRole::Active);
+        assert_eq!(active_ids.iter().filter(|&&id| !get_volume(&chain, id).holder_ids().contains(&late_id)).count(), 4);
         chain.offline_ids.clear();
         chain.run_block(Vec::new());
         assert_eq!(list_ordinary_ids(&chain, VolumeRole::Active)[0], volume_id);

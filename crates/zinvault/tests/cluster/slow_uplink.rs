@@ -72,10 +72,11 @@ fn files_pass_a_slow_uplink_once() {
 }
 
 #[test]
-#[ignore = "takes 3 minutes, and needs 32 cores, 20 GB of disk and a release build"]
+#[ignore = "takes several minutes, and needs 32 cores, 40 GB of disk and a release build"]
 fn uploads_use_most_of_every_uplink() {
     std::thread::scope(|scope| {
-        for (link_mbit_s, duration_s) in [(1, 64), (10, 64), (100, 32)] {
+        let duration_s = 64;
+        for link_mbit_s in [1, 10, 100] {
             for file_size in [100_000, 1_000_000, link_mbit_s * 125_000 * duration_s] {
                 scope.spawn(move || {
                     let devnet = Devnet::start("--operators 6 --profile production --link-delay-ms 200");
