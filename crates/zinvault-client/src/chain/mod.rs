@@ -32,6 +32,8 @@ pub(crate) struct LightClient {
     pub directory: Directory,
     /// The hedge delay of calls that a node answers from memory or its index.
     pub query_delay: HedgeDelay,
+    /// The hedge delay of calls that a node keeps until a block is final.
+    pub finality_delay: HedgeDelay,
     pub status: watch::Sender<ChainStatus>,
     /// Set once a node has sent a finality proof of a later protocol version. A hint.
     unsupported_version: std::sync::OnceLock<UnsupportedVersion>,
@@ -57,6 +59,7 @@ impl LightClient {
         let light_client = Self {
             directory: Directory::new(&network, node_urls).map_err(SetupError::Http)?,
             query_delay: HedgeDelay::new(Duration::from_millis(150), Duration::from_secs(5)),
+            finality_delay: HedgeDelay::new(network.time_unit() / 20, network.time_unit() / 4),
             status: watch::Sender::default(),
             data_directory,
             checkpoint: Mutex::new(Arc::new(network.founders().clone())),

@@ -61,6 +61,13 @@ impl ProofCache {
         self.get_shared_proof(request).await
     }
 
+    /// Waits until the block at `seal_height` has k others on top, and starts the request for its proof.
+    pub async fn prefetch_proof(&self, seal_height: u64) {
+        let last_height = seal_height.saturating_add(self.light_client.network.confirmation_depth());
+        self.light_client.wait_for_status(|status| status.tip_height >= last_height).await;
+        drop(self.get_shared_proof(ChainProofRequest { seal_height, outcome_height: seal_height }));
+    }
+
     fn get_shared_proof(&self, request: ChainProofRequest) -> impl Future<Output = ProofResult> + use<> {
         let mut entries = self.entries.lock();
         if let Some(index) = entries.iter().position(|(key, _)| *key == request) {

@@ -127,7 +127,9 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
         parse_response(&node, &request.queries, response)
     };
     let holders = light_client.resolve_operators(&operator_ids).await;
-    let mut hedge = Hedge::new(holders, &light_client.query_delay, call_node);
+    let is_final = request.min_height <= light_client.status.borrow().reported_final_height;
+    let delay = if is_final { &light_client.query_delay } else { &light_client.finality_delay };
+    let mut hedge = Hedge::new(holders, delay, call_node);
 
     let mut open_queries: Vec<_> =
         batch.into_iter().map(|(_, sender)| Some(OpenQuery { sender, answer_count: 0, deals: Vec::new() })).collect();

@@ -217,7 +217,12 @@ impl Driver<'_> {
         let location = VolumeLocation { volume_id: outcome.volume_id, operator_ids: outcome.operator_ids.to_vec() };
         let (file_id, account_id) = (self.request.digest.file_id, Some(self.request.account.id));
         let deals = self.client.lookup.find_deals_in_volume(file_id, account_id, location, outcome.outcome_height);
-        let deals = self.store_deals(deals.await.unwrap_or_default());
+        let mut deals = std::pin::pin!(deals);
+        let deals = tokio::select! {
+            deals = &mut deals => deals,
+            () = self.client.proofs.prefetch_proof(outcome.seal_height) => deals.await,
+        };
+        let deals = self.store_deals(deals.unwrap_or_default());
         self.upload.handle_saved_deals(&mut self.client.sender.lock_context(), &deals)
     }
 

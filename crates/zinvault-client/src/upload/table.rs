@@ -25,14 +25,14 @@ pub(super) struct SavedEvent {
     pub volume_id: VolumeId,
     pub operator_ids: [OperatorId; REPLICA_COUNT],
     pub outcome_height: Height,
-    seal_height: Height,
+    pub seal_height: Height,
     saved_chunk_count: u64,
 }
 
 /// Why an upload's task is woken.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Wakeup {
-    /// A final outcome covers the deal.
+    /// An outcome that is final, or soon will be, covers the deal.
     Saved(Arc<SavedEvent>),
     /// A block has recorded the deal, or a reorg has dropped it.
     RecordingChanged { is_recorded: bool },

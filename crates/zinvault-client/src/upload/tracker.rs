@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -14,6 +14,28 @@ use crate::ClientError;
 use crate::chain::{ChainStatus, LightClient};
 use crate::transport::{CallError, Node};
 use crate::wire::{BlockEvents, EventsRequest};
+
+/// Finality counts as fast if it has advanced twice within this fraction of the time unit.
+const FAST_FINALITY_DIVISOR: u32 = 5;
+
+/// When the final height last changed, and when it changed before that.
+#[derive(Default)]
+struct FinalityPace {
+    height: Height,
+    change_times: [Option<Instant>; 2],
+}
+
+impl FinalityPace {
+    fn record_height(&mut self, height: Height) {
+        if std::mem::replace(&mut self.height, height) != height {
+            self.change_times = [Some(Instant::now()), self.change_times[0]];
+        }
+    }
+
+    fn is_fast(&self, time_unit: Duration) -> bool {
+        self.change_times[1].is_some_and(|time| time.elapsed() < time_unit / FAST_FINALITY_DIVISOR)
+    }
+}
 
 /// Tracks every pending deal of a client.
 pub(crate) struct Tracker {
@@ -48,8 +70,10 @@ impl Tracker {
         let first_status = self.light_client.wait_for_status(|_| true).await;
         let mut cursor = Cursor { height: first_status.reported_final_height.max(1), parent_hash: None };
         let mut receiver = self.light_client.status.subscribe();
+        let mut pace = FinalityPace::default();
         loop {
             let status = receiver.borrow_and_update().clone();
+            pace.record_height(status.reported_final_height);
             if self.table.lock().deals.is_empty() {
                 // An idle client fetches nothing. It resumes early enough to find a deal that is not yet final.
                 self.table.lock().revert_blocks(0);
@@ -60,7 +84,10 @@ impl Tracker {
                 }
                 // Blocks have become final during the request, and their uploads need not wait for another.
                 let final_height = self.light_client.status.borrow().reported_final_height.min(status.tip_height);
-                self.table.lock().update_deals(status.tip_height, final_height);
+                // A holder keeps a request until the outcome is final, so an early one saves two round trips.
+                let is_fast = pace.is_fast(self.light_client.network.time_unit());
+                let early_height = if is_fast { status.tip_height.saturating_sub(1) } else { 0 };
+                self.table.lock().update_deals(status.tip_height, final_height.max(early_height));
             }
             let _ = tokio::time::timeout(self.light_client.network.time_unit(), receiver.changed()).await;
         }
