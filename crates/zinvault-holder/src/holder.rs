@@ -177,7 +177,9 @@ impl Holder {
             self.answers.handle_tip();
         }
         let Self { context, outbox, .. } = self;
-        self.sealing.take_new_records().into_iter().for_each(|record| self.seal_batcher.push_record(context, record));
+        for (record, completes_append) in self.sealing.take_new_records() {
+            self.seal_batcher.push_record(context, record, completes_append);
+        }
         self.attester.advance(context, outbox, &mut self.seal_batcher);
         self.seal_batcher.advance(context, &self.sealing);
         self.shard_signer.advance(context, outbox);

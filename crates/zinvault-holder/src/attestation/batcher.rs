@@ -38,9 +38,8 @@ fn find_awaited_volume(context: &Context, volume_id: VolumeId) -> Option<&Volume
 }
 
 impl SealBatcher {
-    pub fn push_record(&mut self, context: &Context, record: SealRecord) {
-        let mut appends = find_awaited_volume(context, record.volume_id).into_iter().flat_map(|it| &it.appends);
-        let completes_upload = appends.any(|append| append.prefix.chunk_count == record.sealed_chunk_count);
+    pub fn push_record(&mut self, context: &Context, record: SealRecord, completes_append: bool) {
+        let completes_upload = completes_append && find_awaited_volume(context, record.volume_id).is_some();
         self.records.insert(record.volume_id, record);
         self.schedule_batch(context, if completes_upload { 0 } else { self.spacing_end_ms });
     }

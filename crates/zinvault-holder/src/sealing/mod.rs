@@ -59,8 +59,8 @@ impl Sealing {
         }
     }
 
-    /// Returns the records that wait for a batch.
-    pub fn take_new_records(&mut self) -> Vec<SealRecord> {
+    /// Returns the records that wait for a batch, and whether each completes the deals of a block.
+    pub fn take_new_records(&mut self) -> Vec<(SealRecord, bool)> {
         std::mem::take(&mut self.records.unbatched_records)
     }
 

@@ -15,6 +15,7 @@ use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::{SealBatch, SealRecord};
+use zinvault_ledger::volume::Volume;
 use zinvault_seal::Hash;
 
 use super::scheduler::Scheduler;
@@ -105,8 +106,8 @@ pub(crate) fn sign_seal_batch(
 pub(super) struct SealRecords {
     /// The records of this round.
     records: BTreeMap<VolumeId, SealRecord>,
-    /// The records that will share a batch with attestations, which version 1 lacks.
-    pub unbatched_records: Vec<SealRecord>,
+    /// The records for the batcher, which version 1 lacks, and whether each completes an append.
+    pub unbatched_records: Vec<(SealRecord, bool)>,
     best_leaf: Option<Hash>,
     /// The records that the engine is probably still gossiping, each with the time at which it is signed again.
     submitted_records: BTreeMap<VolumeId, (SealRecord, u64)>,
@@ -174,9 +175,7 @@ impl SealRecords {
         let is_standby = volume.find_replica(&context.operator_id).is_none();
         let is_upload = is_standby
             || context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
-        let completes_upload = is_upload
-            && (*chunk_count == volume.prefix.chunk_count
-                || volume.appends.iter().any(|it| it.prefix.chunk_count == *chunk_count));
+        let completes_upload = is_upload && self.completes_append(volume, &context.operator_id, *chunk_count);
         if self
             .records
             .get(&volume.id)
@@ -199,6 +198,16 @@ impl SealRecords {
         is_due.then_some(record)
     }
 
+    /// Returns whether `chunk_count` chunks end with a block's deals, or cover some that no earlier record does.
+    fn completes_append(&self, volume: &Volume, operator_id: &OperatorId, chunk_count: u64) -> bool {
+        let submitted = self.submitted_records.get(&volume.id).map(|(record, _)| record.to_version());
+        let versions = submitted.into_iter().chain(volume.find_recorded_version(operator_id));
+        let previous_count = versions.map(|version| version.sealed_chunk_count).max().unwrap_or(0);
+        let new_ends = previous_count.saturating_add(1).min(chunk_count)..=chunk_count;
+        let mut prefixes = volume.appends.iter().map(|append| &append.prefix).chain([&volume.prefix]);
+        prefixes.any(|prefix| new_ends.contains(&prefix.chunk_count))
+    }
+
     /// Hands on `new_records`. A better ticket is offered at once, with a batch of all records of the round.
     fn submit_records(&mut self, context: &mut Context, new_records: Vec<(SealRecord, Option<UploadTicket>)>) {
         let view = context.view.clone();
@@ -208,7 +217,8 @@ impl SealRecords {
             let Some(volume) = view.tip.state.get_volume(record.volume_id) else { continue };
             context.push_action(Action::RetainVersions { volume_id: volume.id, tip_height: view.tip.block.height });
             self.records.insert(volume.id, record);
-            self.unbatched_records.extend((!is_version1).then_some(record));
+            let completes_append = self.completes_append(volume, &context.operator_id, record.sealed_chunk_count);
+            self.unbatched_records.extend((!is_version1).then_some((record, completes_append)));
             self.submitted_records.insert(volume.id, (record, repeat_ms));
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
                 self.repair_progress_ms =

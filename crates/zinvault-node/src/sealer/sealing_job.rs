@@ -110,8 +110,7 @@ impl SealingJob {
             let sealing = match receive_buffers(&plan[segment_indices.clone()], &mut fetched_segments).await {
                 Ok(buffers) => {
                     let unit = WorkUnit { plan: plan.clone(), segment_indices, buffers };
-                    let (sealer, salt) = (self.sealer.clone(), self.view.challenge);
-                    Either::Left(self.sealer.pool.submit_work(class, move || Ok(unit.seal(&sealer, salt)?)))
+                    Either::Left(unit.start_sealing(&self.sealer, class, self.view.challenge))
                 }
                 Err(error) => {
                     units = Vec::new().into_iter();

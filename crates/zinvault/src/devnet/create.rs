@@ -166,12 +166,14 @@ fn create_node(
     Ok((node, founder))
 }
 
-/// Gives each node a third of the cores, at least two: enough for a file's three holders to fill the machine.
+/// Divides a host's network threads among its nodes. Few nodes seal at a time, so each may use up to eight cores for it.
 fn divide_threads(operators_per_host: usize) -> ThreadConfig {
     const MIN_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+    const MAX_SEALING_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
     let defaults = ThreadConfig::default();
     let divide = |divisor| NonZeroUsize::new(defaults.sealing.get().div_ceil(divisor)).unwrap_or(NonZeroUsize::MIN);
-    ThreadConfig { network: divide(operators_per_host).max(MIN_THREAD_COUNT), sealing: divide(3).max(MIN_THREAD_COUNT) }
+    let sealing = defaults.sealing.clamp(MIN_THREAD_COUNT, MAX_SEALING_THREAD_COUNT);
+    ThreadConfig { network: divide(operators_per_host).max(MIN_THREAD_COUNT), sealing }
 }
 
 fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<GatewayInfo> {
