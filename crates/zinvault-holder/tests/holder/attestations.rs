@@ -28,11 +28,11 @@ struct Triple {
 
 impl Triple {
     fn start() -> Self {
-        Self::start_with_time_unit(10_000)
+        Self::start_with(Parameters { time_unit_ms: 10_000, ..Parameters::dev() })
     }
 
-    fn start_with_time_unit(time_unit_ms: u64) -> Self {
-        let mut viewed = ViewedChain::start(Parameters { time_unit_ms, ..Parameters::dev() }, 7);
+    fn start_with(parameters: Parameters) -> Self {
+        let mut viewed = ViewedChain::start(parameters, 7);
         let volume_id = viewed.chain.find_writable_volume().unwrap();
         let holder_ids = viewed.chain.state.get_volume(volume_id).unwrap().holder_ids();
         viewed.chain.non_sealer_ids.extend(holder_ids);
@@ -126,7 +126,10 @@ impl Triple {
 #[test]
 fn steady_uploads_are_recorded_in_the_next_block_by_one_batch_of_each_holder() {
     // No block takes a tenth of this time unit, after which attestations would leave alone.
-    let mut triple = Triple::start_with_time_unit(16_000);
+    let Parameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, .. } = Parameters::dev();
+    let scaled = Parameters::dev().scale_durations(100_000);
+    let mut triple =
+        Triple::start_with(Parameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, ..scaled });
     triple.viewed.record_upload(1 << 10);
     for index in 1..8 {
         let upload = triple.viewed.chain.build_upload(derive_account_id(0), triple.volume_id, &[index; 1_000]);
