@@ -21,3 +21,6 @@ file whose holders were all dead.
 
 A summary that stuck to the bottom of the window looked right in the code and covered the warnings that it pointed to in
 the first screenshot. The list of chosen files scrolls instead.
+
+One transaction for each upload passed the tests with three files. With 300 files, an immediate reload aborted the transactions
+that had not run yet, and those files left the list without a message. A selection is now one transaction.

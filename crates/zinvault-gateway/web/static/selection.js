@@ -125,8 +125,10 @@ function describeSelection(prices) {
     const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
     elements.push(createNotice("warning", title, "See the notes above."));
   }
-  const storeButton = createButton(`Store ${formatCount(readyFiles.length, "file")} publicly`, () => {
-    addUploads(readyFiles);
+  const storeButton = createButton(`Store ${formatCount(readyFiles.length, "file")} publicly`, async () => {
+    const selection = Object.assign(getElement("selection", HTMLElement), { inert: true });
+    await addUploads(readyFiles);
+    selection.inert = false;
     removeFiles(readyFiles);
   });
   storeButton.className = "primary";

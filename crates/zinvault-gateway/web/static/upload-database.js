@@ -6,39 +6,35 @@
 
 /** @typedef {"uploads" | "contents"} StoreName */
 
-/**
- * @template T
- * @param {IDBRequest<T>} request
- * @returns {Promise<T>}
- */
-function waitForRequest(request) {
+/** @returns {Promise<IDBDatabase>} */
+function openDatabase() {
   return new Promise((resolve, reject) => {
+    const request = indexedDB.open("zinvault", 1);
+    request.onupgradeneeded = () => ["uploads", "contents"].forEach((name) => request.result.createObjectStore(name));
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
-}
-
-async function openDatabase() {
-  const request = indexedDB.open("zinvault", 1);
-  request.onupgradeneeded = () => ["uploads", "contents"].forEach((name) => request.result.createObjectStore(name));
-  return waitForRequest(request);
 }
 
 /** @type {Promise<IDBDatabase> | undefined} */
 let database;
 
 /**
- * Runs one request in a transaction of its own. Returns undefined if that fails.
+ * Runs one transaction, and returns the result of the returned request once it has committed, or else undefined.
  * @template T
  * @param {StoreName} storeName
  * @param {(store: IDBObjectStore) => IDBRequest<T>} createRequest
+ * @returns {Promise<T | undefined>}
  */
 export async function accessStore(storeName, createRequest) {
   try {
     const transaction = (await (database ??= openDatabase())).transaction(storeName, "readwrite");
     const request = createRequest(transaction.objectStore(storeName));
     transaction.commit();
-    return await waitForRequest(request);
+    return await new Promise((resolve, reject) => {
+      transaction.oncomplete = () => resolve(request.result);
+      transaction.onabort = () => reject(transaction.error);
+    });
   } catch (error) {
     console.warn(`cannot access object store ${storeName}`, error);
     return undefined;

@@ -19,6 +19,8 @@ import { accessStore } from "./upload-database.js";
 /** Browsers open six connections to a host. One stays free for the rest of the page. */
 const [SEND_CONCURRENCY, POLL_CONCURRENCY] = [3, 2];
 const POLL_INTERVAL_MS = 700;
+/** Larger selections start to upload while the browser still copies them. After a reload, they must be chosen again. */
+const MAX_COPY_WAIT_MS = 3000;
 /** Bounds the requests of one polling round. */
 const MAX_POLLED_UPLOADS = 200;
 
@@ -72,21 +74,28 @@ export function enqueueUpload(upload) {
   if (senderCount < SEND_CONCURRENCY && session) runSender(session.token);
 }
 
-/** @param {{path: string, file: File}[]} files */
-export function addUploads(files) {
-  const timeMs = Date.now();
-  files.forEach(({ path, file }, index) => {
-    /** @type {Upload} */
-    const upload = {
-      key: [session?.accountId ?? "", timeMs, index],
-      path,
-      size: file.size,
-      status: { state: "queued" },
-    };
+/**
+ * Stores the records in one transaction before any upload starts, so a reload keeps all of them or none.
+ * @param {{path: string, file: File}[]} files At least one.
+ */
+export async function addUploads(files) {
+  const [accountId, timeMs] = [session?.accountId ?? "", Date.now()];
+  /** @type {Upload[]} */
+  const newUploads = files.map(({ path, file }, index) => ({
+    key: [accountId, timeMs, index],
+    path,
+    size: file.size,
+    status: { state: "queued" },
+  }));
+  await accessStore("uploads", (store) => newUploads.map((upload) => store.put(upload, upload.key))[0]);
+  const copy = accessStore(
+    "contents",
+    (store) => newUploads.map(({ key }, index) => store.put(files[index].file, key))[0],
+  );
+  await Promise.race([copy, sleep(MAX_COPY_WAIT_MS)]);
+  newUploads.forEach((upload, index) => {
     uploads.add(upload);
-    contents.set(upload, file);
-    saveUpload(upload);
-    accessStore("contents", (store) => store.put(file, upload.key));
+    contents.set(upload, files[index].file);
     enqueueUpload(upload);
   });
 }

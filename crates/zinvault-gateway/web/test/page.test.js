@@ -196,6 +196,17 @@ test("a lawyer checks a receipt without an account", async (context) => {
   });
 });
 
+test("a reload right after storing many files drops none of them", async (context) => {
+  const page = await openPage(context, cluster.clients[3].token);
+  await page.route(UPLOAD_ROUTE, (route) => route.abort());
+  const names = Array.from({ length: 200 }, (_, index) => `${index}.pdf`);
+  await chooseFiles(page, "Choose files", Object.fromEntries(names.map((name) => [name, Buffer.from(name)])));
+  await clickButton(page, "Store 200 files publicly");
+  await waitForText(page, "Keep this page open");
+  await page.reload();
+  await waitForText(page, "0 of 200 files saved.");
+});
+
 test("one upload gets through 402, 429 and 410", async (context) => {
   const page = await openPage(context, cluster.clients[1].token);
   const account = { account_id: cluster.clients[1].account_id, balance: 5 };
