@@ -121,7 +121,8 @@ fn the_kind_of_refusal_selects_the_next_volume() {
     assert!(
         matches!(run_pass(build_busy_error(RetryScope::Volume))[..], [first, second @ 0..4, 0..4] if first != second)
     );
-    assert!(matches!(run_pass(build_busy_error(RetryScope::Network))[..], [0..4]));
+    assert!(matches!(run_pass(build_busy_error(RetryScope::Network))[..], [0..4, 0..4, 0..4]));
+    assert_eq!(Fixture::with_order(1).run_pass(vec![build_busy_error(RetryScope::Network); 2]).1.len(), 2);
 }
 
 #[test]
