@@ -2,8 +2,9 @@
 //!
 //! A pass visits only the volumes with recent or unfinished changes, so that idle volumes stay out of memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use zinvault_consensus::ChainView;
@@ -73,7 +74,14 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
         return;
     };
     let (context, replicas) = (sealer.context.clone(), sealer.context.replicas.clone());
-    let read_headers = move |heights| crate::chain::read_final_headers(&context, heights);
+    let (lacks_headers, final_height) = (Arc::new(AtomicBool::new(false)), view.finalized.block.height);
+    let shared_flag = lacks_headers.clone();
+    let read_headers = move |mut heights: BTreeSet<_>| {
+        heights.retain(|height| (1..=final_height).contains(height));
+        let headers = crate::chain::read_final_headers(&context, heights.clone());
+        shared_flag.fetch_or(headers.len() < heights.len(), Ordering::Relaxed);
+        headers
+    };
     let copy_proofs = async {
         let source = sealer.build_source(&view.tip.state, volume, true);
         let proofs =
@@ -84,6 +92,9 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
     };
     if let Err(error) = copy_proofs.await {
         tracing::debug!(volume_id, "cannot copy receipt proofs: {error:#}");
+        if lacks_headers.load(Ordering::Relaxed) {
+            return;
+        }
         // The ledger's proof covers every file, but names a later block than the first receipts of most.
         let is_original_holder = |proof: &SavedProof, id| proof.saved.seals.iter().any(|seal| seal.operator_id == id);
         let has_original_holder = |proof: &SavedProof| {

@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::NodeId;
 
-use super::ChainStore;
 use super::segment_map::KEYS_PER_SEGMENT;
+use super::{ChainStore, PAGE_LEVEL};
 use crate::StoreResult;
 
 /// A segment has about one header for this many milliseconds of `epoch_ms`, so faster networks have shorter ones.
@@ -67,18 +67,24 @@ impl ChainStore {
         self.kept_segments.sync()
     }
 
-    /// Deletes the segments of the same kind before `end` that are not kept.
-    pub fn delete_segments_before(&self, end: Segment) -> StoreResult<()> {
+    /// Deletes the segments of the same kind before `end` that are not kept, except for the pages of headers whose
+    /// indices are in `spared_pages`.
+    pub fn delete_segments_before(&self, end: Segment, spared_pages: &[u64]) -> StoreResult<()> {
         let kept_indices = self.list_kept_segments(end.kind)?;
         if end.kind == SegmentKind::Proofs {
             return self.proofs.delete_segments(|index| index < end.index && !kept_indices.contains(&index));
         }
-        let (length, mut start_index) = (self.get_segment_length(end.kind), 0);
-        for &end_index in kept_indices.range(..end.index).chain([&end.index]) {
-            if start_index < end_index {
-                self.headers.delete_pages(start_index * length..end_index * length)?;
+        let kept_ranges = kept_indices.into_iter().map(|index| self.get_segment_keys(Segment { index, ..end }));
+        let spared_ranges = spared_pages.iter().map(|index| index << PAGE_LEVEL..(index + 1) << PAGE_LEVEL);
+        let recent_range = self.get_segment_keys(end).start..u64::MAX;
+        let mut ranges = Vec::from_iter(kept_ranges.chain(spared_ranges).chain([recent_range]));
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut start_height = 0;
+        for range in ranges {
+            if start_height < range.start {
+                self.headers.delete_pages(start_height..range.start)?;
             }
-            start_index = end_index + 1;
+            start_height = start_height.max(range.end);
         }
         Ok(())
     }

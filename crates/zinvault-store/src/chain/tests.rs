@@ -185,9 +185,9 @@ fn deleted_segment_frees_its_space_and_one_restored_page_has_its_paths_again() {
     let get_used_bytes = || fixture.directory.path().join("headers").metadata().unwrap().blocks() * 512;
     let used_bytes = get_used_bytes();
     store.keep_segment(store.get_segment(SegmentKind::Headers, 64)).unwrap();
-    store.delete_segments_before(store.get_segment(SegmentKind::Headers, 192)).unwrap();
-    assert!(get_used_bytes() < used_bytes / 2);
-    assert!((1..=200).filter(|&height| store.read_header(height).unwrap().is_some()).eq((64..128).chain(192..=200)));
+    store.delete_segments_before(store.get_segment(SegmentKind::Headers, 192), &[1, 2, 1, 9]).unwrap();
+    assert!(get_used_bytes() < used_bytes * 2 / 3);
+    assert!((1..=200).filter(|&height| store.read_header(height).unwrap().is_some()).eq((32..128).chain(192..=200)));
     assert_eq!(store.build_history_path(130, 200).unwrap(), None);
 
     let anchor = fixture.blocks.pop().unwrap().0;

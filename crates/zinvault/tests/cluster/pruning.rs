@@ -1,5 +1,7 @@
 //! A file, its receipt and its history outlive the blocks that recorded them, on every node.
 
+use std::path::PathBuf;
+
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, write_toml_file};
 use zinvault_client::wire::{FinalityRequest, HeaderProofRequest, Request};
@@ -98,11 +100,11 @@ fn receipt_and_history_outlast_their_three_holders_when_few_nodes_keep_each_head
     let block = devnet.get_node_json(0, &format!("/v1/blocks/{event_height}")).unwrap();
     let parent_hash: zinvault_ledger::Hash = block["parent_hash"].as_str().unwrap().parse().unwrap();
     wait_until("nodes delete the first proofs and the header of the last event", devnet.get_intervals(400), || {
-        let deleting_directories = directories.iter().filter(|directory| {
-            !directory.join("chain/proofs/000000000000").exists()
-                && !std::fs::read(directory.join("chain/headers")).unwrap().windows(32).any(|it| it == parent_hash.0)
-        });
-        deleting_directories.count() >= 4
+        let lacks_proofs = |directory: &&PathBuf| !directory.join("chain/proofs/000000000000").exists();
+        let lacks_header = |directory: &&PathBuf| {
+            !std::fs::read(directory.join("chain/headers")).unwrap().windows(32).any(|it| it == parent_hash.0)
+        };
+        directories.iter().filter(lacks_proofs).count() >= 5 && directories.iter().filter(lacks_header).count() >= 5
     });
 
     devnet.kill_nodes(&holders);

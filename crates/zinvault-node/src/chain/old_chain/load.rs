@@ -36,9 +36,11 @@ pub(crate) async fn load_headers(context: &Arc<NodeContext>, mut heights: BTreeS
         return;
     }
     let load_pages = async {
-        let missing_indices = use_store(context, move |_, store| {
+        let missing_indices = use_store(context, move |context, store| {
             let missing_heights = heights.into_iter().filter(|&height| !is_provable(store, height, final_height));
-            Ok(BTreeSet::from_iter(missing_heights.map(|height| height / PAGE_LENGTH)))
+            let indices = BTreeSet::from_iter(missing_heights.map(|height| height / PAGE_LENGTH));
+            context.old_chain.mark_pages_used(indices.iter().copied());
+            Ok(indices)
         });
         let load_page = |index: u64| {
             fetch_on_demand(context, &context.old_chain.page_permits, async move {

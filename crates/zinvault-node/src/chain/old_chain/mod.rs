@@ -8,10 +8,12 @@ mod keepers;
 mod load;
 mod retention;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use zinvault_store::chain::ChainStore;
 
@@ -24,6 +26,7 @@ use crate::{NodeContext, run_blocking};
 /// The pages that a node fetches at a time.
 const MAX_CONCURRENT_FETCHES: usize = 32;
 const MAX_CONCURRENT_PROOF_FETCHES: usize = 4;
+const MAX_USED_PAGE_COUNT: usize = 4096;
 
 /// Bounds what is fetched on demand. It lies in the chain store until the next deletion of segments.
 pub(crate) struct OldChainCache {
@@ -32,6 +35,8 @@ pub(crate) struct OldChainCache {
     proof_permits: Semaphore,
     /// The pages and proofs since that deletion.
     fetched_count: AtomicU64,
+    /// The indices of the pages that were last fetched. A deletion spares them, since their requests may still run.
+    used_pages: Mutex<VecDeque<u64>>,
 }
 
 impl Default for OldChainCache {
@@ -40,7 +45,16 @@ impl Default for OldChainCache {
             page_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             proof_permits: Semaphore::new(MAX_CONCURRENT_PROOF_FETCHES),
             fetched_count: AtomicU64::new(0),
+            used_pages: Mutex::default(),
         }
+    }
+}
+
+impl OldChainCache {
+    fn mark_pages_used(&self, indices: impl IntoIterator<Item = u64>) {
+        let mut used_pages = self.used_pages.lock();
+        indices.into_iter().for_each(|index| used_pages.push_front(index));
+        used_pages.truncate(MAX_USED_PAGE_COUNT);
     }
 }
 

@@ -74,7 +74,8 @@ async fn run_pass(context: &Arc<NodeContext>, keepers: Arc<Keepers>, end_height:
         for segment in new_segments.await?.into_iter().rev() {
             result = result.and(keep_segment(context, segment).await);
         }
-        use_store(context, move |_, store| Ok(store.delete_segments_before(end)?)).await?;
+        let used_pages = Vec::from(context.old_chain.used_pages.lock().clone());
+        use_store(context, move |_, store| Ok(store.delete_segments_before(end, &used_pages)?)).await?;
     }
     result
 }

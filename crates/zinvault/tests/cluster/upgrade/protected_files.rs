@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Devnet, compute_file_id, generate_content, wait_until};
+use crate::harness::{Devnet, compute_file_id, generate_content, run_command, wait_until};
 
 pub struct ProtectedFiles {
     /// Each file's protection, which is also its name, and its content.
@@ -15,10 +15,9 @@ fn get_json(devnet: &Devnet, path: &str) -> Value {
 
 fn wait_for_name_and_protection(devnet: &Devnet, protection: &str, file_id: &str) {
     wait_until(&format!("the file `{protection}` is listed and protected"), devnet.get_intervals(90), || {
-        let listing = get_json(devnet, "/v1/files");
-        let mut entries = listing["files"].as_array().into_iter().flatten();
-        entries.any(|entry| entry["path"] == protection && entry["file_id"] == file_id)
-            && get_json(devnet, &format!("/v1/files/{file_id}/status"))["protection"] == protection
+        let list_entries = || run_command(&[&"ls", &"--config", &devnet.cluster.clients[0].config]);
+        get_json(devnet, &format!("/v1/files/{file_id}/status"))["protection"] == protection
+            && list_entries().iter().any(|entry| entry["path"] == protection && entry["file_id"] == file_id)
     });
 }
 
