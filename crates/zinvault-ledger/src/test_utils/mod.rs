@@ -101,11 +101,13 @@ pub fn build_genesis(parameters: Parameters, operator_count: usize, account_coun
 /// Their roots are random, so audit answers need a stand-in, and refresh jobs seal the founding deal in their place.
 pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> State {
     const MEAN_FILE_BYTES: u64 = 400_000;
+    /// Further volumes repeat the holders of these, because assignment takes most of the time.
+    const MAX_ASSIGNED_COUNT: usize = 40_000;
 
     let mut state = State::from_genesis(genesis).expect("the genesis document is valid");
     let volume_bytes = genesis.parameters.volume_bytes;
     let (deal_count, chunk_count) = (volume_bytes.div_ceil(MEAN_FILE_BYTES), volume_bytes / CHUNK_BYTES);
-    let mut remaining_count = volume_count;
+    let mut remaining_count = volume_count.min(MAX_ASSIGNED_COUNT);
     while remaining_count > 0 {
         let open_volumes: Vec<_> = state.list_open_volumes().take(remaining_count).cloned().collect();
         assert!(!open_volumes.is_empty(), "the founders lack capacity for {remaining_count} more volumes");
@@ -125,6 +127,12 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
             state.put_volume(volume);
         }
         state = open_first_volumes(state);
+    }
+    let full_volumes = state.list_volumes().filter(|volume| !volume.is_founding() && volume.prefix.deal_count > 0);
+    let templates = Vec::from_iter(full_volumes.cloned());
+    for template in templates.iter().cycle().take(volume_count.saturating_sub(MAX_ASSIGNED_COUNT)) {
+        state.put_volume(crate::volume::Volume { id: state.next_volume_id(), ..template.clone() });
+        state.globals.volume_count += 1;
     }
     let prefix = state.constants.founding_deals.prefix;
     for founder in &genesis.founders {

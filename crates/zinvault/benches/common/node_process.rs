@@ -33,11 +33,12 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    /// Starts a node with the keys of test operator `key_index`, under an id that holds no volumes.
+    /// Starts a node with the keys of test operator `key_index`.
     pub fn start(
         directory: &Path,
         name: &str,
         key_index: u64,
+        role: Role,
         bootstrap: impl IntoIterator<Item = SocketAddr>,
     ) -> Result<Self> {
         let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
@@ -48,8 +49,8 @@ impl NodeProcess {
             genesis: directory.join("genesis.json"),
             key_file: directory.join(name).with_extension("key"),
             data_dir: directory.join(name),
-            role: Role::Operator,
-            operator_id: Some(Default::default()),
+            role,
+            operator_id: None,
             http_listen,
             p2p: PeerConfig {
                 bootstrap: bootstrap.into_iter().map(|address| address.to_string()).collect(),

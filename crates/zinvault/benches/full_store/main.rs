@@ -1,7 +1,7 @@
 //! Measures one real node whose data directory holds the ledger and file index of many deals. Prints one JSON object.
 //!
 //! The network has 600 voters. The node restarts just before its next snapshot, so it replays the most blocks, and it
-//! has three real peers. The other voters only report their status. It holds no replicas. The files go under
+//! has three real peers. The other voters only report their status. It is an observer. The files go under
 //! `TMPDIR`, which must be on a disk. Linux only.
 
 #[path = "../common/mod.rs"]
@@ -20,6 +20,7 @@ use zinvault_client::wire::LookupRequest;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
+use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::index::test_utils::*;
 
@@ -39,7 +40,7 @@ struct Arguments {
     /// The full volumes that contain the deals. At the mean file size, a production volume has about 2,500.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1..))]
     volumes: u64,
-    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(2_000..))]
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(100..))]
     chain_blocks: u64,
     /// The load during the blocks that a restart replays.
     #[arg(long, default_value_t = 2_000)]
@@ -66,8 +67,9 @@ async fn main() -> Result<()> {
     let listeners = (FIRST_STAND_IN_INDEX..OPERATOR_COUNT).map(|_| TcpListener::bind("127.0.0.1:0"));
     let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
     let workload = fill_directories(directory.path(), &Arguments::parse(), &listeners)?;
-    let peers =
-        (2..).zip(PEER_NAMES).map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, None));
+    let peers = (2..)
+        .zip(PEER_NAMES)
+        .map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, Role::Observer, None));
     let peers = peers.collect::<Result<Vec<_>>>()?;
     let mut voter_tasks = tokio::task::JoinSet::new();
     for (key_index, listener) in (FIRST_STAND_IN_INDEX..).zip(listeners) {
@@ -79,8 +81,13 @@ async fn main() -> Result<()> {
             &mut voter_tasks,
         )?;
     }
-    let mut node =
-        NodeProcess::start(directory.path(), "measured", 0, peers.iter().map(|peer| peer.config.p2p.listen))?;
+    let mut node = NodeProcess::start(
+        directory.path(),
+        "measured",
+        0,
+        Role::Observer,
+        peers.iter().map(|peer| peer.config.p2p.listen),
+    )?;
     for process in peers.iter().chain([&node]) {
         process.wait_for_metric("finalized_height", workload.final_state.height()).await?;
     }
@@ -155,7 +162,8 @@ async fn measure_restart(node: &mut NodeProcess, workload: &Workload, is_cached:
 /// Times a node with an empty disk from its start until it has the last final block, through a peer's snapshot.
 async fn measure_join(directory: &Path, peers: &[NodeProcess], workload: &Workload) -> Result<Value> {
     let started_at = Instant::now();
-    let node = NodeProcess::start(directory, "joiner", 1, peers.iter().map(|peer| peer.config.p2p.listen))?;
+    let node =
+        NodeProcess::start(directory, "joiner", 1, Role::Observer, peers.iter().map(|peer| peer.config.p2p.listen))?;
     node.wait_for_metric("finalized_height", workload.final_state.height()).await?;
     Ok(json!({
         "final_block_s": started_at.elapsed().as_secs_f64(),

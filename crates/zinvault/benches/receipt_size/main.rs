@@ -20,6 +20,7 @@ use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
 use zinvault_ledger::codec;
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
 
 use common::generator::Generator;
@@ -50,8 +51,8 @@ async fn main() -> Result<()> {
     store.sync()?;
 
     // A node without a peer is never synced.
-    let node = NodeProcess::start(directory.path(), "node", 0, None)?;
-    let _peer = NodeProcess::start(directory.path(), "peer", u64::MAX, Some(node.config.p2p.listen))?;
+    let node = NodeProcess::start(directory.path(), "node", 0, Role::Observer, None)?;
+    let _peer = NodeProcess::start(directory.path(), "peer", u64::MAX, Role::Observer, Some(node.config.p2p.listen))?;
     let saved = saved_proof.saved;
     let request = ChainProofRequest { seal_height: saved.seal_height(), outcome_height: saved_proof.outcome_height };
     let chain_proof_bytes = node.wait_for_response(request).await?;

@@ -19,6 +19,7 @@ use zinvault_client::wire::{ChainProofRequest, FinalityRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_node::config::Role;
 
 use common::generator::{AVERAGE_DEAL_COUNT, Generator};
 use common::node_process::NodeProcess;
@@ -55,12 +56,12 @@ async fn main() -> Result<()> {
 }
 
 async fn measure_join(directory: &Path, block_count: u64) -> Result<(NodeProcess, Value)> {
-    let source = NodeProcess::start(directory, "source", u64::MAX, None)?;
+    let source = NodeProcess::start(directory, "source", u64::MAX, Role::Operator, None)?;
     let started_at = Instant::now();
     source.wait_for_metric("finalized_height", block_count).await?;
     let restart_s = started_at.elapsed().as_secs_f64();
 
-    let node = NodeProcess::start(directory, "measured", 0, Some(source.config.p2p.listen))?;
+    let node = NodeProcess::start(directory, "measured", 0, Role::Operator, Some(source.config.p2p.listen))?;
     let started_at = Instant::now();
     node.wait_for_metric("finalized_height", block_count).await?;
     node.wait_for_metric("synced", 1).await?;

@@ -70,24 +70,22 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     for index in 0..DEAD_NODE {
         match index {
             3 => devnet.partition_nodes(&[1], &[0, 2, 3, 4, 5, 6, 7, 8, 9, 10]),
-            5 => devnet.heal_partition(),
+            5 => {
+                devnet.heal_partition();
+                parse_success(put_with_old_client(&devnet, "in the mixed network"));
+            }
             6 => devnet.kill_nodes(&[2]),
-            7 => start_new_binary(&mut devnet, 2),
+            7 => {
+                start_new_binary(&mut devnet, 2);
+                // The dead node may have lost its weight, and then the next upgrade activates the new version.
+                assert_mixed_network_works(&devnet);
+            }
             _ => {}
         }
         devnet.kill_nodes(&[index]);
         start_new_binary(&mut devnet, index);
         std::thread::sleep(devnet.get_intervals(3));
     }
-    let height = devnet.get_tip_height(0);
-    wait_for_status(&devnet, LAGGARD, "follows the mixed network", |it| {
-        it["finalized_height"].as_u64() >= Some(height)
-    });
-    for node in &devnet.cluster.nodes {
-        let log = std::fs::read_to_string(&node.process.log).unwrap();
-        assert!(!log.contains("rejected a"), "node {} rejected a message in the mixed network", node.index);
-    }
-    parse_success(put_with_old_client(&devnet, "before the activation"));
     start_new_binary(&mut devnet, DEAD_NODE);
     let ready_time = Instant::now();
     (0..LAGGARD).for_each(|index| wait_for_current_version(&devnet, index));
@@ -139,6 +137,15 @@ fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     assert_no_damage(&devnet);
 }
 
+fn assert_mixed_network_works(devnet: &Devnet) {
+    let height = devnet.get_tip_height(0);
+    wait_for_status(devnet, LAGGARD, "follows the mixed network", |it| it["finalized_height"].as_u64() >= Some(height));
+    for node in &devnet.cluster.nodes {
+        let log = std::fs::read_to_string(&node.process.log).unwrap();
+        assert!(!log.contains("rejected a"), "node {} rejected a message in the mixed network", node.index);
+    }
+}
+
 /// Stores a file as the third client.
 fn put_with_old_client(devnet: &Devnet, content: &str) -> std::process::Output {
     let path = devnet.get_path("old-client-file");
@@ -162,7 +169,9 @@ fn names_standbys_and_parity_of_version_2_outlast_the_upgrade_and_three_holders(
     devnet.save_file(b"through the old gateway");
     devnet.crash_and_restart_gateway();
     wait_for_current_version(&devnet, 0);
-    let stderr = String::from_utf8(put_with_old_client(&devnet, "after the activation").stderr).unwrap();
+    let mut old_client = std::process::Command::new(get_old_binary());
+    let output = old_client.args(["balance", "--config"]).arg(&devnet.cluster.clients[2].config).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(stderr.contains("install a newer release"), "{stderr}");
     assert_no_damage(&devnet);
     files.assert_intact_without_holders(&mut devnet);
