@@ -132,6 +132,10 @@ impl<B: Backend> FinalityHost for Chain<B> {
         self.queue_delay.get_average_ms()
     }
 
+    fn get_link_delay_ms(&self) -> u64 {
+        self.tree.root().state().pace().link_delay_ms
+    }
+
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature {
         self.backend.sign_vote(self.find_keyring(key).expect("finality signs only with the configured keys"), digest)
     }

@@ -98,7 +98,7 @@ impl<B: Backend> Engine<B> {
             return Ok(Verdict::Ignore);
         }
         if is_new && self.chain.is_synced {
-            self.relay_block(block, *witness);
+            self.relay_block(&key, *witness);
         }
         Ok(Verdict::Accept)
     }

@@ -141,11 +141,16 @@ impl<B: Backend> Engine<B> {
 
 /// Takes as many of `batches` as one message carries.
 pub(super) fn take_message_batches<'a>(batches: impl Iterator<Item = &'a VerifiedBatch>) -> Vec<Arc<Batch>> {
+    take_batches(batches, TARGET_MESSAGE_LENGTH)
+}
+
+/// Takes the first of `batches` that fit into `max_length` bytes.
+pub(super) fn take_batches<'a>(batches: impl Iterator<Item = &'a VerifiedBatch>, max_length: usize) -> Vec<Arc<Batch>> {
     let mut length = 0;
     batches
         .take_while(|batch| {
             length += batch.encoded_length();
-            length <= TARGET_MESSAGE_LENGTH
+            length <= max_length
         })
         .map(|batch| batch.to_shared())
         .collect()

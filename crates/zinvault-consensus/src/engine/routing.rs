@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::batch::Batch;
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
@@ -13,7 +13,7 @@ use zinvault_ledger::lottery::list_witnesses;
 use zinvault_ledger::voters::VoterSet;
 
 use super::Engine;
-use super::pull::take_message_batches;
+use super::pull::{take_batches, take_message_batches};
 use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
@@ -25,6 +25,9 @@ use crate::voter_sets::get_voters_at;
 const DIRECT_RANK_COUNT: usize = 3;
 /// The most neighbors of the first witness that relay a candidate to it.
 const MAX_CANDIDATE_RELAY_COUNT: usize = 4;
+/// The bytes of batches that accompany a block, for each millisecond of link delay. Sending them to 48 neighbors takes
+/// as long as one hop at 100 Mbit/s.
+const PUSHED_BYTES_PER_MS: usize = 256;
 
 /// This node's view of the voters of one height.
 struct Routes {
@@ -131,30 +134,39 @@ impl<B: Backend> Engine<B> {
     }
 
     /// Sends a block that this node has witnessed to the next witnesses, to its row and column, and to gossip.
-    pub(super) fn send_block(&mut self, block: &Arc<Block>, witness: WitnessProof) {
-        let (height, message) = (block.header().height, Message::Block { block: block.clone(), witness });
+    pub(super) fn send_block(&mut self, body: &ChainBlock, witness: WitnessProof) {
+        let height = body.header().height;
         if let Some(routes) = self.find_routes(height) {
             let mut indices = self.list_next_witnesses(&routes, height, witness.rank.into());
-            if !routes.grid.is_single_row() {
-                indices.extend(routes.grid.list_lines(routes.own_index).into_iter().flatten());
-            }
-            indices.sort_unstable();
-            indices.dedup();
-            self.send_to_voters(&routes.voters, indices, &message);
+            indices.retain(|&index| !routes.grid.are_neighbors(routes.own_index, index.into()));
+            indices.extend(routes.grid.list_lines(routes.own_index).into_iter().flatten());
+            self.push_block(&routes, &indices, &body.block, &body.batches, witness);
         }
-        self.actions.push_back(Action::Publish(message));
+        self.actions.push_back(Action::Publish(Message::Block { block: body.block.clone(), witness }));
     }
 
-    /// Passes a new, verified block to this node's column if its witness is in its row, and the other way round.
-    pub(super) fn relay_block(&mut self, block: &Arc<Block>, witness: WitnessProof) {
-        let height = block.header().height;
-        if let Some(routes) = self.find_routes(height).filter(|routes| !routes.grid.is_single_row())
-            && let [witness_index] = self.list_witness_indices(&routes.voters, height, witness.rank.into(), 1)[..]
+    /// Passes the new, verified block `key` to this node's column if its witness is in its row, and the other way round.
+    pub(super) fn relay_block(&mut self, key: &BlockRef, witness: WitnessProof) {
+        if let Some(routes) = self.find_routes(key.height).filter(|routes| !routes.grid.is_single_row())
+            && let [witness_index] = self.list_witness_indices(&routes.voters, key.height, witness.rank.into(), 1)[..]
             && routes.grid.are_neighbors(routes.own_index, witness_index.into())
+            && let Some(pending) = self.pending_blocks.get(key)
         {
             let [row, column] = routes.grid.list_lines(routes.own_index);
             let indices = if row.contains(&witness_index) { column } else { row };
-            self.send_to_voters(&routes.voters, indices, &Message::Block { block: block.clone(), witness });
+            self.push_block(&routes, &indices, &pending.block.clone(), &pending.list_batches(), witness);
         }
+    }
+
+    /// Sends `block`, after those of its `batches` that it may overtake. Pulling one would cost a round trip.
+    fn push_block(&mut self, routes: &Routes, indices: &[u16], block: &Arc<Block>, batches: &[VerifiedBatch], witness: WitnessProof) {
+        let recent_since_ms = self.now_ms.saturating_sub(self.get_pace().link_delay_ms);
+        let mut recent: Vec<_> = batches.iter().filter(|batch| self.pool.has_arrived_since(batch, recent_since_ms)).collect();
+        recent.sort_by_key(|batch| self.pool.get(&batch.hash()).is_some());
+        let batches = take_batches(recent.into_iter(), PUSHED_BYTES_PER_MS * self.get_pace().link_delay_ms as usize);
+        if !batches.is_empty() {
+            self.send_to_voters(&routes.voters, indices.to_vec(), &Message::Candidate { block: block.clone(), batches });
+        }
+        self.send_to_voters(&routes.voters, indices.to_vec(), &Message::Block { block: block.clone(), witness });
     }
 }

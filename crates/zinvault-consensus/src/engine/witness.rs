@@ -141,7 +141,7 @@ impl<B: Backend> Engine<B> {
         self.import_pending_blocks();
         self.mark.witness_height = self.mark.witness_height.max(body.header().height);
         self.persist_mark();
-        self.send_block(&body.block, witness);
+        self.send_block(body, witness);
         self.wake_now();
     }
 }

@@ -3,7 +3,8 @@
 //! The members of a few columns, which rotate with the height, are *aggregators*. A voter sends its vote to those of
 //! its row. Each passes its row's votes to its column, and all votes to its row once they make a quorum.
 //!
-//! In a set without aggregators, every voter sends its vote to its row and its column, and relays between the two.
+//! On slow links, and in a set without aggregators, every voter sends its vote to its whole row and column, and relays
+//! between the two. That saves a hop, and takes many more messages for each round.
 
 use std::sync::Arc;
 
@@ -14,7 +15,9 @@ use super::interface::{Context, FinalityAction};
 use super::message::{FinalityMessage, VoteBatch};
 use crate::voter_grid::VoterGrid;
 
-/// Without aggregators, a relay merges the votes that arrive within the link delay bound divided by this.
+/// Links are slow above the link delay bound divided by this.
+const SLOW_LINK_DIVISOR: u64 = 8;
+/// A relay that is no aggregator merges the votes that arrive within the link delay bound divided by this.
 const MERGE_WINDOW_DIVISOR: u64 = 20;
 /// The same for an aggregator's messages to its column.
 const COLUMN_WINDOW_DIVISOR: u64 = 40;
@@ -84,18 +87,24 @@ impl VoteGrid {
         column < column_count && Some((column + column_count - first_column) % column_count) < self.aggregator_count
     }
 
+    /// Voters need not agree on this, because aggregators work in either case.
+    fn is_every_voter_relay(&self, context: &Context) -> bool {
+        let are_links_slow = context.host.get_link_delay_ms() > context.config.delay_bound_ms / SLOW_LINK_DIVISOR;
+        !self.grid.is_single_row() && (self.aggregator_count.is_none() || are_links_slow)
+    }
+
     /// Returns whether other rows or columns depend on this node for the vote of `index` for a block at `height`.
     pub fn is_relay_for(&self, context: &Context, index: u16, height: Height) -> bool {
-        match self.aggregator_count {
-            Some(_) => self.row.contains(index) && self.is_aggregator(context, self.own_index, height),
-            None => !self.grid.is_single_row() && (self.row.contains(index) || self.column.contains(index)),
+        match self.is_every_voter_relay(context) {
+            true => self.row.contains(index) || self.column.contains(index),
+            false => self.row.contains(index) && self.is_aggregator(context, self.own_index, height),
         }
     }
 
     /// The vote joins no relayed message, because those do not wait for the signing mark.
     pub fn send_own_vote(&self, context: &mut Context, vote: VoteBatch) {
         let is_aggregator = |index: &u16| self.is_aggregator(context, *index, vote.target.height);
-        let indices = if self.aggregator_count.is_none() || is_aggregator(&self.own_index) {
+        let indices = if self.grid.is_single_row() || self.is_every_voter_relay(context) || is_aggregator(&self.own_index) {
             [&self.row.indices[..], &self.column.indices].concat()
         } else {
             self.row.indices.iter().copied().filter(is_aggregator).collect()
@@ -107,11 +116,12 @@ impl VoteGrid {
     /// Queues those of the new, verified votes in `batch` that this node relays. A node that lags merges for longer.
     pub fn queue_relays(&mut self, context: &Context, batch: &VoteBatch) {
         let start_ms = context.now_ms + context.host.get_queue_delay_ms() / 2;
-        let compute_flush_ms = |divisor| start_ms + context.config.delay_bound_ms / divisor;
+        let min_window_ms = context.host.get_link_delay_ms() / 8;
+        let compute_flush_ms = |divisor| start_ms + min_window_ms.max(context.config.delay_bound_ms / divisor);
         if self.is_aggregator(context, self.own_index, batch.target.height) {
             self.column.queue_votes(self.row.select_votes(batch), compute_flush_ms(COLUMN_WINDOW_DIVISOR));
             self.row.queue_votes(batch.clone(), compute_flush_ms(ROW_WINDOW_DIVISOR));
-        } else if self.aggregator_count.is_none() && !self.grid.is_single_row() {
+        } else if self.is_every_voter_relay(context) {
             self.column.queue_votes(self.row.select_votes(batch), compute_flush_ms(MERGE_WINDOW_DIVISOR));
             self.row.queue_votes(self.column.select_votes(batch), compute_flush_ms(MERGE_WINDOW_DIVISOR));
         }

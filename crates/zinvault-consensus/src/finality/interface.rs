@@ -37,6 +37,10 @@ pub trait FinalityHost {
     fn get_queue_delay_ms(&self) -> u64 {
         0
     }
+    /// Returns the delay of a typical link, as the voters have reported it.
+    fn get_link_delay_ms(&self) -> u64 {
+        0
+    }
     /// Signs with `key`, one of [`FinalityConfig::signing_keys`].
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature;
     /// Returns whether all of `checks` hold.
