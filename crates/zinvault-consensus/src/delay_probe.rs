@@ -86,7 +86,9 @@ impl DelayProbe {
         let get_round_trip_ms = |target: &Target| target.pings.iter().filter_map(|ping| ping.round_trip_ms).min();
         let mut round_trips_ms: Vec<_> = self.targets.iter().filter_map(get_round_trip_ms).collect();
         round_trips_ms.sort_unstable();
-        (round_trips_ms.len() > TARGET_COUNT / 2).then(|| {
+        // In the first round, the missing replies are those of the slowest links.
+        let min_count = if self.round_count > 1 { TARGET_COUNT / 2 + 1 } else { TARGET_COUNT };
+        (round_trips_ms.len() >= min_count).then(|| {
             let max_ms = OUTLIER_FACTOR * round_trips_ms[(round_trips_ms.len() - 1) / 3];
             round_trips_ms[round_trips_ms.partition_point(|&round_trip_ms| round_trip_ms <= max_ms) / 2] / 2
         })

@@ -63,6 +63,8 @@ pub enum Message {
     Ping { nonce: u64 },
     /// Answers [`Message::Ping`].
     Pong { nonce: u64 },
+    /// A batch on its way through the voter grid, from its author or from a neighbor of that. Since version 3.
+    GridBatch(Arc<Batch>),
 }
 
 impl Message {
@@ -82,6 +84,7 @@ impl Message {
             | Self::Batches { .. }
             | Self::Ping { .. }
             | Self::Pong { .. }
+            | Self::GridBatch(_)
             | Self::Request(_)
             | Self::Response { .. } => None,
         }

@@ -52,6 +52,15 @@ impl VoterGrid {
         [row.filter(|&other| other != index).map(|other| other as u16).collect(), column]
     }
 
+    /// Lists those to whom the voter at `index` passes a message of `origin_index`: the line that crosses theirs.
+    pub fn list_relay_targets(&self, index: usize, origin_index: usize) -> Vec<u16> {
+        match self.list_lines(index) {
+            [row, column] if row.contains(&(origin_index as u16)) => column,
+            [row, column] if column.contains(&(origin_index as u16)) => row,
+            _ => Vec::new(),
+        }
+    }
+
     pub fn are_neighbors(&self, first: usize, second: usize) -> bool {
         self.get_row(first).contains(&second) || first % self.column_count == second % self.column_count
     }
@@ -71,4 +80,40 @@ pub fn list_grid_neighbors(state: &State, operator_id: &OperatorId) -> Vec<Publi
         peers.extend(indices.filter_map(|index| find_voter_peer(state, voters, index)));
     }
     peers
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::crypto::VrfPublicKey;
+    use zinvault_ledger::version::PROTOCOL_VERSION;
+    use zinvault_ledger::voters::Voter;
+
+    use super::*;
+
+    #[test]
+    fn every_voter_is_a_neighbor_of_the_origin_or_has_two_relays() {
+        let voter = Voter {
+            operator_id: OperatorId::ZERO,
+            signing_key: PublicKey::ZERO,
+            vrf_key: VrfPublicKey::ZERO,
+            weight: 1,
+        };
+        for voter_count in [1, 64, 65, 81, 82, 95, 601] {
+            let grid = VoterGrid::new(&VoterSet {
+                set_id: 0,
+                protocol_version: PROTOCOL_VERSION,
+                voters: vec![voter; voter_count],
+            });
+            for origin in 0..voter_count {
+                let (neighbors, mut relay_counts) = (grid.list_lines(origin).concat(), vec![0; voter_count]);
+                let targets = neighbors.iter().flat_map(|&relay| grid.list_relay_targets(relay.into(), origin));
+                targets.for_each(|target| relay_counts[usize::from(target)] += 1);
+                for index in (0..voter_count).filter(|&index| index != origin) {
+                    let is_neighbor = neighbors.contains(&(index as u16));
+                    assert_eq!(grid.are_neighbors(index, origin), is_neighbor);
+                    assert!(is_neighbor || relay_counts[index] >= 2, "{origin} to {index} of {voter_count}");
+                }
+            }
+        }
+    }
 }

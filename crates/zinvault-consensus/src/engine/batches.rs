@@ -7,7 +7,7 @@ use zinvault_ledger::error::{BatchError, Rejection};
 
 use super::Engine;
 use super::pool::Quota;
-use crate::action::Action;
+use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::finality::Delivery;
@@ -80,6 +80,7 @@ impl<B: Backend> Engine<B> {
             }
         }
         if self.pool.try_mark_sent(self.now_ms, &batch.hash(), u64::MAX) {
+            self.send_batch(batch);
             self.actions.push_back(Action::Publish(Message::Batch(batch.to_shared())));
         }
         Ok(())
@@ -95,6 +96,15 @@ impl<B: Backend> Engine<B> {
         let verdict = self.admit_batch(&verified)?;
         if delivery == Delivery::Direct && is_new && verdict == Verdict::Accept {
             self.actions.push_back(Action::Publish(Message::Batch(batch.clone())));
+        }
+        Ok(verdict)
+    }
+
+    pub(super) fn receive_grid_batch(&mut self, peer: PeerId, batch: &Arc<Batch>) -> Result<Verdict, MessageError> {
+        let verified = self.verify_new_batches(std::slice::from_ref(batch)).swap_remove(0)?;
+        let verdict = self.admit_batch(&verified)?;
+        if verdict == Verdict::Accept {
+            self.relay_batch(peer, &verified);
         }
         Ok(verdict)
     }

@@ -229,6 +229,7 @@ impl<B: Backend> Engine<B> {
         match message {
             Message::Readiness(signed) => return self.receive_readiness(signed),
             Message::Batch(batch) => return self.receive_batch(delivery, batch),
+            Message::GridBatch(batch) => return self.receive_grid_batch(peer, batch),
             Message::Candidate { block, batches } => return self.receive_candidate(peer, delivery, block, batches),
             Message::Block { block, witness } => return self.receive_block(peer, delivery, block, witness),
             Message::Finality(message) => return self.receive_finality_message(peer, delivery, message),
@@ -245,6 +246,10 @@ impl<B: Backend> Engine<B> {
     }
 
     fn handle_input<T>(&mut self, now_ms: u64, handle: impl FnOnce(&mut Self) -> T) -> T {
+        // The process was paused, so its peers' silence is no fault.
+        if now_ms > self.now_ms + 2 * self.timing.status_interval_ms {
+            self.diagnosis.last_status_ms = now_ms;
+        }
         self.now_ms = now_ms.max(self.now_ms);
         self.chain.clock.now_ms = self.now_ms;
         let result = handle(self);

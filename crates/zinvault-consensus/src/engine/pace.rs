@@ -21,9 +21,7 @@ impl<B: Backend> Engine<B> {
     /// Returns how long this node waits for each witness rank. It is longer than the pace's timeout while this node or
     /// the witnesses lag, so that lag makes no forks.
     pub(super) fn get_witness_timeout_ms(&self) -> u64 {
-        let Pace { witness_timeout_ms, link_delay_ms, .. } = self.get_pace();
-        // The rank before may get the candidate a hop later, and its block takes another. Each may reach the bound.
-        let timeout_ms = witness_timeout_ms.max((link_delay_ms * 7 / 2).min(self.timing.round_trip_ms * 9 / 8));
+        let timeout_ms = self.get_pace().witness_timeout_ms;
         let stretched_ms = timeout_ms.max(WITNESS_LATENCY_FACTOR * self.witness_latency.typical_ms)
             + QUEUE_DELAY_FACTOR * self.chain.queue_delay.get_average_ms();
         stretched_ms.min(timeout_ms + 2 * self.timing.round_trip_ms)

@@ -131,6 +131,7 @@ pub(crate) struct PoolEntry {
     pub last_sent_ms: Option<u64>,
     /// When the batch was last checked against the tip.
     check_ms: u64,
+    is_relayed: bool,
     quota: Quota,
     sequence: u64,
     /// The tip's height when the batch began to wait.
@@ -204,6 +205,11 @@ impl Pool {
             entry.last_sent_ms = Some(now_ms);
         }
         is_due
+    }
+
+    /// Notes that the node relays the batch through the grid, unless it has done so before.
+    pub fn try_mark_relayed(&mut self, hash: &Hash) -> bool {
+        self.entries.get_mut(hash).is_some_and(|entry| !std::mem::replace(&mut entry.is_relayed, true))
     }
 
     /// Notes that the best chain includes `batch`.
@@ -284,6 +290,7 @@ impl Pool {
             arrival_ms: now_ms,
             last_sent_ms: None,
             check_ms: now_ms,
+            is_relayed: false,
             quota,
             sequence: self.next_sequence,
             waiting_since_height: 0,

@@ -42,14 +42,15 @@ impl<B: Backend> Engine<B> {
         }
     }
 
-    /// Asks for what a pending block lacks, once per round trip: from its source, and on a retry from others too.
+    /// Asks for what a pending block lacks, from its source, and on a retry from others too.
     pub(super) fn pull_block(&mut self, key: &BlockRef) {
         let Some(pending) = self.pending_blocks.get(key) else { return };
         let (parent, last_pull_ms) = (pending.parent(), pending.last_pull_ms);
         let lacks_parent = self.chain.tree.get(&parent).is_none()
             && self.pending_blocks.get(&parent).is_none_or(|parent| parent.witness.is_none());
+        let pull_count = pending.pull_count;
         if (pending.is_complete() && !lacks_parent)
-            || last_pull_ms.is_some_and(|pull_ms| !self.poll_elapsed(pull_ms, self.timing.round_trip_ms))
+            || last_pull_ms.is_some_and(|pull_ms| !self.poll_elapsed(pull_ms, self.compute_pull_timeout_ms(pull_count)))
         {
             return;
         }
@@ -74,7 +75,13 @@ impl<B: Backend> Engine<B> {
                 self.send_message(peer, Message::GetBatches { block_hash: key.hash, indices: indices.clone() });
             }
         }
-        self.poll_deadline(self.now_ms + self.timing.round_trip_ms);
+        self.poll_deadline(self.now_ms + self.compute_pull_timeout_ms(pull_count + 1));
+    }
+
+    /// The source relays a block before it has all of it and may then not answer, so the first retries come early.
+    fn compute_pull_timeout_ms(&self, pull_count: u32) -> u64 {
+        let backoff_ms = pull_count.checked_sub(1).map(|retry_count| self.get_witness_timeout_ms() << retry_count);
+        backoff_ms.unwrap_or(u64::MAX).min(self.timing.round_trip_ms)
     }
 
     pub(super) fn receive_pulled_batches(

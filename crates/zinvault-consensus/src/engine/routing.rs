@@ -1,6 +1,6 @@
-//! Sends candidates to their witnesses and blocks to all voters, in at most two hops over existing connections.
+//! Sends candidates to their witnesses and blocks and batches to all voters, in at most two hops over existing connections.
 //!
-//! Gossip carries both as well. See `journal/block-propagation.md`.
+//! Gossip carries them as well. See `journal/block-propagation.md`.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::lottery::list_witnesses;
 use zinvault_ledger::voters::VoterSet;
 
@@ -28,6 +28,8 @@ const MAX_CANDIDATE_RELAY_COUNT: usize = 4;
 /// The bytes of batches that accompany a block, for each millisecond of link delay. Sending them to 48 neighbors takes
 /// as long as one hop at 100 Mbit/s.
 const PUSHED_BYTES_PER_MS: usize = 256;
+/// A longer batch travels by gossip only.
+const MAX_GRID_BATCH_LENGTH: usize = 32 << 10;
 
 /// This node's view of the voters of one height.
 struct Routes {
@@ -89,6 +91,38 @@ impl<B: Backend> Engine<B> {
         self.actions.extend(peers.map(Action::Connect));
     }
 
+    /// Returns `None` unless `batch` takes the grid. That only saves time, so a node that lags leaves it to gossip.
+    fn find_batch_routes(&self, batch: &VerifiedBatch) -> Option<Routes> {
+        let is_eligible =
+            batch.encoded_length() <= MAX_GRID_BATCH_LENGTH && self.chain.queue_delay.get_average_ms() == 0;
+        let routes = self.find_routes(self.tip.height).filter(|routes| is_eligible && !routes.grid.is_single_row());
+        routes.filter(|routes| routes.voters.rules().vote_aggregator_count.is_some())
+    }
+
+    /// Sends one of the node's own batches to its row and column, if uploads wait for it.
+    pub(super) fn send_batch(&mut self, batch: &VerifiedBatch) {
+        if !list_upload_signers(batch.batch()).is_empty()
+            && let Some(routes) = self.find_batch_routes(batch)
+        {
+            let indices = routes.grid.list_lines(routes.own_index).into_iter().flatten();
+            self.send_to_voters(&routes.voters, indices, &Message::GridBatch(batch.to_shared()));
+        }
+    }
+
+    /// Passes `batch` on once, if `peer` is a neighbor and has signed it.
+    pub(super) fn relay_batch(&mut self, peer: PeerId, batch: &VerifiedBatch) {
+        let state = self.chain.tree.root().state();
+        let is_sender = |id: &OperatorId| state.get_operator(id).is_some_and(|it| it.keys.transport_key == peer);
+        if let Some(sender_id) = list_upload_signers(batch.batch()).into_iter().find(is_sender)
+            && let Some(routes) = self.find_batch_routes(batch)
+            && let Some((sender_index, _)) = routes.voters.find_voter(&sender_id)
+            && self.pool.try_mark_relayed(&batch.hash())
+        {
+            let indices = routes.grid.list_relay_targets(routes.own_index, sender_index);
+            self.send_to_voters(&routes.voters, indices, &Message::GridBatch(batch.to_shared()));
+        }
+    }
+
     /// The first witness also gets the batches that gossip may not have brought it yet.
     pub(super) fn send_candidate(&mut self, body: &ChainBlock) {
         let height = body.header().height;
@@ -145,28 +179,48 @@ impl<B: Backend> Engine<B> {
         self.actions.push_back(Action::Publish(Message::Block { block: body.block.clone(), witness }));
     }
 
-    /// Passes the new, verified block `key` to this node's column if its witness is in its row, and the other way round.
+    /// Passes the new, verified block `key` on, if its witness is a neighbor.
     pub(super) fn relay_block(&mut self, key: &BlockRef, witness: WitnessProof) {
         if let Some(routes) = self.find_routes(key.height).filter(|routes| !routes.grid.is_single_row())
             && let [witness_index] = self.list_witness_indices(&routes.voters, key.height, witness.rank.into(), 1)[..]
             && routes.grid.are_neighbors(routes.own_index, witness_index.into())
             && let Some(pending) = self.pending_blocks.get(key)
         {
-            let [row, column] = routes.grid.list_lines(routes.own_index);
-            let indices = if row.contains(&witness_index) { column } else { row };
+            let indices = routes.grid.list_relay_targets(routes.own_index, witness_index.into());
             self.push_block(&routes, &indices, &pending.block.clone(), &pending.list_batches(), witness);
         }
     }
 
     /// Sends `block`, after those of its `batches` that it may overtake. Pulling one would cost a round trip.
-    fn push_block(&mut self, routes: &Routes, indices: &[u16], block: &Arc<Block>, batches: &[VerifiedBatch], witness: WitnessProof) {
+    fn push_block(
+        &mut self,
+        routes: &Routes,
+        indices: &[u16],
+        block: &Arc<Block>,
+        batches: &[VerifiedBatch],
+        witness: WitnessProof,
+    ) {
         let recent_since_ms = self.now_ms.saturating_sub(self.get_pace().link_delay_ms);
-        let mut recent: Vec<_> = batches.iter().filter(|batch| self.pool.has_arrived_since(batch, recent_since_ms)).collect();
+        let mut recent: Vec<_> =
+            batches.iter().filter(|batch| self.pool.has_arrived_since(batch, recent_since_ms)).collect();
         recent.sort_by_key(|batch| self.pool.get(&batch.hash()).is_some());
         let batches = take_batches(recent.into_iter(), PUSHED_BYTES_PER_MS * self.get_pace().link_delay_ms as usize);
         if !batches.is_empty() {
-            self.send_to_voters(&routes.voters, indices.to_vec(), &Message::Candidate { block: block.clone(), batches });
+            self.send_to_voters(
+                &routes.voters,
+                indices.to_vec(),
+                &Message::Candidate { block: block.clone(), batches },
+            );
         }
         self.send_to_voters(&routes.voters, indices.to_vec(), &Message::Block { block: block.clone(), witness });
+    }
+}
+
+/// Lists the operators that have signed a batch of deals or seals.
+fn list_upload_signers(batch: &Batch) -> Vec<OperatorId> {
+    match batch {
+        Batch::Deals(deals) => deals.acknowledgements.iter().map(|holder| holder.operator_id).collect(),
+        Batch::Seals(signed) => vec![signed.body.operator_id],
+        _ => Vec::new(),
     }
 }

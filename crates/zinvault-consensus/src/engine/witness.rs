@@ -78,10 +78,13 @@ impl<B: Backend> Engine<B> {
             return None;
         }
         let timeout_ms = self.get_witness_timeout_ms();
-        let start_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
+        let first_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
+        // The first witness may get the tip a hop later than this node.
+        let start_ms = first_ms.max(tip.extendable_since_ms? + self.get_pace().link_delay_ms);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
         let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, next_rank as usize + 1);
-        let own_rank = own_rank.map(|(rank, keyring)| (rank, keyring.clone(), start_ms + u64::from(rank) * timeout_ms));
+        let compute_sign_ms = |rank| if rank == 0 { first_ms } else { start_ms + u64::from(rank) * timeout_ms };
+        let own_rank = own_rank.map(|(rank, keyring)| (rank, keyring.clone(), compute_sign_ms(rank)));
         self.poll_deadline(start_ms + next_rank * timeout_ms);
         own_rank
     }

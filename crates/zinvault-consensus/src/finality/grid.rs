@@ -104,11 +104,12 @@ impl VoteGrid {
     /// The vote joins no relayed message, because those do not wait for the signing mark.
     pub fn send_own_vote(&self, context: &mut Context, vote: VoteBatch) {
         let is_aggregator = |index: &u16| self.is_aggregator(context, *index, vote.target.height);
-        let indices = if self.grid.is_single_row() || self.is_every_voter_relay(context) || is_aggregator(&self.own_index) {
-            [&self.row.indices[..], &self.column.indices].concat()
-        } else {
-            self.row.indices.iter().copied().filter(is_aggregator).collect()
-        };
+        let indices =
+            if self.grid.is_single_row() || self.is_every_voter_relay(context) || is_aggregator(&self.own_index) {
+                [&self.row.indices[..], &self.column.indices].concat()
+            } else {
+                self.row.indices.iter().copied().filter(is_aggregator).collect()
+            };
         let (voters, message) = (self.voters.clone(), FinalityMessage::Votes(vote));
         context.actions.push_back(FinalityAction::SendToVoters { voters, indices, message });
     }

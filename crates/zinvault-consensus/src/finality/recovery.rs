@@ -22,6 +22,7 @@ const GOSSIP_DURATION_FACTOR: u64 = 4;
 const REPEATED_GOSSIP_DURATION_FACTOR: u64 = 30;
 /// A node whose inputs queue up waits this many times its queue delay longer: a block is final after about 12 hops.
 const QUEUE_DELAY_FACTOR: u64 = 24;
+const MIN_PAUSE_MS: u64 = 1_000;
 
 /// What a node does when a round makes no progress.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,7 +87,9 @@ impl RecoveryTimers {
         let (was_gossiping, delay_bound_ms) = (self.is_gossiping_votes(context), context.config.delay_bound_ms);
         let lag_ms = QUEUE_DELAY_FACTOR * context.host.get_queue_delay_ms().min(delay_bound_ms / 2);
         self.stall.take_if(|(height, _)| Some(*height) != waiting_height);
-        if self.stall.take_if(|(_, due_ms)| *due_ms <= context.now_ms).is_some() {
+        // A timer that is long overdue means that this node was paused, not that finality has stalled.
+        let stall = self.stall.take_if(|(_, due_ms)| *due_ms <= context.now_ms);
+        if stall.is_some_and(|(_, due_ms)| context.now_ms <= due_ms + delay_bound_ms.max(MIN_PAUSE_MS)) {
             if !was_gossiping {
                 let long_ms = REPEATED_GOSSIP_DURATION_FACTOR * delay_bound_ms;
                 let is_repeated = self.gossip_end_ms.is_some_and(|end_ms| context.now_ms < end_ms + long_ms / 3);

@@ -21,6 +21,7 @@ pub(super) fn can_overtake_writes(message: &Message) -> bool {
     match message {
         Message::Finality(message) => matches!(message, FinalityMessage::RelayedVotes(_)),
         Message::Batch(_)
+        | Message::GridBatch(_)
         | Message::Candidate { .. }
         | Message::GetBlocks { .. }
         | Message::GetBatches { .. }
