@@ -139,7 +139,8 @@ impl Catalog {
             if matches!(purpose, Purpose::Compaction(_)) {
                 snapshot.error.clone().or(snapshot.log.error.clone()).map_or(Ok(()), Err)?;
             }
-            let prepared = self.prepare_batch(&snapshot, &batch, &writes).await?;
+            let unpublished = if is_published { &Batch::default() } else { &batch };
+            let prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;
             let next_secret = new_keyring.map_or(self.secret, Secret::from);
             let head_id = self.store_commit(&snapshot, &prepared, next_secret, paid_prices).await?;
             if !self.replace_head(&snapshot, head_id, new_keyring).await? {

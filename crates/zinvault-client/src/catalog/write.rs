@@ -123,6 +123,7 @@ impl LogEntry {
             if let Some((entry, last_time_ms)) = entry.zip(last_time_ms).filter(|_| last_counter > *counter) {
                 change.add_version(entry.digest.file_id, entry.digest.size, &entry.path, last_time_ms - 1);
             }
+            change.add_record(series_id.to_key(), last_counter.into(), 0, &last_time_ms);
             return change;
         }
         if let Some(guard) = &write.guard

@@ -95,6 +95,22 @@ async fn exactly_one_of_racing_guarded_writes_applies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commit_that_succeeds_after_its_caller_has_left_takes_effect_once() {
+    let fixture = Fixture::with_log(false);
+    let catalog = fixture.open_catalog();
+    let losing_write = begin_guarded_write(&catalog, "a").await;
+    write_file(&fixture.open_catalog(), "a", 1).await;
+    add_file(&catalog, "b", &make_deal(2)).await;
+    fixture.store.0.lock().write_delay = Duration::from_secs(1);
+    let apply_write = || catalog.apply_write(&losing_write, Some(make_deal(3)));
+    tokio::time::timeout(Duration::from_millis(1500), apply_write()).await.unwrap_err();
+    assert_eq!(fixture.describe_catalog().await, "a=1 b=2");
+    write_file(&fixture.open_catalog(), "b", 4).await;
+    assert!(!apply_write().await.unwrap());
+    fixture.assert_listing("a=1 b=4").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn commit_follows_the_entries_that_it_did_not_absorb() {
     let fixture = Fixture::new();
     let (committer, writer) = (fixture.open_catalog(), fixture.open_catalog());

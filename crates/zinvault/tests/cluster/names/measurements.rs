@@ -25,7 +25,7 @@ fn describe_durations(mut durations: Vec<Duration>) -> String {
 fn measure_time_to_acknowledgement_and_to_another_gateway() {
     let devnet = &Devnet::start("--operators 5 --gateways 2 --clients 1 --profile production --link-delay-ms 200");
     let (recorder, mut durations) = (Recorder::new(devnet), [(); 3].map(|()| Vec::new()));
-    for number in 0..24 {
+    for number in 0..8 {
         let (text, start_time) = (format!("{number:DOCUMENT_SIZE$}"), Instant::now());
         let request = devnet.http.post(format!("{}/v1/files", devnet.cluster.gateways[0].url));
         let request =
