@@ -115,7 +115,7 @@ class Fixture(ExitStack):
     def run_zinvault(self, *arguments, account=0):
         config = self.cluster["clients"][account]["config"]
         output = self.run_program(self.gateway["command"][0], *arguments, "--json", "--config", config)
-        return [json.loads(line) for line in output.splitlines()]
+        return [json.loads(line) for line in output.split("\n") if line]
 
     def get_receipt(self, response):
         file_id = response["ResponseMetadata"]["HTTPHeaders"]["x-zinvault-file-id"]
