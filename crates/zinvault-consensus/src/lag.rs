@@ -1,8 +1,10 @@
 //! Measures how far this node and the witnesses have fallen behind. See `journal/overload.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use zinvault_ledger::ids::Height;
+
+use crate::action::PeerId;
 
 /// The time constant of the moving average.
 const SMOOTHING_MS: u64 = 500;
@@ -10,6 +12,9 @@ const SMOOTHING_MS: u64 = 500;
 const MAX_WAIT_MS: u64 = 10_000;
 /// The average is rounded down to a multiple of this, because each change makes a new view.
 const RESOLUTION_MS: u64 = 50;
+/// A longer wait counts only if most voters share it, since those who flood can make their own queues as long as they
+/// like. This much slows an entry holder's batches, but closes no admission.
+const MAX_MINORITY_WAIT_MS: u64 = 200;
 /// The number of heights whose witness latency is kept.
 const LATENCY_SAMPLE_COUNT: usize = 8;
 /// The index of the sample that counts, among those sorted. A minority of slow witnesses rarely moves it.
@@ -20,9 +25,55 @@ const LATENCY_QUANTILE_INDEX: usize = 2;
 pub(crate) struct QueueDelay {
     average_us: u64,
     sample_ms: u64,
+    voter_waits: BTreeMap<PeerId, VoterWait>,
+}
+
+/// The longest wait among the messages of one voter that were last taken together, at `sample_ms`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct VoterWait {
+    sample_ms: u64,
+    wait_ms: u64,
+    weight: u64,
 }
 
 impl QueueDelay {
+    /// Computes one sample from the sender, its weight and the wait of each message that is taken at `now_ms`.
+    ///
+    /// It is the longest wait of two voters. Above [`MAX_MINORITY_WAIT_MS`], it is at most the weighted median of the
+    /// voters that were heard within `window_ms`.
+    pub fn combine_waits(
+        &mut self,
+        now_ms: u64,
+        window_ms: u64,
+        messages: impl Iterator<Item = (PeerId, u64, u64)>,
+    ) -> u64 {
+        let mut waits_by_peer = BTreeMap::new();
+        for (peer, weight, wait_ms) in messages {
+            let known = self.voter_waits.entry(peer).or_default();
+            *known = VoterWait { sample_ms: now_ms, wait_ms, weight }.max(*known);
+            waits_by_peer.insert(peer, known.wait_ms);
+        }
+        let mut waits_ms = Vec::from_iter(waits_by_peer.into_values());
+        waits_ms.sort_unstable();
+        let wait_ms = waits_ms.into_iter().nth_back(1).unwrap_or(0);
+        if wait_ms <= MAX_MINORITY_WAIT_MS {
+            return wait_ms;
+        }
+        self.voter_waits.retain(|_, wait| wait.sample_ms + window_ms >= now_ms);
+        self.compute_median_wait_ms().clamp(MAX_MINORITY_WAIT_MS, wait_ms)
+    }
+
+    fn compute_median_wait_ms(&self) -> u64 {
+        let mut waits = Vec::from_iter(self.voter_waits.values());
+        waits.sort_unstable_by_key(|wait| wait.wait_ms);
+        let (half_weight, mut cumulative_weight) = (waits.iter().map(|wait| wait.weight).sum::<u64>() / 2, 0);
+        let median = waits.into_iter().rfind(|wait| {
+            cumulative_weight += wait.weight;
+            cumulative_weight > half_weight
+        });
+        median.map_or(0, |wait| wait.wait_ms)
+    }
+
     /// Adds a sample, whose weight grows with the time since the previous one.
     pub fn record_wait(&mut self, now_ms: u64, wait_ms: u64) {
         let weight = now_ms.saturating_sub(self.sample_ms).min(SMOOTHING_MS);
@@ -58,6 +109,8 @@ impl WitnessLatency {
 
 #[cfg(test)]
 mod tests {
+    use zinvault_ledger::crypto::PublicKey;
+
     use super::*;
 
     #[test]
@@ -69,6 +122,23 @@ mod tests {
         };
         assert_eq!([record_blocks(&[1, 2, 3, 4, 5, 5, 5], 900), record_blocks(&[6], 900)], [0, 900]);
         assert_eq!([record_blocks(&[7, 8], 100), record_blocks(&[9], 100)], [900, 100]);
+    }
+
+    #[test]
+    fn long_wait_counts_only_if_most_of_the_recently_heard_weight_shares_it() {
+        let mut delay = QueueDelay::default();
+        let mut combine_waits = |now_ms, indices: std::ops::Range<u8>, wait_ms| {
+            let get_weight = |index| if index < 10 { 100 } else { 1 };
+            let messages = indices.map(|index| (PublicKey([index; 32]), get_weight(index), wait_ms));
+            delay.combine_waits(now_ms, 10_000, messages)
+        };
+        assert_eq!(combine_waits(0, 0..10, 5), 5);
+        assert_eq!(combine_waits(1, 0..1, 9_000), 0);
+        assert_eq!(combine_waits(2, 10..50, 9_000), MAX_MINORITY_WAIT_MS);
+        assert_eq!(combine_waits(3, 0..4, 9_000), MAX_MINORITY_WAIT_MS);
+        assert_eq!(combine_waits(4, 4..6, 800), 800);
+        assert_eq!(combine_waits(5, 0..4, 9_000), 800);
+        assert_eq!(combine_waits(20_000, 0..2, 3_000), 3_000);
     }
 
     #[test]

@@ -167,6 +167,13 @@ impl<B: Backend> Engine<B> {
         self.chain.queue_delay.record_wait(now_ms, wait_ms);
     }
 
+    /// Computes the `wait_ms` for [`Self::record_queue_delay`] from the sender and the wait of each of the next messages.
+    pub fn combine_message_waits(&mut self, now_ms: u64, waits_ms: impl Iterator<Item = (PeerId, u64)>) -> u64 {
+        let weights = &self.peers.voter_weights.by_peer;
+        let messages = waits_ms.filter_map(|(peer, wait_ms)| Some((peer, *weights.get(&peer)?, wait_ms)));
+        self.chain.queue_delay.combine_waits(now_ms, self.timing.time_unit_ms, messages)
+    }
+
     /// Call this at [`Engine::poll_timeout`]. An early call is harmless.
     pub fn handle_timeout(&mut self, now_ms: u64) {
         self.handle_input(now_ms, Self::wake_now);
@@ -208,11 +215,6 @@ impl<B: Backend> Engine<B> {
             certificates: self.finality.list_unfinalized_certificates(),
             recent_blocks: final_blocks.chain(&self.best_branch).cloned().collect(),
         })
-    }
-
-    /// Returns whether `peer` votes on the children of the last final block.
-    pub fn is_voter(&self, peer: &PeerId) -> bool {
-        self.peers.voter_weights.by_peer.contains_key(peer)
     }
 
     /// Returns the size of the batches that wait for a block.

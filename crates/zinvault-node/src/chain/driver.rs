@@ -80,9 +80,11 @@ impl Driver {
     }
 
     async fn handle_turn(&mut self, turn: Turn) {
-        let wait = self.measure_wait(&turn);
-        self.queue_seconds.observe(wait.as_secs_f64());
-        self.engine.record_queue_delay(self.clock.read_ms(), wait.as_millis() as u64);
+        let now_ms = self.clock.read_ms();
+        let waits_ms = turn.messages.iter().map(|(_, it)| (it.peer, it.received_at.elapsed().as_millis() as u64));
+        let wait_ms = self.engine.combine_message_waits(now_ms, waits_ms);
+        self.queue_seconds.observe(Duration::from_millis(wait_ms).as_secs_f64());
+        self.engine.record_queue_delay(now_ms, wait_ms);
         if let Some(offset_ms) = self.clock.poll_unix_offset() {
             self.engine.set_unix_offset(offset_ms);
         }
@@ -108,14 +110,6 @@ impl Driver {
         if self.engine.poll_timeout() <= now_ms {
             self.engine.handle_timeout(now_ms);
         }
-    }
-
-    /// Returns the longest time for which messages of two voters have waited. One that floods delays only itself.
-    fn measure_wait(&self, turn: &Turn) -> Duration {
-        let messages = turn.messages.iter().map(|(_, message)| message).filter(|it| self.engine.is_voter(&it.peer));
-        let slowest_peer = messages.clone().min_by_key(|message| message.received_at).map(|message| message.peer);
-        let arrivals = messages.filter(|message| Some(message.peer) != slowest_peer).map(|message| message.received_at);
-        arrivals.min().map_or(Duration::ZERO, |received_at| received_at.elapsed())
     }
 
     /// Reports the verdicts, sends what need not wait for the disk, and passes the rest to the executor.
