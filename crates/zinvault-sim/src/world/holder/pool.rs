@@ -59,9 +59,10 @@ pub(super) struct SealingPool {
 
 /// Divides `total_bytes_per_ms` by the queues' turns. As on a node, a job that waits for its files leaves the rest of its
 /// share to the others. The jobs that decode share one link.
-fn divide_sealing_rate(jobs: &mut [Job], mut total_bytes_per_ms: u64) {
+fn divide_sealing_rate(jobs: &mut [Job], now_ms: u64, mut total_bytes_per_ms: u64) {
     let decoding_count = jobs.iter().filter(|job| matches!(job.supply, Supply::Decoding { .. })).count() as u64;
     let get_limit = |job: &Job| match job.supply {
+        _ if now_ms < job.rate_start_ms => 0,
         Supply::Local => u64::MAX,
         Supply::Peer { bytes_per_ms } => bytes_per_ms,
         Supply::Decoding { input_count } => GROUP_FETCH_BYTES_PER_MS / input_count / decoding_count,
@@ -154,11 +155,12 @@ impl World {
             job.result.is_none()
         });
 
-        divide_sealing_rate(&mut jobs, self.nodes[index].sealing_rate / 1_000);
+        divide_sealing_rate(&mut jobs, self.now_ms(), self.nodes[index].sealing_rate / 1_000);
         let mut step_ms = None;
         for job in &jobs {
             let remaining_bytes = job.template.target.chunk_count * CHUNK_BYTES - job.sealed_bytes;
-            let end_ms = job.rate_start_ms + remaining_bytes.div_ceil(job.bytes_per_ms);
+            let is_waiting = self.now_ms() < job.rate_start_ms;
+            let end_ms = job.rate_start_ms + if is_waiting { 0 } else { remaining_bytes.div_ceil(job.bytes_per_ms) };
             step_ms = Some(step_ms.unwrap_or(u64::MAX).min(end_ms).min(job.commit_ms));
         }
         if let Some(step_ms) = step_ms.filter(|_| step_ms != previous_step_ms) {
