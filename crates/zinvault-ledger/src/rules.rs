@@ -73,6 +73,8 @@ define_rules! {
     pub(crate) charges_disruptions: bool = false => true;
     /// Whether a second loss report cancels a replacement, and a stalled one lets the old holder return.
     pub(crate) ignores_failed_replacements: bool = false => true;
+    /// Each of a volume's stalled replacements divides what its other repairs take in their operators' windows by this.
+    pub(crate) stalled_window_divisor: u64 = 1 => 2;
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 

@@ -144,10 +144,10 @@ fn mass_failure_is_repaired_in_time_under_sabotage_in_twenty_seeds() {
     assert_sabotage_is_repaired(0..20);
 }
 
-/// Repairs on ten operators make groups lapse, and a preloaded volume that joins a new group repeats its `Saved`.
+/// Repairs on eight operators make groups lapse, and a preloaded volume that joins a new group repeats its `Saved`.
 #[test]
 fn regrouped_volumes_have_true_receipts() {
-    let (nodes, blocks, uploads_per_minute) = (Some(10), Some(120), Some(6));
+    let (nodes, blocks, uploads_per_minute) = (Some(8), Some(150), Some(6));
     let options = ScenarioOptions { nodes, operators: nodes, blocks, uploads_per_minute, ..ScenarioOptions::default() };
     let report = run_seed(Scenario::MassFailure, 1, &options);
     assert!(report.violations == 0 && report.extra_figures.contains_key("parity_s"), "{report:#?}");

@@ -47,7 +47,7 @@ pub(crate) struct VolumeIndex {
     unresponsive: ReplicaSet,
     pub(crate) repair_requests: OrdSet<RepairRequest>,
     pub(crate) group_requests: OrdSet<GroupRequest>,
-    /// The sum of [`Volume::count_repair_bytes`] over each operator's running repairs.
+    /// The sum of [`Volume::count_window_bytes`] over each operator's running repairs.
     repair_bytes: OrdMap<OperatorId, u64>,
     /// Rises with each change of `repair_requests`, `repair_bytes` or `standby_requests`. Nodes agree only on its
     /// difference between a block and its parent.
@@ -105,7 +105,7 @@ impl VolumeIndex {
             update_set(&mut self.standby_requests, change, |volume| volume.find_standby_request(parameters)),
             update_set(&mut self.repair_requests, change, |volume| volume.find_repair_request(parameters)),
             update_sums(&mut self.repair_bytes, change, |volume| {
-                let byte_count = volume.count_repair_bytes(parameters);
+                let byte_count = volume.count_window_bytes(parameters);
                 Vec::from_iter(volume.list_working_repairers().map(|repairer| (repairer.operator_id, byte_count)))
             }),
         ];
@@ -146,7 +146,7 @@ impl State {
         self.index.request_change_count != parent.index.request_change_count
     }
 
-    /// Returns the sum of [`Volume::count_repair_bytes`] over the operator's running repairs.
+    /// Returns the sum of [`Volume::count_window_bytes`] over the operator's running repairs.
     pub(crate) fn get_repair_bytes(&self, operator_id: &OperatorId) -> u64 {
         self.index.repair_bytes.get(operator_id).copied().unwrap_or(0)
     }

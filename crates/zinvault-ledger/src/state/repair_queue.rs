@@ -61,9 +61,16 @@ impl Volume {
             || self.list_current_standbys().next().is_some()
     }
 
-    /// Counts the bytes that one repair of the volume takes in its operator's window and deadlines.
+    /// Counts the bytes that one repair of the volume takes in its deadline.
     pub(crate) fn count_repair_bytes(&self, parameters: &Parameters) -> u64 {
         (self.prefix.chunk_count * CHUNK_BYTES).max(parameters.volume_bytes / MIN_REPAIR_DIVISOR)
+    }
+
+    /// Counts the bytes that one repair of the volume takes in its operator's window. Each stall makes it likelier that
+    /// no holder serves the volume, and such repairs must not keep others from idle operators.
+    pub(crate) fn count_window_bytes(&self, parameters: &Parameters) -> u64 {
+        let stalled_count = self.count_stalled_repairers().min(MAX_STALLED_COUNT) as u32;
+        self.count_repair_bytes(parameters) / parameters.rules().stalled_window_divisor.pow(stalled_count)
     }
 
     /// Lists the replacements that are at work. One without a source cannot be.

@@ -156,7 +156,7 @@ impl Transition<'_> {
         let input_bytes = if volume.needs_decoding() { parameters.parity_group_size * byte_count } else { 0 };
         let sealing_ms =
             compute_sealing_ms(window.used_bytes.max(concurrent_bytes) + byte_count + input_bytes, sealing_rate);
-        window.used_bytes += if volume.has_repair_source() { byte_count } else { 0 };
+        window.used_bytes += if volume.has_repair_source() { volume.count_window_bytes(parameters) } else { 0 };
         let duration_ms = multiply_divide(sealing_ms, SEALING_ALLOWANCE_PERCENT, 100)
             .saturating_add(parameters.deadline_ms / RECORDING_ALLOWANCE_DIVISOR);
         self.add_repairer(&mut volume, candidate.id, duration_ms);
