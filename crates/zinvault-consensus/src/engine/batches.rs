@@ -7,6 +7,7 @@ use zinvault_ledger::error::{BatchError, Rejection};
 
 use super::Engine;
 use super::pool::Quota;
+use super::routing::list_upload_signers;
 use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
@@ -101,6 +102,10 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn receive_grid_batch(&mut self, peer: PeerId, batch: &Arc<Batch>) -> Result<Verdict, MessageError> {
+        // A witness relies on every audit answer in its pool having been gossiped.
+        if list_upload_signers(batch).is_empty() {
+            return Ok(Verdict::Ignore);
+        }
         let verified = self.verify_new_batches(std::slice::from_ref(batch)).swap_remove(0)?;
         let verdict = self.admit_batch(&verified)?;
         if verdict == Verdict::Accept {

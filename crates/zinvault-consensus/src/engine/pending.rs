@@ -28,6 +28,8 @@ pub(crate) struct PendingBlock {
     /// Whether a peer has sent the block as a final one, on request.
     pub is_downloaded: bool,
     pub is_gossiped: bool,
+    /// Whether this node has passed the candidate on to its first witness.
+    pub is_relayed: bool,
     pub arrival_ms: u64,
     pub last_pull_ms: Option<u64>,
     pub pull_count: u32,
@@ -49,6 +51,7 @@ impl PendingBlock {
             is_refused: false,
             is_downloaded: false,
             is_gossiped: false,
+            is_relayed: false,
             arrival_ms: now_ms,
             last_pull_ms: None,
             pull_count: 0,
@@ -86,13 +89,15 @@ impl PendingBlock {
     /// Takes `batch` if the block lacks it, and returns whether it did.
     ///
     /// A block whose batches exceed [`MAX_BODY_LENGTH`] drops them and counts as complete, so that it fails to apply.
+    /// So does one with a batch of a later version, for which older peers would penalize the node that relays it.
     pub fn offer_batch(&mut self, batch: &VerifiedBatch) -> bool {
         let was_missing = self.missing.remove(&batch.hash());
         if was_missing {
             self.collected.insert(batch.hash(), batch.clone());
             self.collected_bytes += batch.encoded_length();
         }
-        if self.collected_bytes > MAX_BODY_LENGTH {
+        let is_foreign = was_missing && !batch.batch().is_in_version(self.block.header().protocol_version);
+        if is_foreign || self.collected_bytes > MAX_BODY_LENGTH {
             self.collected.clear();
             self.missing.clear();
         }

@@ -153,7 +153,7 @@ impl<B: Backend> Engine<B> {
 
     /// Passes the verified candidate `key` on to its first witness, if `peer` is its producer and no neighbor of that.
     pub(super) fn relay_candidate(&mut self, peer: PeerId, key: &BlockRef, batches: &[Arc<Batch>]) {
-        if let Some(pending) = self.pending_blocks.get(key)
+        if let Some(pending) = self.pending_blocks.get(key).filter(|it| !it.is_relayed && it.witness.is_none())
             && let Some(routes) = self.find_routes(key.height)
             && let Some((producer_index, _)) = routes.voters.find_voter(&pending.block.header().producer_id)
             && find_voter_peer(self.chain.tree.root().state(), &routes.voters, producer_index as u16) == Some(peer)
@@ -164,6 +164,7 @@ impl<B: Backend> Engine<B> {
             let verified = batches.iter().filter_map(|batch| pending.find_batch(&self.chain.backend.hash_batch(batch)));
             let message = Message::Candidate { block: pending.block.clone(), batches: take_message_batches(verified) };
             self.send_to_voters(&routes.voters, [first], &message);
+            self.pending_blocks.entry(*key).and_modify(|pending| pending.is_relayed = true);
         }
     }
 
@@ -217,7 +218,7 @@ impl<B: Backend> Engine<B> {
 }
 
 /// Lists the operators that have signed a batch of deals or seals.
-fn list_upload_signers(batch: &Batch) -> Vec<OperatorId> {
+pub(super) fn list_upload_signers(batch: &Batch) -> Vec<OperatorId> {
     match batch {
         Batch::Deals(deals) => deals.acknowledgements.iter().map(|holder| holder.operator_id).collect(),
         Batch::Seals(signed) => vec![signed.body.operator_id],
