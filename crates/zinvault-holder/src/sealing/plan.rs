@@ -152,5 +152,7 @@ pub fn build_seal_record(
 /// Returns the time after a block's timestamp by which seal records must be signed to reach the next producer.
 pub fn get_sealing_window_ms(state: &State) -> u64 {
     let pace = state.pace();
-    pace.min_delay_ms.saturating_sub(pace.link_delay_ms).max(pace.min_delay_ms.div_ceil(2))
+    // A shorter minimum delay has passed before the block arrives, and a partial record would only add a batch.
+    let delay_ms = pace.min_delay_ms.max(pace.lottery_mean_ms.saturating_mul(2));
+    delay_ms.saturating_sub(pace.link_delay_ms).max(delay_ms.div_ceil(2))
 }
