@@ -61,8 +61,38 @@ The grinder now also computes the challenge that an honest candidate would give,
 coalition. With 20% of the weight it got 32.8% of the blocks on ordinary links (worst of four seeds 33.7%) and 30.4% on
 slow ones. Junk mining got 19.7% (worst 20.5%).
 
-## What remains
+## Version 3: blocks of 0.45 s
 
-- With 1,000 simulated nodes the p99 is 14.7 s. An entry holder there sends a batch only every 3.3 s, to bound the gossip.
-  Clients would have to agree on a few entry holders at a time to remove that wait.
-- Every header is kept, which is 74 MB a day at full pace against 5.5 MB before (calculated).
+A p99 of 8 s needs blocks of about 0.47 s. The witness timeout T had to stay at 0.5 s, which is two hops at their worst.
+
+| option | outcome |
+| --- | --- |
+| Minimum delay 300 ms, lottery mean L 150 ms | Rejected on paper. It has the least variance, but a grinding witness uses every ticket that is due within T of the winner. T/L would rise from 2 to 3.3, and 20% of the weight would get 37% of the blocks (calculated) |
+| Minimum delay 125 ms, L and T unchanged | Chosen. The minimum delay now ends before most nodes have the tip, so the interval follows the real propagation |
+
+1,000 real nodes made a block every 0.43 s at the peak. Simulated on ordinary links, a grinder with 20% of the weight got 33.2%
+of 4,360 blocks, and operators 200 ms from everybody got 79% of their share in 1,023 blocks.
+
+The wrong guess was that slow links would simply gain too. The first simulation of 100 voters there had a p99 of 88 s, where
+version 2 had 63 s, and 182 s against 117 s with every link at 2 s. The long minimum delay had hidden the time that
+[batches](block-propagation.md#version-3-two-hops) take, and [votes](vote-transport.md#version-3-aggregators) had gained a
+hop. After both fixes it was 71 s and 146 s. With batches in the grid, no observers and files of 4 KB, it was 55 s and 137 s.
+About 8% of the heights fork on such links, where version 2 had at most 2%. Each figure is one seed.
+
+Holders derived their sealing window from the minimum delay, so it shrank from 400 to 63 ms unnoticed. It now follows L.
+
+## Late replies
+
+With nine targets, 40% of the weight is the majority of 27% of the honest voters' samples. Those voters and the coalition
+together outweighed the rest, and blocks slowed from 0.8 to 5.5 s.
+
+| option | outcome |
+| --- | --- |
+| A larger sample | Against 45% it needs about 180 targets (calculated) |
+| Sample only voters that report a low delay | Rejected on paper. The coalition reports zero, fills the sample and still answers late |
+| 15 targets, without replies over three times as slow as the fastest third | Chosen. With 45% answering late, simulated blocks took 0.47 s |
+
+This has two prices, both calculated. A coalition that answers just under the cut can still double the interval. And about 26% of the
+weight, instead of 37%, can rush the pace if its links to everybody are three times faster than the others'. Rushing
+does little harm now that the [witness timeout stretches](overload.md): with the pace forced to its floor on slow links, 34% of
+the heights forked, but the simulated p99 was 39 s on 20 nodes.

@@ -46,3 +46,20 @@ candidate would appear every 2 s for as long as the first witnesses are offline.
 - Seal records were first offered to the block builder in order of arrival. A record that missed one block and its
   successor replace the same root, so the older one would win and the newer uploads would wait another interval. They
   are now offered newest first.
+
+## Version 3: two hops
+
+The simulator had let any two nodes talk directly. Among 600 real voters a producer is rarely connected to its witness, and a
+dial takes three round trips, which is longer than a block. So everything urgent now takes the connections of the vote grid,
+in which any two voters share two neighbors. Gossip still carries all of it.
+
+| change | why | gain |
+| --- | --- | --- |
+| A candidate reaches its witness through up to four shared neighbors, and a block reaches everybody through the witness's row and column | See above. Having all voters dial each witness ahead would cost 600 handshakes a block | Not measured singly |
+| A candidate that overtakes its parent is held | The minimum delay is now shorter than the parent's way | Not measured singly |
+| Batches younger than one link delay travel with the block | Blocks overtook their batches, and each pull cost a round trip | Simulated, 40 nodes on slow links: blocks 2.78 to 2.35 s, p50 44 to 36 s. That run also had a witness timeout up to 17% longer, which was not kept |
+| Deal and seal batches take the grid | A deal reached its block in 0.65 s on 100 real nodes, but in 0.97 s on 1,000 | About 0.1 s for each batch on an upload's way, for 0.035 core and 3 Mbit/s (calculated) |
+| A failed pull is repeated after T, not after 4 s | With 60 of 600 real operators killed, nodes that missed a block stood still until ranks 5 and 6 signed. A relay passes a block on before it has all its batches | Not measured singly |
+
+Rank timers start no earlier than one link delay after the tip arrived. In traces of slow links, rank 1 had timed out while
+rank 0 still lacked the parent.

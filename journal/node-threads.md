@@ -45,3 +45,14 @@ It gave each operator 40 batches a block, although the node had since been limit
 function, which gives 2,300 batches a block. It also lacked audit answers (1.25 MB a block) and candidates, and has
 them now. On that workload the first release uses 0.59 cores and 16.8 Mbit/s, so the bandwidth was not lowered by any
 change to the node.
+
+## Version 3
+
+- Batches are now verified on the driver's thread, all of a group in one multiplication. The engine knows which it has already,
+  and the two hand-offs to other threads are gone. Groups are 25 ms apart.
+- Candidates, batches and pings no longer queue behind the syncs of votes. The syncs themselves stay: they took 2 ms a vote on
+  one of 1,000 real nodes.
+- mimalloc is back, without transparent huge pages, because the allocator had 15% of the profile of those nodes. Its gain has not
+  been measured singly.
+- Hashing the voter set and sorting the delay reports in every block were suspects. Neither is among the profile's leading
+  entries, so they are unchanged. Curve arithmetic leads with 25%.

@@ -44,3 +44,26 @@ receipts did not yet wait for the certificate of their last header.
 - Relayed votes skip the queue in front of the disk, since they carry no signature of the relay.
 - Voters precommit different heights of one chain in many fast rounds. The next round then waited 6 s for its primary.
   It now does so only after a round without a certificate, and all such waits start at 0.5 s and double.
+
+## Version 3: aggregators
+
+In the full grid each of 600 voters sends and receives about 400 messages a round. With rounds back to back, that alone
+would take about 0.24 of the 0.3 core that a node may use (calculated). Now only three voters of each row relay, which leaves
+about 50 messages a round. They follow from the target's height, so no message or agreement was added.
+
+| | version 2 | aggregators |
+| --- | --- | --- |
+| 600 real voters at the peak: block interval | 0.75 s | 0.43 s |
+| cores of a voter's `peers` thread, and of its `chain-driver` | 0.13, 0.17 | 0.10, 0.17 |
+| 150 simulated voters: block to final, median | 0.97 s | 1.49 s |
+
+The real runs differ in more than the transport; the first is a trial with few active volumes.
+
+The price is a third hop in each step, and that a block now usually waits for the running round to end. On slow links that
+cost seconds and saved nothing, because rounds are rare there. So above a link delay of d/8 every voter relays again.
+Aggregators work in both modes, so voters need not switch together.
+
+- Streaming votes to the row before they make a quorum would gain 15 ms a step for three times the messages (calculated).
+- Every voter verified the gossiped lock quorum in full, although it held most of its 450 signatures. It now checks only the rest.
+- Not built: a cache of decompressed keys. It would save about 6% of a node's CPU (half of the decompression in the profile), but the
+  signature library's batch verifier takes only encoded keys.
