@@ -20,9 +20,10 @@ The limit had a purpose: a peer claims the length, and nothing can be verified b
 
 | option | verdict |
 | --- | --- |
-| A higher constant, or one that grows with the network's age | Still a limit, and one peer could exhaust a small network's memory. |
+| A higher constant | Still a limit, and one peer could exhaust a small network's memory. |
 | Parts with proofs against the state root | Best, and parts could come from several peers. It needs a second format and protocol beside the released ones. Not built. |
-| Above 1 GiB, accept up to twice the median of the peers' claims | Chosen. No limit, and no new message. |
+| Above 1 GiB, accept up to twice the median of the peers' claims | Built first, and wrong: peer identities are free, so a few could claim any length, or veto every long snapshot. |
+| Double the limit after four longer offers, up to a bound from the block's certified age | Chosen. The bound grows five times as fast as the state at the average load: 22 GiB after ten years. |
 
 ## Still open
 

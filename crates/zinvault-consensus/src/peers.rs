@@ -27,8 +27,6 @@ pub(crate) struct Peer {
     pub pruned_height: Option<Height>,
     /// Whether the last failed download was that of a snapshot.
     pub lacks_snapshot: bool,
-    /// The length that the peer last claimed for its snapshot.
-    pub snapshot_length: Option<u64>,
 }
 
 impl Peer {

@@ -71,7 +71,7 @@ impl Synchronizer {
 
     /// Returns whether the download of a snapshot has exceeded its total timeout.
     ///
-    /// The timeout ignores the snapshot's length unless other peers confirm it. It grows with each expiry, so that a
+    /// The timeout is the same for all lengths up to 1 GiB, and proportional above. It grows with each expiry, so that a
     /// slow link succeeds, but only linearly, because faulty peers can cause expiries.
     fn poll_snapshot_deadline(&mut self, context: &mut SyncContext) -> bool {
         let Some(Download { stage: Stage::Snapshot(snapshot), .. }) = &self.download else { return false };

@@ -64,7 +64,7 @@ pub(crate) struct Synchronizer {
     stall: Stall,
     /// The number of snapshot downloads that exceeded their total timeout since the last valid snapshot.
     expired_snapshot_count: u64,
-    /// The number of long snapshots that were declined in order to compare their lengths with those of other peers.
+    /// The number of snapshots that were declined for their length since the last valid one.
     declined_snapshot_count: usize,
 }
 

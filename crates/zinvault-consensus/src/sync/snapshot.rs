@@ -17,9 +17,12 @@ use crate::storage::Snapshot;
 
 /// A snapshot is held in memory before it can be verified. One peer's claim suffices for this length.
 const MAX_UNCONFIRMED_LENGTH: u64 = 1 << 30;
-/// The further peers that are asked before a longer snapshot is downloaded, if that many are connected.
-const CONFIRMING_PEER_COUNT: usize = 4;
-/// The total timeout grows with a confirmed length up to this factor.
+/// What the limit gains with each day of the network's age: five times the growth at 2,000 uploads a minute.
+const MAX_DAILY_GROWTH: u64 = 6 << 20;
+const DAY_MS: u64 = 86_400_000;
+/// The declined claims that double the accepted length.
+const CLAIMS_PER_DOUBLING: usize = 4;
+/// The total timeout grows with the length up to this factor.
 const MAX_TIMEOUT_FACTOR: u64 = 64;
 /// The number of parts that are requested at a time.
 const MAX_AWAITED_PART_COUNT: usize = 4;
@@ -62,24 +65,14 @@ impl SnapshotDownload {
     }
 }
 
-impl Synchronizer {
-    /// Records that `peer` claims `length`, and returns whether that is small or at most twice the peers' median.
-    fn confirm_snapshot_length(&mut self, context: &mut SyncContext, peer: PeerId, length: u64) -> bool {
-        let peers = &mut context.peers.by_id;
-        peers.entry(peer).or_default().snapshot_length = Some(length);
-        if length <= MAX_UNCONFIRMED_LENGTH {
-            return length > 0;
-        }
-        // Sources take turns, so a peer that claims twice shows that all others have had theirs.
-        if self.declined_snapshot_count < CONFIRMING_PEER_COUNT.min(peers.len() - 1) {
-            self.declined_snapshot_count += 1;
-            return false;
-        }
-        let mut lengths = Vec::from_iter(peers.values().filter_map(|peer| peer.snapshot_length));
-        lengths.sort_unstable();
-        length / 2 <= lengths[(lengths.len() - 1) / 2]
-    }
+/// Computes the longest acceptable snapshot of a block with the certified age `age_ms`. Peers take turns, so a shorter
+/// snapshot is tried before the limit rises. No claim lowers it, and none raises it beyond what the age allows.
+fn compute_max_length(age_ms: u64, declined_count: usize) -> u64 {
+    let doubling_count = (declined_count / CLAIMS_PER_DOUBLING).min(32);
+    (MAX_UNCONFIRMED_LENGTH << doubling_count).min(MAX_UNCONFIRMED_LENGTH + age_ms / DAY_MS * MAX_DAILY_GROWTH)
+}
 
+impl Synchronizer {
     pub(super) fn start_snapshot_download(
         &mut self,
         context: &mut SyncContext,
@@ -88,7 +81,7 @@ impl Synchronizer {
     ) -> Result<Progress, MessageError> {
         let SnapshotAnchor { signed_header, proof, .. } = &info.anchor;
         let target = proof.certificate.target;
-        if target.height <= context.finalized_height() || !self.confirm_snapshot_length(context, peer, info.length) {
+        if target.height <= context.finalized_height() {
             return Ok(Progress::Failed);
         }
         match self.verify_anchor_proof(context, proof) {
@@ -99,6 +92,11 @@ impl Synchronizer {
         let check = signed_header.to_signature_check(network_id);
         if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
             return Err(BlockError::BadSignature.into());
+        }
+        let age_ms = proof.header.timestamp_ms.saturating_sub(context.config.genesis.timestamp_ms);
+        if !(1..=compute_max_length(age_ms, self.declined_snapshot_count)).contains(&info.length) {
+            self.declined_snapshot_count += 1;
+            return Ok(Progress::Failed);
         }
         let download = SnapshotDownload {
             start_ms: context.now_ms,
@@ -166,5 +164,17 @@ impl Synchronizer {
             self.verified_snapshot = Some((Snapshot { anchor, state }, download.start_ms + wait_ms));
         }
         Ok(Progress::Finished)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_rises_in_steps_to_what_the_age_allows() {
+        let limits_gib = [0, 4, 12, usize::MAX].map(|count| compute_max_length(3_650 * DAY_MS, count) >> 30);
+        assert_eq!(limits_gib, [1, 2, 8, 22]);
+        assert_eq!(compute_max_length(0, usize::MAX), MAX_UNCONFIRMED_LENGTH);
     }
 }

@@ -175,6 +175,6 @@ impl HeaderFiles {
     }
 
     pub fn sync(&self) -> StoreResult<()> {
-        self.headers.sync().and_then(|()| self.nodes.sync())
+        self.headers.sync().and_then(|()| self.nodes.sync()).and_then(|()| self.upper_nodes.sync())
     }
 }

@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::NodeId;
 
+use super::ChainStore;
 use super::segment_map::KEYS_PER_SEGMENT;
-use super::{ChainStore, PAGE_LEVEL};
 use crate::StoreResult;
 
 /// A segment has about one header for this many milliseconds of `epoch_ms`, so faster networks have shorter ones.
@@ -67,17 +67,19 @@ impl ChainStore {
         self.kept_segments.sync()
     }
 
-    /// Deletes the segments of the same kind before `end` that are not kept, except for the pages of headers whose
-    /// indices are in `spared_pages`.
-    pub fn delete_segments_before(&self, end: Segment, spared_pages: &[u64]) -> StoreResult<()> {
+    /// Deletes the segments of the same kind before `end` that are not kept, except for `spared_keys`, which are whole
+    /// pages of headers or whole segments of proofs.
+    pub fn delete_segments_before(&self, end: Segment, spared_keys: &[Range<u64>]) -> StoreResult<()> {
         let kept_indices = self.list_kept_segments(end.kind)?;
         if end.kind == SegmentKind::Proofs {
-            return self.proofs.delete_segments(|index| index < end.index && !kept_indices.contains(&index));
+            let is_spared = |index| spared_keys.iter().any(|keys| keys.contains(&(index * KEYS_PER_SEGMENT)));
+            return self
+                .proofs
+                .delete_segments(|index| index < end.index && !kept_indices.contains(&index) && !is_spared(index));
         }
         let kept_ranges = kept_indices.into_iter().map(|index| self.get_segment_keys(Segment { index, ..end }));
-        let spared_ranges = spared_pages.iter().map(|index| index << PAGE_LEVEL..(index + 1) << PAGE_LEVEL);
         let recent_range = self.get_segment_keys(end).start..u64::MAX;
-        let mut ranges = Vec::from_iter(kept_ranges.chain(spared_ranges).chain([recent_range]));
+        let mut ranges = Vec::from_iter(kept_ranges.chain(spared_keys.iter().cloned()).chain([recent_range]));
         ranges.sort_unstable_by_key(|range| range.start);
         let mut start_height = 0;
         for range in ranges {

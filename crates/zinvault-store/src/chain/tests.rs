@@ -185,7 +185,9 @@ fn deleted_segment_frees_its_space_and_one_restored_page_has_its_paths_again() {
     let get_used_bytes = || fixture.directory.path().join("headers").metadata().unwrap().blocks() * 512;
     let used_bytes = get_used_bytes();
     store.keep_segment(store.get_segment(SegmentKind::Headers, 64)).unwrap();
-    store.delete_segments_before(store.get_segment(SegmentKind::Headers, 192), &[1, 2, 1, 9]).unwrap();
+    store
+        .delete_segments_before(store.get_segment(SegmentKind::Headers, 192), &[32..64, 64..96, 32..64, 288..320])
+        .unwrap();
     assert!(get_used_bytes() < used_bytes * 2 / 3);
     assert!((1..=200).filter(|&height| store.read_header(height).unwrap().is_some()).eq((32..128).chain(192..=200)));
     assert_eq!(store.build_history_path(130, 200).unwrap(), None);
@@ -196,6 +198,21 @@ fn deleted_segment_frees_its_space_and_one_restored_page_has_its_paths_again() {
         let path = store.build_history_path(block.header().height, 200).unwrap().unwrap();
         verify_ancestor(anchor.header(), block.header(), &path).unwrap();
     }
+}
+
+#[test]
+fn deletion_of_proofs_leaves_kept_spared_and_recent_segments() {
+    let fixture = Fixture::new(1);
+    let (store, _) = fixture.open_store(None);
+    let (mut proof, set_ids) = (FinalityProof::clone(&fixture.build_snapshot(1).anchor.proof), [5, 37, 69, 101]);
+    for set_id in set_ids {
+        proof.voters.set_id = set_id;
+        store.write_old_proof(&proof).unwrap();
+    }
+    let get_segment = |set_id| store.get_segment(SegmentKind::Proofs, set_id);
+    store.keep_segment(get_segment(5)).unwrap();
+    store.delete_segments_before(get_segment(101), &[store.get_segment_keys(get_segment(69))]).unwrap();
+    assert_eq!(set_ids.map(|set_id| store.read_finality_proof(set_id).unwrap().is_some()), [true, false, true, true]);
 }
 
 #[test]

@@ -31,7 +31,7 @@ struct Fixture {
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let mut chain = start_chain();
     let keys = (0..u32::MAX).map(|index| PublicKey(hash_value("test-key", &index).0)).filter(PublicKey::is_valid);
-    chain.genesis.accounts.extend(keys.take(74_000).map(|key| GenesisAccount { key, balance: 1 }));
+    chain.genesis.accounts.extend(keys.take(36_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
     // The chain ends at a snapshot.
@@ -171,13 +171,11 @@ fn find_accepted_length(claimed_lengths: &[u64]) -> u64 {
 }
 
 #[test]
-fn snapshot_of_any_length_is_downloaded_unless_only_a_minority_claims_that_length() {
-    assert_eq!(find_accepted_length(&[50 << 30]), 50 << 30);
-    for (honest_length, offset) in [1 << 20, 5 << 30].into_iter().flat_map(|it| (0..5).map(move |offset| (it, offset)))
-    {
-        let mut lengths = [u64::MAX, 1 << 40, honest_length, honest_length, honest_length];
-        lengths.rotate_left(offset);
-        assert_eq!(find_accepted_length(&lengths), honest_length, "{lengths:?}");
+fn majority_of_peers_cannot_make_a_young_network_download_a_long_snapshot() {
+    for honest_index in 0..7 {
+        let mut lengths = [u64::MAX, 2 << 30].repeat(3);
+        lengths.insert(honest_index, 1 << 20);
+        assert_eq!(find_accepted_length(&lengths), 1 << 20, "{lengths:?}");
     }
 }
 

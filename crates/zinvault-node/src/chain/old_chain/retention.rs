@@ -71,11 +71,19 @@ async fn run_pass(context: &Arc<NodeContext>, keepers: Arc<Keepers>, end_height:
             let indices = (0..end.index).filter(|index| !kept_indices.contains(index));
             Ok(Vec::from_iter(indices.map(|index| Segment { kind, index }).filter(|&segment| is_keeper(segment))))
         });
+        let mut spared_keys = Vec::new();
         for segment in new_segments.await?.into_iter().rev() {
-            result = result.and(keep_segment(context, segment).await);
+            if let Err(error) = keep_segment(context, segment).await {
+                // The parts that this node has may be the last copies.
+                spared_keys.push(context.chain_store.get_segment_keys(segment));
+                result = Err(error);
+            }
         }
-        let used_pages = Vec::from(context.old_chain.used_pages.lock().clone());
-        use_store(context, move |_, store| Ok(store.delete_segments_before(end, &used_pages)?)).await?;
+        if kind == SegmentKind::Headers {
+            let used_pages = context.old_chain.used_pages.lock();
+            spared_keys.extend(used_pages.iter().map(|index| index * PAGE_LENGTH..(index + 1) * PAGE_LENGTH));
+        }
+        use_store(context, move |_, store| Ok(store.delete_segments_before(end, &spared_keys)?)).await?;
     }
     result
 }
