@@ -8,7 +8,7 @@ use zinvault_seal::Hash;
 use super::{AppliedBlock, Transition};
 use crate::activation::Activation;
 use crate::batch::{Batch, VerifiedBatch};
-use crate::block::{Block, MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketProof};
+use crate::block::{Block, MAX_BLOCK_BATCHES, MAX_BODY_LENGTH, TicketKind, TicketProof};
 use crate::crypto::Keyring;
 use crate::error::{BatchError, BlockError, ensure};
 use crate::header::{Header, WitnessProof};
@@ -63,6 +63,17 @@ fn get_priority(batch: &Batch) -> u8 {
     }
 }
 
+/// Returns whether `batch` reports fraud in the copy that an upload `ticket` comes from. The seal record that the ticket
+/// needs cannot follow that report, so it is left to the next block.
+fn is_voiding_ticket(batch: &Batch, producer_id: &OperatorId, ticket: &TicketProof) -> bool {
+    let Batch::Operator(signed) = batch else { return false };
+    let (OperatorAction::ReportBadChunk(report) | OperatorAction::ReportFraud { report, .. }) = &signed.body.action
+    else {
+        return false;
+    };
+    ticket.kind == TicketKind::Upload && (report.holder_id, report.volume_id) == (*producer_id, ticket.volume_id)
+}
+
 /// Builds and signs a child of `parent`'s tip from those `offered_batches` that apply and fit.
 ///
 /// Other batches of one kind keep their order, so the seal batch that covers an upload ticket should come first. The
@@ -93,7 +104,7 @@ pub fn build_block(
 
     let mut seen_hashes = BTreeSet::new();
     let mut offered: Vec<_> = (offered_batches.into_iter())
-        .filter(|batch| seen_hashes.insert(batch.hash()))
+        .filter(|batch| seen_hashes.insert(batch.hash()) && !is_voiding_ticket(batch.batch(), &producer_id, &ticket))
         .map(|batch| (parent.find_answer_deadline_ms(batch.batch()), batch))
         .collect();
     offered.sort_by_key(|(answer_deadline_ms, batch)| (get_priority(batch.batch()), *answer_deadline_ms));

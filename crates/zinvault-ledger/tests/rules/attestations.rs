@@ -179,6 +179,27 @@ fn replaced_root_stays_open_to_a_fraud_proof() {
 }
 
 #[test]
+fn fraud_report_that_would_void_the_producers_ticket_waits_for_the_next_block() {
+    let mut chain = start_chain();
+    let plaintext = generate_file(chain.state.height(), 1_024);
+    let (volume_id, [holder_id, reporter_id, _]) = record_faked_seal(&mut chain);
+    let version = get_replica(&chain, volume_id, holder_id).version;
+    let proof = chain.holdings.prove_chunk(volume_id, &version, 4);
+    let report = BadChunkReport { volume_id, holder_id, replica_root: version.replica_root, proof, plaintext };
+    let report =
+        chain.sign_operator_action(reporter_id, OperatorAction::ReportFraud { version, report: report.into() });
+    let upload = chain.build_upload(zinvault_ledger::test_utils::derive_account_id(0), volume_id, &[7; 400_000]);
+    chain.produce_block(vec![upload]);
+
+    let template = chain.draw_ticket(holder_id, chain.witness_tip(0)).unwrap();
+    assert_eq!(template.ticket.kind, zinvault_ledger::block::TicketKind::Upload);
+    assert!(!chain.produce_block_from(template, vec![report.clone()]).batches.contains(&report));
+    chain.offline_ids.insert(holder_id);
+    chain.produce_block(vec![report]);
+    assert!(get_operator(&chain, holder_id).is_expelled);
+}
+
+#[test]
 fn replacement_with_a_faked_root_evicts_no_holder() {
     let results = run_under_both_versions(|chain| {
         let (volume_id, _, cheater_id) = assign_replacement(chain);
