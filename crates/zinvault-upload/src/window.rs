@@ -208,24 +208,33 @@ impl Window {
             .max(self.block_interval_ms.saturating_mul(2));
         let duration_ms = now_ms.saturating_sub(mark.time_ms);
         let rate = compute_rate(self.delivered_bytes.saturating_sub(mark.delivered_bytes), duration_ms);
-        let sampled_bytes = (rate.saturating_mul(target_ms) / 1_000).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+        // Slots also spend time in look-ups and waits, so the rate alone may be too low to raise a limit that binds.
+        let binding_bytes = if self.lane.waiting_slots.is_empty() || is_bulk { 0 } else { count_request_bytes(size) };
+        let headroom_bytes = binding_bytes.saturating_mul(target_ms.saturating_sub(latency_ms)).div_ceil(target_ms);
+        let raised_bytes = if headroom_bytes > 0 { self.limit_bytes.saturating_add(headroom_bytes) } else { 0 };
+        let sampled_bytes =
+            (rate.saturating_mul(target_ms) / 1_000).max(raised_bytes).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
         // A quick pass at a low rate shows only that there was little to send. A round of slow ones halves the limit.
-        let is_slow = duration_ms > target_ms;
+        let is_slow = latency_ms > target_ms;
         let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
         // Holders acknowledge much faster than they seal, so a fast increase would only fill their backlog again.
         let is_cautious = now_ms < self.caution_end_ms;
         let increase_bytes = if is_cautious { count_request_bytes(size) / CAUTIOUS_INCREASE_DIVISOR } else { u64::MAX };
         let sampled_bytes = sampled_bytes.min(self.limit_bytes.saturating_add(increase_bytes));
         self.limit_bytes = self.limit_bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
-        self.delivery_rate = rate.max(if latency_ms > target_ms { self.delivery_rate / 2 } else { self.delivery_rate });
+        self.delivery_rate = rate.max(if is_slow { self.delivery_rate / 2 } else { self.delivery_rate });
         let paced_bytes = self.limit_bytes.saturating_add(self.limit_bytes / 2);
         self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
     }
 
     /// Notes that all volumes are busy, which halves the limit at most once in the target latency.
+    ///
+    /// One long pause counts once, or the limit would be at its minimum when the volumes have room again.
     pub(crate) fn record_overload(&mut self, now_ms: u64) {
         self.caution_end_ms = now_ms.saturating_add(CAUTION_DURATION_MS);
-        if self.next_decrease_ms <= now_ms {
+        if self.next_decrease_ms <= now_ms
+            && self.acknowledged_start_ms >= self.next_decrease_ms.saturating_sub(MIN_TARGET_LATENCY_MS)
+        {
             self.next_decrease_ms = now_ms.saturating_add(MIN_TARGET_LATENCY_MS);
             self.limit_bytes = (self.limit_bytes / 2).max(MIN_LIMIT_BYTES);
         }
