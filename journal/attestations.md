@@ -21,7 +21,27 @@ Checking after the record's block would cost every upload one more block, so the
 | An upload's record does not name the previous root | The next record need not wait for this one's block |
 | `Saved` is emitted with the last attestation | Two blocks fewer than in version 1 |
 
-In the holder's in-process test an upload is saved in the block after its deal, with three batches and no timer.
+### Records before attestations
+
+Version 2 held a record back until the operator's checks had passed, on the guess that a receipt needs both anyway. But its k blocks
+count from the last *record*. The announcement, the request and the proofs take three link delays of the slowest pair of holders,
+0.45 s on ordinary links, which is a whole block at version 3's pace (calculated).
+
+| option | result |
+| --- | --- |
+| Derive the samples from the root, and push them with it | Not built: a holder could try two million roots offline |
+| Push all sealed chunks | Not built: six more transfers of every byte |
+| **Send the record at once, and the attestations with the next one** | No check is weakened, and a busy holder still sends one batch a block |
+
+That alone would have gained little, because `Saved` named each holder's *last* attested record, which under steady load belongs to
+later uploads. A copy now keeps its earlier attested records while they cover unsaved deals, and `Saved` names the first one that
+covers the file. A record that nobody attested is never named, so an early false record shortens nothing.
+
+Standbys have the same slack, and send at most one batch a second. The ledger's cost is that deals stay unsaved for about three more
+blocks. On 1,000 nodes at 20,000 files of 280 KB a minute, the last record followed the deal by 2.6 blocks and `Saved` by 2.4 s, at 126
+batches a second (measured, commit 3f9d5c6). The two parts of this change were not measured separately.
+
+A batch names the challenge of the last final block. A reorg therefore invalidates no record of an unchanged volume.
 
 ## Bytes and signatures
 
@@ -30,8 +50,6 @@ In the holder's in-process test an upload is saved in the block after its deal, 
 | A signed message for each attestation | Six signatures for each volume with new deals, in each block |
 | Root, prefix and range in a batch | Over 100 bytes for each attestation |
 | **The volume id and a hash of those, in the operator's seal batch** | 36 bytes, and no further signature |
-
-An operator sends one batch a block. It holds its records back for at most a tenth of a time unit while its checks run.
 
 ## Samples
 

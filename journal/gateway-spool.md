@@ -37,3 +37,18 @@ Receipts are kept only in memory, the last 100,000 with their proofs shared. Hol
 The limit that matters is on uploads not yet acknowledged by holders. It fills within seconds when the network is the
 bottleneck, whereas the count of pending uploads is large even when all is well. Fixed shares per account would waste
 nearly everything with 9,000 accounts. Instead an account may take more only while it holds less than what is free.
+
+## Sharing syncs
+
+A sync takes about 1 ms, so at 333 uploads a second nearly every upload had its own. Each also had its own end marker, and was read back
+for a second scan for secrets. While uploads overlap, groups are now 20 ms apart, which costs 10 ms on average. A sequential client does not wait.
+
+Measured once each on 32 cores, with all three changes together:
+
+| load | gateway's CPU | of which the spool thread |
+| --- | --- | --- |
+| 20,000 files of 8 KB a minute | 0.58, then 0.54 cores (1.6 ms an upload) | 0.06, then 0.02 |
+| 200,000 of 32 KB offered, machine saturated | 1.92, then 1.54 cores, with 40% more accepted | 0.26, then 0.07 |
+
+With files of 280 KB, much of the resident memory was freed buffers that glibc kept: 521 MiB, and 288 MiB with
+`MALLOC_MMAP_THRESHOLD_=131072` (one run each at 10,000 a minute, on neighboring commits). It has not been measured with mimalloc.

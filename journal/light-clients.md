@@ -22,3 +22,18 @@ light client skips by the same argument. `journal/certificates.md` has the measu
 A checkpoint is only a voter set and a block. It verifies an old receipt offline while the receipt's signers still hold
 a third of its weight. After that the receipt must be fetched again, with a newer anchor. A checkpoint that proved every
 old receipt offline would need every block hash, which is 100 MB a year.
+
+## Following the chain
+
+A client fetched the proof of every final block: 54 KB and 450 signatures with 600 voters, twice a second, also while idle. For 9,000
+gateways that is 13 Mbit/s from each operator (calculated). A receipt brings its own certificate, so the final height only has to say
+when to ask. The client now takes it from the second highest of three nodes' reports. It verifies a proof before a read that depends on
+it, after 18 blocks or 10 s, or when no second node confirms a report within 1 s. A node whose tip is final elsewhere is replaced at
+once; a frozen one used to occupy its poller for 58 s.
+
+The first guess was that the k blocks hide the request for the deal's proof. On 1,000 nodes, only 1.3 s remained after `Saved`
+(measured), and its finality, the report of that, a new connection to a holder and the chain proof followed in series, for about 2.1 s
+(calculated). While finality is fast, the client now asks a holder one block after `Saved`, and the holder keeps the request. The chain
+proof is requested beside it, from two nodes. The gain has not been isolated: 20 nodes finalize too fast to show it.
+
+Each client still holds three long polls for the tip, with about ten small responses a second.

@@ -44,3 +44,27 @@ while responses take under 100 ms, which cannot cause timeouts on a slow link. T
 pack. The table above precedes both changes.
 
 With them, and with spare cores for the holders, a repair reaches 628 MB/s and 6.6x (measured).
+
+## Parts of 128 KiB
+
+With few active volumes, a block gives a holder about 3.5 MB, and receipts wait for its slowest thread. A unit of work was up to
+1.5 MiB, which takes 65 ms with IFMA and 280 ms with AVX2 (calculated). Units are now cut into parts of 128 chunks, for two more copies of
+each byte. A partial record that covers a block's deals leaves at once, and commits are at least 250 ms apart.
+
+Measured once each with 20 operators on 32 cores without AVX-512, ordinary links and files of 280 KB. The commits are 201c08c and e14598c,
+which also has the [early requests for proofs](light-clients.md#following-the-chain) and 8 instead of 11 sealing threads a node. The host
+took more CPU time away from the runs before the change, so the gain is overstated.
+
+| load | mean sealing task | blocks from deal to last record | receipt p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 2,500 a minute, four rounds | 283, then 197 ms | 2.1, then 1.6 | 5.5, then 4.8 s | 7.5, then 6.0 s |
+| 10,000 a minute, one round | 314, then 176 ms | 2.1, then 1.8 | 5.0, then 3.8 s | 6.4, then 5.5 s |
+
+Each byte was sealed 5.03 times. All processes together used 1.25 times the CPU of the sealing threads at four rounds, and 1.5 times at one.
+
+## Saturation without AVX-512
+
+AVX2 seals 5 MB/s a core at four rounds, so these 32 cores carry about 6,000 such files a minute. At 11,000 a minute for 16 s, the p99
+was 38 s (measured). Operators admit by their declared rate, here four times their share of the machine, until a task has been late. The
+backlog then outlasts the ledger's timeouts: 6 volumes released their deals, 18% more bytes were recorded than sent, and standbys changed
+status 13 times. That repeated work makes the tail. It is not fixed.
