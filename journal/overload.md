@@ -19,7 +19,7 @@ Reading the engine showed five ways in which lag made more work.
 | --- | --- |
 | The time to apply a block, fed into the pace | Rejected on paper. Longer intervals make larger blocks |
 | The finality lag | Rejected on paper. A quarter of the weight can raise it |
-| How long messages wait for the engine | Used. It reacts within a second, but sees only this node. A peer that floods lengthens its own queue, so single peers must not decide it |
+| How long messages wait for the engine | Used. It reacts within a second, but sees only this node. A peer that floods lengthens its own queue, so two voters can raise it to 200 ms at most, and more takes the weighted median |
 | The time from a height's first candidate to its block, third lowest of the last eight | Used. It sees the others' lag, and a minority of slow witnesses rarely moves it, but it needs six heights to rise |
 
 Both are local, so nothing outlasts the overload.
