@@ -43,3 +43,14 @@ background standbys once in each tick. A bound on skipped requests alone would l
 deferring those would rewrite each of them forever. Each queue therefore has a cursor in the state.
 
 A block that draws an operator still reads all operators, as does the one that fixes a voter set. An audit reads its operator's volumes.
+
+Measured once with the ledger's `failures` benchmark in the test profile, for 600 operators and 40,000 volumes. The first row includes the
+gains of the cached pace and voter set hash.
+
+| CPU for a block, median and maximum | version 2 | version 3 |
+| --- | --- | --- |
+| no records | 2.1 and 3.0 ms | 0.12 and 0.62 ms |
+| 150 operators toggle `SetDiskFull` | 248 and 398 ms | 1.2 and 11 ms |
+| 60 silent operators and a full one | 77 and 354 ms | 0.22 and 281 ms |
+
+The last maximum remains: at the start of a mass failure, a block changes 4,096 volumes and serves 1,024 requests.

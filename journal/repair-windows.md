@@ -63,3 +63,23 @@ the latter start only while fewer than two repairs run: 817, 711 and 825 s. The 
 Sabotage still misses 900 s in seeds 1 to 3: 1,051, 1,085 and 1,069 s (1,082, 1,070 and 1,141 s before). Volumes whose sources refuse
 are decoded from parity in about 300 s, and the simulator reserves a full share of the sealing rate for such a slow job, which a
 node's shared queue does not. With the unused rate given to the other jobs, the seeds take 884, 857 and 915 s.
+
+## Sabotage in version 3
+
+Simulated on 20 operators, in twenty seeds. The 13 honest survivors need about 680 s for the sealing alone (calculated).
+
+| change, each on top of the last | seeds over 900 s | worst |
+| --- | --- | --- |
+| A node decodes a refused volume only after its other repairs. The simulator gives a slow job's unused rate to the others | 9 | 1,043 s |
+| The simulator gives no rate to a job that waits for its first bytes | 4 | 919 s |
+| Each stall halves what a volume's repairs take in a window | 1 | 911 s |
+
+The first row looked finished on one seed (835 s). With 60 uploads a minute, five of its failing seeds took 686 to 839 s, which pointed at
+the standbys' round trips. Windows of 240 s still failed three of those five. Quartering instead of halving changed the eight
+slowest seeds by 9 s on average, and would let a saboteur take more retries. In the remaining seed, the first repair was assigned after 81 s.
+
+Deferring the decoding has a price: volumes that only saboteurs hold, a tenth of the damaged ones, take over 900 s and are not counted.
+
+On 13 real operators, whose sealing threads shared one core after four were destroyed, the repair took 365 s. Receipts in the
+last ten minutes of that run had a p99 of 300 s, and blocks slowed to about 3 s; the shared core is the suspected cause. Reading all 4,735 files 1,024 at a time then
+failed for 43. A network without failures cuts off such reads too, and none with 32 at a time. A repeat in the dev profile with 32 read all 1,852 files.

@@ -58,7 +58,7 @@ fn a_copy_with_an_overdue_audit_gets_no_more_and_its_holder_evades_no_penalty() 
         let (volume_id, [holder_id, checker_id, _]) = save_file(&mut network, GIB);
         network.stop_operators(&[holder_id]);
         network.run_for(4 * HOUR_MS);
-        let obligation_count = network.state().list_obligations(&holder_id).count();
+        let obligation_count = network.state().list_obligations(&holder_id).filter(|(id, _)| *id == volume_id).count();
         let stored_ppm = get_operator(&network, holder_id).storage_estimate.stored_ppm;
         let demand = OperatorAction::DemandAudit(AuditDemand { volume_id, holder_id, positions: Vec::new() });
         let demand_result = network.state().check_batch(&network.chain.sign_operator_action(checker_id, demand));

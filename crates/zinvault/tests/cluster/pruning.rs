@@ -13,7 +13,7 @@ use crate::harness::{Devnet, build_command, generate_content, poll_until, run_co
 use crate::history::get_events;
 
 /// Blocks of 0.4 s, also while idle, because nodes prune only at a snapshot, every 64 blocks.
-const OPTIONS: &str = "--operators 7 --set standby_count=0 --set time_unit_ms=400 \
+const OPTIONS: &str = "--operators 9 --set time_unit_ms=400 \
     --set min_delay_ms=320 --set lottery_mean_ms=80 --set idle_intervals=1 \
                        --set delay_bound_ms=80 --set audit_period_intervals=8 --set audits_per_scan=1";
 
@@ -46,8 +46,9 @@ fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks(
     });
 
     // No process may answer from its memory, nor the gateway from its disk. Only the replacement has the volume.
-    devnet.kill_nodes(&holders[1..]);
-    let survivors: Vec<_> = (0..devnet.cluster.nodes.len()).filter(|index| !holders.contains(index)).collect();
+    let dead_nodes = [holders, devnet.get_standbys(file_id)].concat();
+    devnet.kill_nodes(&dead_nodes[1..]);
+    let survivors: Vec<_> = (0..devnet.cluster.nodes.len()).filter(|index| !dead_nodes.contains(index)).collect();
     devnet.kill_nodes(&survivors);
     devnet.restart_nodes(&survivors);
     let config_path = devnet.cluster.gateways[0].command.iter().find(|argument| argument.ends_with(".toml")).unwrap();
