@@ -27,7 +27,8 @@ The limit had a purpose: a peer claims the length, and nothing can be verified b
 
 ## Still open
 
-The state must fit in memory, at about 1.7 KB a volume: 7 GB after ten years (calculated). A joining node decodes on its engine's
+The state must fit in memory. A node that started from a snapshot of 400,000 volumes peaked at 1.3 GiB (measured once), which
+extrapolates to 14 GB after ten years. Restart and join times at that size are not measured. A joining node decodes on its engine's
 thread, before it votes.
 
 ## A wrong figure
