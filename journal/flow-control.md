@@ -15,6 +15,7 @@ delay allows for each transfer's share of that rate. While no later transfer has
 | --- | --- | --- |
 | Transfers that start together end together, and the link idles until they are acknowledged | 85% of a modelled link | Starts are paced while the link is full: over 90% |
 | One small file that was acknowledged after a stall set the rate near zero | In the simulator's `backdating`, later uploads waited beyond their deals' expiry | The rate falls by at most half, and has a floor |
+| Look-ups and requests for admission occupy a slot too, so on slow links the measured rate never raised the limit | A p99 of 1,849 s in the simulator's `mass-failure-reorgs` | Only the transfer's own latency counts as slow, and a fast transfer raises a limit that binds |
 
 Measured through a proxy with 50 ms of delay, on six operators with production parameters. Each cell has the share of the link, then
 the bytes sent for each byte saved. Runs lasted 64 s, and 32 s at 100 Mbit/s.
@@ -43,6 +44,9 @@ Asking before sending brought the gateway to 64 MB written for 41 MB sealed, but
    replaced each lagging volume by another with the same holders, and the window grew sixfold in a round trip, because holders
    acknowledge much faster than they seal. Now the whole backlog counts, a late holder's other volumes are skipped too, and after
    an overload the window grows by an eighth in a round trip.
+
+That run was not repeated on real processes. In the simulator's `overload` test, eight operators that seal half of their declared rate
+get twice their capacity. Nothing is released, but their sealing is only about 65% busy.
 
 ## A file of 1 GiB
 

@@ -86,7 +86,7 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     site.run_line(&format!(
         "genesis 1.json 2.json 3.json 4.json {treasury_options} --founding-file charter.txt --output genesis.json \
          --profile dev --set idle_intervals=1 --set epoch_length=8 --set audit_period_intervals=10 \
-         --set retention_ms=3600000"
+         --set retention_ms=3600000 --set volume_bytes=65536"
     ));
     let mut founder_nodes = Vec::from([1, 2, 3, 4].map(|index| site.start_node(index, index, "key_file = 'node.key'")));
     (1..=4).for_each(wait_until_synced);
@@ -149,6 +149,14 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
     site.run_line("put office/second.pdf --config office/client.toml");
     site.run_line(&format!("get {file_id} --config office/client.toml --output copy.pdf"));
     assert!(std::fs::read(site.directory.join("copy.pdf")).unwrap() == content);
+    // Each file fills a volume, so that the turn of the new operator's volumes comes.
+    let mut seeds = 3..;
+    wait_until("the new operator holds a file", TIMEOUT, || {
+        site.write_file("office/further.pdf", generate_content(seeds.next().unwrap(), 65_536));
+        site.run_line("put office/further.pdf --config office/client.toml");
+        let file_id = compute_file_id(&std::fs::read(site.directory.join("office/further.pdf")).unwrap());
+        site.run_line(&format!("status {file_id} --config office/client.toml"))["replicas"].to_string().contains(&operator_id)
+    });
     wait_until("the new operator passes an audit", TIMEOUT, || get_status(&operator_id)["passed_audit_count"] != 0);
     assert_eq!(get_status(&operator_id)["failed_audit_count"], 0);
 
