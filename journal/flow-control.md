@@ -15,7 +15,7 @@ delay allows for each transfer's share of that rate. While no later transfer has
 | --- | --- | --- |
 | Transfers that start together end together, and the link idles until they are acknowledged | 85% of a modelled link | Starts are paced while the link is full: over 90% |
 | One small file that was acknowledged after a stall set the rate near zero | In the simulator's `backdating`, later uploads waited beyond their deals' expiry | The rate falls by at most half, and has a floor |
-| Look-ups and requests for admission occupy a slot too, so on slow links the measured rate never raised the limit | A p99 of 1,849 s in the simulator's `mass-failure-reorgs` | Only the transfer's own latency counts as slow, and a fast transfer raises a limit that binds |
+| On slow links the target latency lay below the network's own, so the limit stayed at its minimum | A p99 of 1,849 s in the simulator's `mass-failure-reorgs` | The target is at least four block intervals, and twice the latency at the lowest limit. The first guess, time that slots spend in look-ups, gained nothing by itself |
 
 Measured through a proxy with 50 ms of delay, on six operators with production parameters. Each cell has the share of the link, then
 the bytes sent for each byte saved. Runs lasted 64 s, and 32 s at 100 Mbit/s.

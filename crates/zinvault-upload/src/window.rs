@@ -28,6 +28,10 @@ const MAX_RESPONSE_TIMEOUT_MS: u64 = 30_000;
 /// For this long after an overload, the limit grows by at most this fraction in a round trip.
 const CAUTION_DURATION_MS: u64 = 20_000;
 const CAUTIOUS_INCREASE_DIVISOR: u64 = 8;
+/// On slow links, the four link delays of a transfer take up to this many block intervals.
+const TRANSFER_BLOCK_COUNT: u64 = 4;
+/// Bounds the latency that counts as the network's own, so that a request body stays within a node's timeout.
+const MAX_UNLOADED_LATENCY_MS: u64 = 6_000;
 /// The bulk lane's multiple of the limit. The link is idle while a bulk file's holders copy it.
 const BULK_LIMIT_FACTOR: u64 = 4;
 /// The most that one file counts for, so that several of the largest share a fast link.
@@ -115,6 +119,8 @@ pub struct Window {
     /// From sending a small file to its acknowledgement.
     latency: LatencyEstimate,
     min_latency_ms: u64,
+    /// The last latency at the lowest limit, which a lower limit could not have reduced.
+    unloaded_latency_ms: u64,
     /// Grows with the delays between the holders.
     pub(crate) block_interval_ms: u64,
     /// The latest start of a transfer that has been acknowledged.
@@ -139,6 +145,7 @@ impl Default for Window {
             delivery_rate: INITIAL_RATE,
             latency: LatencyEstimate::default(),
             min_latency_ms: u64::MAX,
+            unloaded_latency_ms: 0,
             block_interval_ms: 0,
             acknowledged_start_ms: 0,
             next_hedge_ms: 0,
@@ -200,12 +207,16 @@ impl Window {
         if !is_bulk {
             self.latency.record_latency(latency_ms);
         }
+        if self.limit_bytes == MIN_LIMIT_BYTES && size < MIN_LIMIT_BYTES {
+            self.unloaded_latency_ms = latency_ms.min(MAX_UNLOADED_LATENCY_MS);
+        }
         self.min_latency_ms = self.min_latency_ms.min(latency_ms);
         self.acknowledged_start_ms = self.acknowledged_start_ms.max(start_ms);
         self.delivered_bytes = self.delivered_bytes.saturating_add(count_request_bytes(size));
 
         let target_ms = (self.min_latency_ms.saturating_mul(2).clamp(MIN_TARGET_LATENCY_MS, MAX_TARGET_LATENCY_MS))
-            .max(self.block_interval_ms.saturating_mul(2));
+            .max(self.unloaded_latency_ms.saturating_mul(2))
+            .max(self.block_interval_ms.saturating_mul(TRANSFER_BLOCK_COUNT));
         let duration_ms = now_ms.saturating_sub(mark.time_ms);
         let rate = compute_rate(self.delivered_bytes.saturating_sub(mark.delivered_bytes), duration_ms);
         // Slots also spend time in look-ups and waits, so the rate alone may be too low to raise a limit that binds.
@@ -254,7 +265,10 @@ impl Window {
 
     /// Returns the time that an acknowledgement should not exceed, apart from the transmission of the file.
     pub(crate) fn get_response_timeout_ms(&self) -> u64 {
-        self.latency.get_hedge_delay_ms().min(MAX_RESPONSE_TIMEOUT_MS).max(self.block_interval_ms.saturating_mul(2))
+        self.latency
+            .get_hedge_delay_ms()
+            .min(MAX_RESPONSE_TIMEOUT_MS)
+            .max(self.block_interval_ms.saturating_mul(TRANSFER_BLOCK_COUNT))
     }
 
     /// Returns one transfer's equal share of the delivery rate, in bytes a second.

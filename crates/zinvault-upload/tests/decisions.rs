@@ -182,17 +182,17 @@ fn answers_after_a_long_stall_do_not_delay_later_hedges_as_long() {
     assert!(pass.poll_timeout() - fixture.context.now_ms < 60_000);
 }
 
-/// In each round the slots wait for at least 2 s, and their transfers then take 2 s.
+/// In each round the slots wait for at least 2 s, and their transfers then take 5 s, except for the first ones.
 #[test]
-fn the_window_grows_although_slots_spend_much_time_outside_transfers() {
+fn the_window_grows_although_the_network_is_slow_at_any_load() {
     let mut fixture = Fixture::new(100_000);
     (0..2_000).for_each(|_| _ = fixture.upload.enqueue_pass(&mut fixture.context));
-    let slot_counts = [(); 8].map(|()| {
+    let slot_counts: [_; 16] = std::array::from_fn(|round| {
         let slots = Vec::from_iter(std::iter::from_fn(|| fixture.context.window.poll_slot()));
         let mut passes = Vec::from_iter(slots.iter().map(|_| fixture.start_pass()));
         fixture.context.now_ms = passes.iter().map(SendPass::poll_timeout).max().unwrap() + 2_000;
         let actions = Vec::from_iter(passes.iter_mut().map(|pass| fixture.take_actions(pass)));
-        fixture.context.now_ms += 2_000;
+        fixture.context.now_ms += if round == 0 { 500 } else { 5_000 };
         for (pass, actions) in passes.iter_mut().zip(actions) {
             let [PassAction::StartTransfer(target)] = actions[..] else { panic!() };
             pass.handle_result(&mut fixture.context, &target, Ok(()));
@@ -200,7 +200,7 @@ fn the_window_grows_although_slots_spend_much_time_outside_transfers() {
         slots.iter().for_each(|slot| fixture.context.window.release_slot(*slot));
         slots.len()
     });
-    assert!(slot_counts[7] > 4 * slot_counts[0], "{slot_counts:?}");
+    assert!(slot_counts[15] > 4 * slot_counts[0], "{slot_counts:?}");
 }
 
 #[test]

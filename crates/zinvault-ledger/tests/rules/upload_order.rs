@@ -67,7 +67,7 @@ fn load_activates_further_volumes_until_it_ends() {
     let batch = zinvault_ledger::batch::Batch::Deals(chain.acknowledge_deals(volume_id, deals.collect()));
     chain.run_block(vec![chain.verify_batch(batch)]);
     assert_matches!(list_ordinary_ids(&chain, VolumeRole::Active).len(), 6..=8);
-    run_for_intervals(&mut chain, 10);
+    chain.run_until(|state| state.get_volume(volume_id).is_none());
     assert_eq!(list_ordinary_ids(&chain, VolumeRole::Active).len(), 4);
 }
 

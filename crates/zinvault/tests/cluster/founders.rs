@@ -155,7 +155,9 @@ fn founders_start_a_network_that_operators_join_change_and_leave() {
         site.write_file("office/further.pdf", generate_content(seeds.next().unwrap(), 65_536));
         site.run_line("put office/further.pdf --config office/client.toml");
         let file_id = compute_file_id(&std::fs::read(site.directory.join("office/further.pdf")).unwrap());
-        site.run_line(&format!("status {file_id} --config office/client.toml"))["replicas"].to_string().contains(&operator_id)
+        site.run_line(&format!("status {file_id} --config office/client.toml"))["replicas"]
+            .to_string()
+            .contains(&operator_id)
     });
     wait_until("the new operator passes an audit", TIMEOUT, || get_status(&operator_id)["passed_audit_count"] != 0);
     assert_eq!(get_status(&operator_id)["failed_audit_count"], 0);
