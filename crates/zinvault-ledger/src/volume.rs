@@ -140,7 +140,9 @@ impl Volume {
                 is_demanded: [false; REPLICA_COUNT],
             });
             if state.protocol_version() > 1 {
-                append.deal_ids.extend(run.iter().filter(|it| !it.is_attached_entry()).map(DealEntry::compute_deal_id));
+                // Without catalog logs, a signed deal may have any `sequence`.
+                let is_signed = |it: &&DealEntry| !(state.rules().has_catalog_log && it.is_attached_entry());
+                append.deal_ids.extend(run.iter().filter(is_signed).map(DealEntry::compute_deal_id));
                 append.first_recorded_ms = state.timestamp_ms();
             }
             for entry in run {

@@ -125,6 +125,17 @@ fn version_2_has_no_entries() {
     assert_eq!(get_log(&chain), CatalogLog::default());
 }
 
+/// Releases of version 2 hash the id of every unsaved deal into the state root.
+#[test]
+fn version_2_keeps_the_ids_of_deals_with_the_sequences_of_entries() {
+    let mut chain = start_chain_with(build_parameters().to_version2(), 7);
+    let (volume_id, deal) = (chain.find_writable_volume().unwrap(), chain.build_deal(derive_account_id(0), b"deed"));
+    let deals = [ATTACHED_ENTRY_SEQUENCE, STANDALONE_ENTRY_SEQUENCE].map(|sequence| Deal { sequence, ..deal });
+    let batch = build_batch(&chain, volume_id, &deals);
+    include_batch(&mut chain, batch);
+    assert_eq!(get_volume(&chain, volume_id).appends[0].deal_ids, deals.map(|deal| deal.compute_id()));
+}
+
 #[test]
 fn released_entry_is_refunded_and_leaves_no_gap() {
     let (mut chain, account_id) = (start_chain(), derive_account_id(0));
