@@ -26,6 +26,8 @@ pub struct MemoryState {
     pub account: Option<Account>,
     pub files: HashMap<FileId, Bytes>,
     pub unavailable_ids: HashSet<FileId>,
+    /// Set to make `read_account` fail.
+    pub is_account_unavailable: bool,
     /// How long a write or an action takes.
     pub write_delay: Duration,
     /// A low limit makes runs of many parts.
@@ -91,6 +93,9 @@ impl MemoryStore {
 impl CatalogStore for MemoryStore {
     async fn read_account(&self, account: &AccountKey, _: Height) -> Result<AccountState, ClientError> {
         let mut state = self.0.lock();
+        if state.is_account_unavailable {
+            return Err(ClientError::Unavailable("no node answers".into()));
+        }
         let account = state.account.get_or_insert(Account::new(account.keyring.public_key())).clone();
         Ok(AccountState { account, height: state.height, has_log: !state.lacks_log })
     }

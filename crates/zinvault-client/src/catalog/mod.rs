@@ -54,8 +54,8 @@ pub use writer::PendingWrite;
 
 use crate::{AccountKey, ClientError};
 
-/// How long a caller that can do without the newest state waits for it.
-const REFRESH_TIMEOUT_TIME_UNITS: u32 = 3;
+/// How long a reader waits for the state that a node reports to have the account's last change.
+const CHANGE_TIMEOUT_TIME_UNITS: u32 = 6;
 /// With two round trips, it bounds the time until a reader sees another process's write.
 const MAX_VIEW_AGE: Duration = Duration::from_millis(500);
 
@@ -139,7 +139,7 @@ impl Catalog {
             tokio::join!(self.store.find_last_change(&self.account), self.refresh_snapshot());
         if snapshot?.height < change_height {
             // The height is a hint, so it may never be reached.
-            let timeout = 2 * REFRESH_TIMEOUT_TIME_UNITS * self.store.time_unit();
+            let timeout = CHANGE_TIMEOUT_TIME_UNITS * self.store.time_unit();
             drop(tokio::time::timeout(timeout, self.store.read_account(&self.account, change_height)).await);
             self.refresh_snapshot().await?;
         }
@@ -147,21 +147,13 @@ impl Catalog {
     }
 
     /// Returns the catalog as of half a second ago or later, with all writes that this process has acknowledged. If
-    /// the network does not answer, it returns the last known state, which is incomplete if it lacks such a write.
+    /// the network does not answer, it returns the last known state, for which [`View::check_complete`] fails.
     pub async fn get_recent_view(&self) -> View {
-        let (time_unit, min_height) = (self.store.time_unit(), self.min_height.load(Ordering::Relaxed));
         let min_start_time = Instant::now().checked_sub(MAX_VIEW_AGE).unwrap_or_else(Instant::now);
-        let refresh = Box::pin(self.refresh_since(min_start_time, min_height));
-        let known = self.snapshot.lock().clone();
-        if known.error.is_some() || known.height < min_height {
-            let _ = refresh.await;
-        } else {
-            let _ = tokio::time::timeout(REFRESH_TIMEOUT_TIME_UNITS * time_unit, refresh).await;
-        }
+        let result = Box::pin(self.refresh_since(min_start_time, self.min_height.load(Ordering::Relaxed))).await;
         let view = self.get_local_view();
-        if view.snapshot.height < min_height {
-            let message = format!("cannot read the account's state of height {min_height}, which has its last write");
-            let _ = view.sources.first_error.set(ClientError::Unavailable(message));
+        if let Err(error) = result {
+            let _ = view.sources.first_error.set(error);
         }
         view
     }

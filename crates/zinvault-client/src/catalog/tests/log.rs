@@ -189,6 +189,24 @@ async fn withheld_entry_is_reported_and_no_commit_drops_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recent_view_is_incomplete_while_the_account_cannot_be_read() {
+    let fixture = Fixture::new();
+    let (reader, writer) = (fixture.open_catalog(), fixture.open_catalog());
+    write_file(&writer, "a", 1).await;
+    assert_eq!(reader.get_recent_view().await.check_complete(), Ok(()));
+    write_file(&writer, "a", 2).await;
+
+    fixture.store.0.lock().is_account_unavailable = true;
+    tokio::time::sleep(2 * MAX_VIEW_AGE).await;
+    assert!(matches!(reader.get_recent_view().await.check_complete(), Err(ClientError::Unavailable(_))));
+
+    fixture.store.0.lock().is_account_unavailable = false;
+    tokio::time::sleep(2 * MAX_VIEW_AGE).await;
+    let view = reader.get_recent_view().await;
+    assert_eq!((list_sizes(&view, "").await, view.check_complete()), (vec![("a".into(), 2)], Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_key_reads_an_entry_that_is_saved_after_the_rotation() {
     let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
     let (writer, rotator) = (fixture.open_catalog(), fixture.open_catalog());
