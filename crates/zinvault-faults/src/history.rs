@@ -53,6 +53,7 @@ pub enum Record {
         volume_id: u32,
     },
     CatalogEntry {
+        file_id: String,
         account_id: String,
         price: u64,
         volume_id: u32,

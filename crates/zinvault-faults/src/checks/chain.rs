@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::History;
-use crate::history::{Event, Receipt};
+use crate::history::{Event, Receipt, Record};
 
 /// All final or buried blocks, their parents and all receipts name one hash for each height, and the receipts of one
 /// upload name one block.
@@ -45,7 +45,13 @@ pub fn check_useful_work(history: &History) -> Vec<String> {
     for (&height, block) in history.buried_blocks.range(1..) {
         let is_paid = block.ticket.as_ref().is_some_and(|ticket| {
             let heights = if ticket.kind == "upload" { height - 1..height } else { 0..height };
-            history.list_deals(&ticket.file_id).iter().any(|deal| deal.price > 0 && heights.contains(&deal.height))
+            let mut records = history.buried_blocks.range(heights).rev().flat_map(|(_, block)| &block.records);
+            records.any(|record| match record {
+                Record::Deal { file_id, price, .. } | Record::CatalogEntry { file_id, price, .. } => {
+                    *file_id == ticket.file_id && *price > 0
+                }
+                _ => false,
+            })
         });
         if !is_paid {
             violations.push(format!("block {height} has no paid deal for its ticket {:?}", block.ticket));

@@ -109,7 +109,7 @@ impl<'a> History<'a> {
                         *released_counts.entry(*volume_id).or_default() += deal_count
                     }
                     &(Record::Deal { ref account_id, price, volume_id, .. }
-                    | Record::CatalogEntry { ref account_id, price, volume_id }) => {
+                    | Record::CatalogEntry { ref account_id, price, volume_id, .. }) => {
                         let released_count = released_counts.entry(volume_id).or_default();
                         let deal = Deal { height, account_id, price, volume_id, is_released: *released_count > 0 };
                         *released_count = released_count.saturating_sub(1);

@@ -57,6 +57,8 @@ enum RecordDocument<'a> {
     CatalogEntry {
         volume_id: VolumeId,
         account_id: AccountId,
+        /// The hash of the entry, by which a ticket names it.
+        file_id: FileId,
         size: u64,
         price: u64,
     },
@@ -78,9 +80,9 @@ enum RecordDocument<'a> {
 }
 
 fn describe_leaf(volume_id: VolumeId, entry: &DealEntry) -> RecordDocument<'_> {
-    let DealEntry { account_id, size, price, .. } = *entry;
+    let DealEntry { account_id, file_id, size, price, .. } = *entry;
     match entry.is_catalog_entry() {
-        true => RecordDocument::CatalogEntry { volume_id, account_id, size, price },
+        true => RecordDocument::CatalogEntry { volume_id, account_id, file_id, size, price },
         false => RecordDocument::Deal { volume_id, entry },
     }
 }
