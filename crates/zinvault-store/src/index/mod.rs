@@ -40,12 +40,13 @@ pub struct FileKey(pub u64);
 
 impl FileKey {
     /// The key of a leaf that nobody looks up. The index covers it without an entry.
-    pub const NONE: Self = Self(0);
+    pub const NONE: Self = Self(u64::MAX - 1);
 }
 
 impl From<&FileId> for FileKey {
     fn from(file_id: &FileId) -> Self {
-        Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]).max(1))
+        let key = Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]));
+        if key == Self::NONE { Self(u64::MAX) } else { key }
     }
 }
 
