@@ -51,4 +51,4 @@ Measured once each on 32 cores, with all three changes together:
 | 200,000 of 32 KB offered, machine saturated | 1.92, then 1.54 cores, with 40% more accepted | 0.26, then 0.07 |
 
 With files of 280 KB, much of the resident memory was freed buffers that glibc kept: 521 MiB, and 288 MiB with
-`MALLOC_MMAP_THRESHOLD_=131072` (one run each at 10,000 a minute, on neighboring commits). It has not been measured with mimalloc.
+`MALLOC_MMAP_THRESHOLD_=131072` (one run each at 10,000 a minute, on neighboring commits).

@@ -52,7 +52,7 @@ change to the node.
   and the two hand-offs to other threads are gone. Groups are 25 ms apart.
 - Candidates, batches and pings no longer queue behind the syncs of votes. The syncs themselves stay: they took 2 ms a vote on
   one of 1,000 real nodes.
-- mimalloc is back, without transparent huge pages, because the allocator had 15% of the profile of those nodes. Its gain has not
-  been measured singly.
+- mimalloc was tried again, because the allocator had 15% of the profile of those nodes. It was removed again: the gateway of
+  1,000 nodes had 5 GB resident with it and 337 threads, against 1.8 GB with glibc (measured).
 - Hashing the voter set and sorting the delay reports in every block were suspects. Neither is among the profile's leading
   entries, so they are unchanged. Curve arithmetic leads with 25%.

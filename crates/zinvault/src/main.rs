@@ -8,9 +8,6 @@ use zinvault::commands::Command;
 use zinvault::output::{Output, format_error};
 use zinvault::process;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A public archive network: upload a file, get a receipt that anyone can verify.
 #[derive(Parser)]
 #[command(name = "zinvault", version)]
