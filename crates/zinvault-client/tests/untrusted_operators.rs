@@ -106,10 +106,14 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
 
 #[tokio::test]
 async fn many_uploads_share_their_queries() {
-    let network = MockNetwork::start().await;
+    // With production's timeouts, a busy machine causes no hedged queries.
+    let network = MockNetwork::start_with(false, 10_000).await;
     store_many(&network.start_client(), 400).await;
+    let event_request_count = network.event_request_count.load(Ordering::Relaxed) as u64;
+    let block_count = network.chain.lock().get_tip().height;
+    assert!(event_request_count <= 2 * block_count, "{block_count} blocks took {event_request_count} requests");
     let query_count = network.query_count.load(Ordering::Relaxed);
-    assert!(query_count < 200, "400 uploads made {query_count} queries");
+    assert!(query_count < 160, "400 uploads made {query_count} queries");
 }
 
 #[tokio::test]

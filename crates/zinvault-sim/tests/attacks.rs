@@ -62,14 +62,17 @@ fn backdated_chains_after_a_stall_violate_no_promise() {
 
 #[test]
 fn omitted_chunks_reach_a_receipt_only_in_version_1() {
-    let run_version = |version| {
+    let run_version = |version, seed_count| {
         let (strategies, protocol_version) = (vec![HolderStrategy::OmitChunks], Some(version));
         let options = ScenarioOptions { strategies, protocol_version, ..ScenarioOptions::default() };
-        run_on_ten_nodes(Scenario::DishonestHolders, 1, options)
+        run_on_ten_nodes(Scenario::DishonestHolders, seed_count, options)
     };
-    assert!(run_version(1).violated_properties.contains(&Property::Receipt));
-    let report = run_version(2);
-    assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
+    // In version 1 the coalition also needs the blocks in which it would be reported, which not every seed gives it.
+    assert!(run_version(1, 8).violated_properties.contains(&Property::Receipt));
+    for version in [2, 3] {
+        let report = run_version(version, 1);
+        assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
+    }
 }
 
 #[test]

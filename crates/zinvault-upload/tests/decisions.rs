@@ -103,6 +103,20 @@ fn without_an_order_overload_makes_a_pass_wait_after_three_operators() {
 }
 
 #[test]
+fn unanswered_requests_are_cancelled_and_at_most_three_run_at_once() {
+    let mut fixture = Fixture::with_order(1);
+    let (mut pass, mut running_count, mut max_count) = (fixture.start_pass(), 0, 0);
+    while !pass.is_finished() {
+        for action in fixture.take_actions(&mut pass) {
+            running_count += if matches!(action, PassAction::CancelRequest(_)) { -1 } else { 1 };
+            max_count = max_count.max(running_count);
+        }
+        fixture.context.now_ms = pass.poll_timeout();
+    }
+    assert_eq!((max_count, running_count), (3, 0));
+}
+
+#[test]
 fn an_account_keeps_to_one_active_volume_up_to_its_rate_limit() {
     let mut fixture = Fixture::with_order(1);
     let mut indices = Vec::from_iter((0..30).map(|_| fixture.run_next_upload(1 << 20)));

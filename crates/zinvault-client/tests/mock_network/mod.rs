@@ -27,8 +27,9 @@ const BLOCK_INTERVAL_MS: u64 = 50;
 pub struct MockNetwork {
     pub genesis: Genesis,
     pub chain: Mutex<Chain>,
-    /// Counts requests other than uploads and tip polls.
+    /// Counts look-ups and requests for deals and chain proofs.
     pub query_count: AtomicUsize,
+    pub event_request_count: AtomicUsize,
     pub finality_request_count: AtomicUsize,
     behaviors: Mutex<[Behavior; OPERATOR_COUNT]>,
     block_signal: tokio::sync::Notify,
@@ -55,6 +56,7 @@ impl MockNetwork {
             chain: Mutex::new(Chain::new(genesis.build_trusted_voters(), rotates_keys)),
             genesis,
             query_count: AtomicUsize::new(0),
+            event_request_count: AtomicUsize::new(0),
             finality_request_count: AtomicUsize::new(0),
             behaviors: Mutex::new([Behavior::Honest; OPERATOR_COUNT]),
             block_signal: tokio::sync::Notify::new(),

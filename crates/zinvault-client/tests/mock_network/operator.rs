@@ -99,7 +99,9 @@ async fn filter_request(
     next: Next,
 ) -> Result<Response, WireError> {
     let path = request.uri().path();
-    if [EventsRequest::PATH, LookupRequest::PATH, DealsRequest::PATH, ChainProofRequest::PATH].contains(&path) {
+    if path == EventsRequest::PATH {
+        operator.network.event_request_count.fetch_add(1, Ordering::Relaxed);
+    } else if [LookupRequest::PATH, DealsRequest::PATH, ChainProofRequest::PATH].contains(&path) {
         operator.network.query_count.fetch_add(1, Ordering::Relaxed);
     }
     match operator.get_behavior() {

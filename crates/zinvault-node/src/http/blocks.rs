@@ -72,11 +72,7 @@ enum RecordDocument<'a> {
     Outcome(&'a Outcome),
     /// An account's record that has no outcome.
     #[serde(untagged)]
-    Account {
-        r#type: &'static str,
-        account_id: AccountId,
-        operator_id: Option<OperatorId>,
-    },
+    Account { r#type: &'static str, account_id: AccountId, operator_id: Option<OperatorId> },
 }
 
 fn describe_leaf(volume_id: VolumeId, entry: &DealEntry) -> RecordDocument<'_> {
