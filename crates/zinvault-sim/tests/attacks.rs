@@ -67,8 +67,8 @@ fn omitted_chunks_reach_a_receipt_only_in_version_1() {
         let options = ScenarioOptions { strategies, protocol_version, ..ScenarioOptions::default() };
         run_on_ten_nodes(Scenario::DishonestHolders, seed_count, options)
     };
-    // In version 1 the coalition also needs the blocks in which it would be reported, which not every seed gives it.
-    assert!(run_version(1, 8).violated_properties.contains(&Property::Receipt));
+    // The attack on version 1 does not succeed in every seed.
+    assert!(run_version(1, 6).violated_properties.contains(&Property::Receipt));
     for version in [2, 3] {
         let report = run_version(version, 1);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");

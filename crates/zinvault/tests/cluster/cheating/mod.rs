@@ -29,11 +29,12 @@ struct Scenario {
 
 impl Scenario {
     fn start(misbehavior: Misbehavior) -> Self {
-        let devnet = Devnet::start("--operators 5");
+        // An account keeps to one volume until it is full, which takes two files with their catalog entries here.
+        let devnet = Devnet::start("--operators 5 --set volume_deal_limit=4");
         let cheater_id = devnet.cluster.nodes[CHEATER_INDEX].operator_id.unwrap();
         let cheater = CheatingOperator::start(&devnet, CHEATER_INDEX, misbehavior);
         let mut initial_balance = devnet.get_balance();
-        for seed in 0..30 {
+        for seed in 0..60 {
             let content = generate_content(seed, 100_000);
             let file_id = devnet.start_upload(&content);
             let (_, deal) = wait_for_record(&devnet, CHEATER_INDEX, |record| record["file_id"] == file_id);
