@@ -1,6 +1,6 @@
 //! Checks that the recorded operations on one key are linearizable.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// The content of a key, or `None` if it has none.
 pub type Content = Option<String>;
@@ -36,16 +36,37 @@ impl Effect {
 }
 
 /// Returns whether some order that respects real time has every answered operation, each with its result.
+///
+/// Orders with fewer unanswered operations are tried first. Such an order can continue in every way that one with more
+/// of them can, so the search does not visit all their subsets.
 pub fn is_linearizable(operations: &[Operation]) -> bool {
-    let (mut stack, mut visited) = (vec![(vec![false; operations.len()], &None)], HashSet::new());
-    while let Some((is_placed, content)) = stack.pop() {
-        let remaining = || operations.iter().enumerate().filter(|(index, _)| !is_placed[*index]);
+    let mut queue = VecDeque::from([(vec![false; operations.len()], &None, BTreeSet::new())]);
+    let mut visited = HashMap::<_, Vec<BTreeSet<usize>>>::new();
+    while let Some((is_placed, content, unanswered_indices)) = queue.pop_front() {
+        let visited_sets = visited.entry((is_placed.clone(), content)).or_default();
+        if visited_sets.iter().any(|indices| indices.is_subset(&unanswered_indices)) {
+            continue;
+        }
+        visited_sets.push(unanswered_indices.clone());
+        let is_remaining = |index: &usize| !is_placed[*index] && !unanswered_indices.contains(index);
+        let remaining = || operations.iter().enumerate().filter(|(index, _)| is_remaining(index));
         let Some(first_end_ms) = remaining().filter_map(|(_, operation)| operation.end_ms).min() else { return true };
-        for (index, operation) in remaining().filter(|(_, operation)| operation.start_ms <= first_end_ms) {
-            if let Some(next_content) = operation.effect.apply_to(content) {
-                let mut next = (is_placed.clone(), next_content);
+        let mut steps = Vec::from_iter(remaining().filter_map(|(index, operation)| {
+            Some((index, operation, operation.effect.apply_to(content).filter(|_| operation.start_ms <= first_end_ms)?))
+        }));
+        // An operation that never changes the content loses nothing by going first.
+        let is_read = |it: &Operation| matches!(it.effect, Effect::Read(_) | Effect::FailedSwap { .. });
+        if let Some(&step) = steps.iter().find(|(_, operation, _)| is_read(operation)) {
+            steps = vec![step];
+        }
+        for (index, operation, next_content) in steps {
+            let mut next = (is_placed.clone(), next_content, unanswered_indices.clone());
+            if operation.end_ms.is_some() {
                 next.0[index] = true;
-                stack.extend(visited.insert(next.clone()).then_some(next));
+                queue.push_front(next);
+            } else {
+                next.2.insert(index);
+                queue.push_back(next);
             }
         }
     }
