@@ -43,6 +43,17 @@ batches a second (measured, commit 3f9d5c6). The two parts of this change were n
 
 A batch names the challenge of the last final block. A reorg therefore invalidates no record of an unchanged volume.
 
+### Overlapping checks
+
+In ten minutes of peak load on 1,000 nodes without any fault, four volumes had their deals released (measured, commit ec98791). Their
+holders had recorded every block's deals at once, but each attestation came later than the one before. The first guess was that
+standbys fetched too slowly. But `Saved` advanced by the holders' records, and skipped a block that no record ended at.
+
+A check sampled every block since the last version that had *passed*. With a round trip as long as a block, the next check started
+before that, so it had more samples and more requests in turn, and the one after it had still more. A check now starts from the
+previous version even while that is being checked, and counts once that has passed. If either fails, it samples the whole range as
+before.
+
 ## Bytes and signatures
 
 | option | cost for every node |

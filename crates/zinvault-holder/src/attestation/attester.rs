@@ -45,9 +45,12 @@ struct Candidate {
     /// It is remembered up to this height even if the tip does not need it, since a reorg may.
     last_height: Height,
     status: CheckStatus,
-    /// The checked version that this one should extend, and the samples that have not passed. A retry keeps them, or a
+    /// The version that this one should extend, and the samples that have not passed. A retry keeps them, or a
     /// holder could refuse requests until one misses its gaps.
     plan: Option<(ReplicaVersion, Vec<u64>)>,
+    /// Set while the base of `plan` has not passed itself: a checked version, and the samples from there to that base.
+    /// They are requested only if the base cannot be used, so overlapping checks do not repeat each other's work.
+    fallback_plan: Option<(ReplicaVersion, Vec<u64>)>,
     failure_count: u32,
     /// A fraud proof, which applies once the version is recorded.
     report: Option<Box<BadChunkReport>>,
@@ -55,7 +58,16 @@ struct Candidate {
 
 impl Candidate {
     fn has_passed(&self) -> bool {
-        matches!(self.status, CheckStatus::Passed { .. })
+        matches!(self.status, CheckStatus::Passed { .. }) && self.fallback_plan.is_none()
+    }
+
+    fn use_fallback_plan(&mut self) {
+        let Some((base, mut positions)) = self.fallback_plan.take() else { return };
+        match self.status {
+            CheckStatus::Passed { .. } => self.status = CheckStatus::Waiting { start_ms: 0 },
+            _ => positions.extend(self.plan.iter().flat_map(|(_, positions)| positions)),
+        }
+        self.plan = Some((base, positions));
     }
 
     /// Removes the samples of one request from the plan. The first stays, because its path proves the base.
@@ -123,7 +135,15 @@ impl Attester {
         if candidates.iter().all(|candidate| candidate.version != version) {
             let last_height = context.tip().height().saturating_add(context.parameters().release_blocks);
             let status = CheckStatus::Waiting { start_ms: 0 };
-            candidates.push(Candidate { version, last_height, status, plan: None, failure_count: 0, report: None });
+            candidates.push(Candidate {
+                version,
+                last_height,
+                status,
+                plan: None,
+                fallback_plan: None,
+                failure_count: 0,
+                report: None,
+            });
         }
     }
 
@@ -152,6 +172,7 @@ impl Attester {
             let found = find_replica(state, &own_id, key).filter(|_| state.protocol_version() > 1);
             let Some((volume, replica)) = found else { return false };
             let is_needed = |candidate: &Candidate| needs_attestation(volume, replica, &candidate.version);
+            resolve_bases(candidates, is_needed);
             candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));
             while let Some(index) = candidates.iter().position(|it| it.plan.is_none() && is_needed(it)) {
                 plan_check(&mut self.rng, volume, replica, candidates, index);
@@ -165,7 +186,7 @@ impl Attester {
                     CheckStatus::Waiting { start_ms } if context.is_due(start_ms) => {
                         start_check(&mut self.rng, context, volume, replica, candidate);
                     }
-                    CheckStatus::Passed { send_ms } if context.is_due(send_ms) => {
+                    CheckStatus::Passed { send_ms } if candidate.has_passed() && context.is_due(send_ms) => {
                         let version_id = version.compute_id(&replica.operator_id);
                         if !volume.find_replica(&own_id).is_some_and(|own| own.has_attested(&version_id)) {
                             batcher.push_attestation(context, Attestation { volume_id: volume.id, version_id });
@@ -181,22 +202,47 @@ impl Attester {
     }
 }
 
-/// Draws the samples of the candidate at `index`, after the longest shorter version that has been checked.
+/// Ends each candidate's dependence on its base once that has passed, or once either of them has failed.
+fn resolve_bases(candidates: &mut [Candidate], is_needed: impl Fn(&Candidate) -> bool) {
+    candidates.sort_by_key(|candidate| candidate.version.sealed_chunk_count);
+    for index in 0..candidates.len() {
+        let (shorter, [candidate, ..]) = candidates.split_at_mut(index) else { continue };
+        let Some((base, _)) = candidate.plan.as_ref().filter(|_| candidate.fallback_plan.is_some()) else { continue };
+        match shorter.iter().find(|it| it.version == *base && candidate.failure_count == 0) {
+            Some(base) if base.has_passed() => candidate.fallback_plan = None,
+            Some(base)
+                if base.failure_count == 0
+                    && (is_needed(base) || !matches!(base.status, CheckStatus::Waiting { .. })) => {}
+            _ if candidate.status == CheckStatus::Running => {}
+            _ => candidate.use_fallback_plan(),
+        }
+    }
+}
+
+/// Draws the samples of the candidate at `index`, after the longest shorter version that is checked or being checked.
 ///
 /// The prefixes of both are on the tip's chain, so the positions that they share belong to the same files.
 fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candidates: &mut [Candidate], index: usize) {
     let chunk_count = candidates.get(index).map_or(0, |candidate| candidate.version.sealed_chunk_count);
-    let passed = candidates.iter().filter(|it| it.has_passed() && volume.has_prefix(&it.version.prefix));
-    let base = (passed.map(|candidate| candidate.version).chain([replica.attested().version]))
-        .filter(|version| version.sealed_chunk_count < chunk_count)
-        .max_by_key(|version| version.sealed_chunk_count)
-        .unwrap_or_default();
+    let find_base = |is_usable: fn(&Candidate) -> bool| {
+        let usable = candidates.iter().filter(|it| is_usable(it) && volume.has_prefix(&it.version.prefix));
+        (usable.map(|candidate| candidate.version).chain([replica.attested().version]))
+            .filter(|version| version.sealed_chunk_count < chunk_count)
+            .max_by_key(|version| version.sealed_chunk_count)
+            .unwrap_or_default()
+    };
+    let passed_base = find_base(Candidate::has_passed);
+    let pending_base = Some(find_base(|it| it.plan.is_some() && it.failure_count == 0))
+        .filter(|base| base.sealed_chunk_count > passed_base.sealed_chunk_count);
     let unpassed_count = candidates.iter().filter(|it| it.plan.is_some() && !it.has_passed()).count();
     let version_ends = candidates.iter().map(|candidate| candidate.version.sealed_chunk_count);
     let boundaries = volume.appends.iter().map(|append| append.first_chunk).chain(version_ends).collect();
-    let positions = sample_new_chunks(rng, base.sealed_chunk_count..chunk_count, &boundaries, unpassed_count);
+    let mut draw_plan = |base: ReplicaVersion, end| {
+        (base, sample_new_chunks(rng, base.sealed_chunk_count..end, &boundaries, unpassed_count))
+    };
     if let Some(candidate) = candidates.get_mut(index) {
-        candidate.plan = Some((base, positions));
+        candidate.plan = Some(draw_plan(pending_base.unwrap_or(passed_base), chunk_count));
+        candidate.fallback_plan = pending_base.map(|base| draw_plan(passed_base, base.sealed_chunk_count));
     }
 }
 

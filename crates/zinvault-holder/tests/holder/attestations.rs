@@ -24,6 +24,9 @@ struct Triple {
     loses_announcements: bool,
     /// The checks of the first holder's versions.
     checks: Vec<SpotCheck>,
+    actions: VecDeque<(OperatorId, Action)>,
+    /// While it is set, the holders' checks wait here for their results.
+    delayed_checks: Option<Vec<(OperatorId, SpotCheck)>>,
 }
 
 impl Triple {
@@ -37,12 +40,23 @@ impl Triple {
         let holder_ids = viewed.chain.state.get_volume(volume_id).unwrap().holder_ids();
         viewed.chain.non_sealer_ids.extend(holder_ids);
         let holders = viewed.start_holders();
-        Self { viewed, volume_id, holder_ids, holders, cheat: |_| {}, loses_announcements: false, checks: Vec::new() }
+        Self {
+            viewed,
+            volume_id,
+            holder_ids,
+            holders,
+            cheat: |_| {},
+            loses_announcements: false,
+            checks: Vec::new(),
+            actions: VecDeque::new(),
+            delayed_checks: None,
+        }
     }
 
     /// Shows the tip to the holders, and performs their actions without letting time pass. Returns their batches.
     fn run_holders(&mut self) -> Vec<VerifiedBatch> {
-        let (view, mut actions, mut batches) = (self.viewed.build_view(), VecDeque::new(), Vec::new());
+        let (view, mut actions, mut batches) =
+            (self.viewed.build_view(), std::mem::take(&mut self.actions), Vec::new());
         for id in self.holder_ids {
             actions.extend(self.holders.get_mut(&id).unwrap().give_view(view.clone()).into_iter().map(|it| (id, it)));
         }
@@ -53,6 +67,10 @@ impl Triple {
                     (holder_id, vec![Event::VersionAnnounced { volume_id, holder_id: id, version }])
                 }
                 Action::RunSpotCheck { check, .. } if matches!(check.kind, SpotCheckKind::Attestation { .. }) => {
+                    if let Some(delayed_checks) = &mut self.delayed_checks {
+                        delayed_checks.push((id, check));
+                        continue;
+                    }
                     (id, vec![self.run_check(check)])
                 }
                 Action::SubmitBatch(batch) => {
@@ -118,6 +136,20 @@ impl Triple {
         holder_batches.len()
     }
 
+    /// Gives the holders the results of `checks`, and runs three blocks.
+    fn finish_checks(&mut self, checks: Vec<(OperatorId, SpotCheck)>) {
+        for (id, check) in checks {
+            let event = self.run_check(check);
+            let actions = self.holders.get_mut(&id).unwrap().give_events(vec![event]);
+            self.actions.extend(actions.into_iter().map(|action| (id, action)));
+        }
+        for _ in 0..3 {
+            let content = self.viewed.chain.state.height().to_le_bytes();
+            let upload = self.viewed.chain.build_upload(derive_account_id(0), self.volume_id, &content);
+            self.run_block(vec![upload]);
+        }
+    }
+
     fn count_saved_deals(&self) -> u32 {
         self.viewed.chain.state.get_volume(self.volume_id).map_or(0, |volume| volume.saved_prefix.deal_count)
     }
@@ -150,6 +182,28 @@ fn lone_upload_takes_one_batch_of_each_holder_for_its_record_and_one_for_its_att
     }
     assert_eq!(triple.count_saved_deals(), 2);
     assert_eq!(Vec::from_iter(triple.checks.iter().map(|check| check.positions.len())), [65, 65, 3, 3]);
+}
+
+#[test]
+fn overlapping_checks_sample_each_block_once_and_count_only_after_the_earlier_ones() {
+    let omit_first_file: fn(&mut [SealedChunk]) = |chunks| chunks[1..100].iter_mut().for_each(|it| it.sealed.fill(0));
+    for is_honest in [true, false] {
+        let mut triple = Triple::start_with(Parameters { release_blocks: 100, ..Parameters::dev() });
+        triple.cheat = if is_honest { |_| {} } else { omit_first_file };
+        triple.delayed_checks = Some(Vec::new());
+        for index in 0..6 {
+            let content = vec![index; 100 << 10];
+            let upload = triple.viewed.chain.build_upload(derive_account_id(0), triple.volume_id, &content);
+            triple.run_block(vec![upload]);
+        }
+        let checks = triple.delayed_checks.take().unwrap();
+        assert!(checks.len() == 5 * 6 && checks.iter().all(|(_, check)| check.positions.len() <= 97));
+        let (first_checks, later_checks) = checks.into_iter().partition(|(_, check)| check.positions[0] == 0);
+        triple.finish_checks(later_checks);
+        assert_eq!(triple.count_saved_deals(), 0);
+        triple.finish_checks(first_checks);
+        assert_eq!(triple.count_saved_deals() > 0, is_honest);
+    }
 }
 
 #[test]
