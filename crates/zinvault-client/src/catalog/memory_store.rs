@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::catalog_log::{CommitMark, EntryLeaves, LogLocation, MAX_LOG_LOCATIONS};
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{Credits, FileId, Height};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::AccountAction;
 
@@ -25,6 +25,8 @@ use crate::{AccountKey, ClientError, FileDigest};
 pub struct MemoryState {
     pub account: Option<Account>,
     pub files: HashMap<FileId, Bytes>,
+    /// The results of `find_deal`.
+    pub deals: Vec<DealEntry>,
     pub unavailable_ids: HashSet<FileId>,
     /// Set to make `read_account` fail.
     pub is_account_unavailable: bool,
@@ -160,6 +162,14 @@ impl CatalogStore for MemoryStore {
         }
         self.wait_for_write().await;
         Ok(())
+    }
+
+    async fn find_deal(&self, _: AccountId, file_id: FileId) -> Result<DealEntry, ClientError> {
+        let state = self.0.lock();
+        if state.unavailable_ids.contains(&file_id) {
+            return Err(ClientError::Unavailable("no holder answers".into()));
+        }
+        state.deals.iter().find(|deal| deal.file_id == file_id).copied().ok_or(ClientError::NotFound { file_id })
     }
 
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError> {

@@ -6,9 +6,11 @@
 mod commit_content;
 mod compaction;
 mod condition;
+mod history;
 mod log;
 mod log_reader;
 mod manifest;
+mod manifest_terms;
 #[doc(hidden)]
 pub mod memory_store;
 mod outbox;
@@ -39,6 +41,7 @@ use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 
 pub use condition::{Condition, EtagSet};
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
+use manifest_terms::TermCache;
 use outbox::Outbox;
 pub use publish::Draft;
 pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
@@ -69,6 +72,7 @@ pub struct Catalog {
     secret: Secret,
     store: Arc<dyn CatalogStore>,
     reader: Arc<BlockReader>,
+    terms: Arc<TermCache>,
     outbox: Arc<Outbox>,
     snapshot: Mutex<Arc<Snapshot>>,
     /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
@@ -101,6 +105,7 @@ impl Catalog {
         let error = Some(ClientError::Catalog("the catalog has not been loaded from the network yet".into()));
         Ok(Self {
             secret: Secret::from(&account.keyring),
+            terms: Arc::new(TermCache::new(store.clone(), account.id)),
             account,
             compaction: compaction::Trigger::new(store.time_unit()),
             store,
@@ -182,7 +187,8 @@ impl Catalog {
 
     fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
         tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
-        View { sources: Sources::new(&self.reader, snapshot.head.list_runs(), tables), snapshot }
+        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
+        View { sources, snapshot, terms: self.terms.clone(), resolves_terms: false }
     }
 
     async fn refresh_snapshot(&self) -> Result<Arc<Snapshot>, ClientError> {

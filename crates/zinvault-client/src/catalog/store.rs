@@ -8,7 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::catalog_log::{LogLocation, STANDALONE_ENTRY_SEQUENCE};
-use zinvault_ledger::ids::{Credits, FileId, Height, VolumeId};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, VolumeId};
 use zinvault_ledger::records::AccountAction;
 use zinvault_ledger::rules::Rules;
 
@@ -69,6 +70,8 @@ pub trait CatalogStore: Send + Sync {
     async fn write_entry(&self, account: &Arc<AccountKey>, entry: Bytes) -> Result<SavedEntry, ClientError>;
     /// Returns once `action` or another record has used `nonce`.
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError>;
+    /// See [`Client::find_deal`].
+    async fn find_deal(&self, account_id: AccountId, file_id: FileId) -> Result<DealEntry, ClientError>;
     /// Reads and verifies a whole file.
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError>;
     /// Returns once the file has a receipt.
@@ -157,6 +160,10 @@ impl CatalogStore for NetworkStore {
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {
         self.get_client()?.submit_account_action(account, nonce, action).await.map(drop)
+    }
+
+    async fn find_deal(&self, account_id: AccountId, file_id: FileId) -> Result<DealEntry, ClientError> {
+        Ok(self.get_client()?.find_deal(file_id, Some(account_id)).await?.entry)
     }
 
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError> {

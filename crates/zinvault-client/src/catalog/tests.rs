@@ -1,5 +1,6 @@
 //! Catalogs of several processes over one store in memory.
 
+mod history;
 mod log;
 
 use std::collections::BTreeMap;

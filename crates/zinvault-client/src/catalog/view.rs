@@ -1,20 +1,25 @@
 //! Queries of a catalog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId};
 
+use super::manifest_terms::TermCache;
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, DELETION_SECTION, FILE_SECTION, NAME_SECTION, NONCE_LENGTH, RENEWAL_SECTION, Rank,
+    BUCKET_SECTION, CHARGE_SECTION, DELETION_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank,
     build_deal_key, build_key, decode_value,
 };
 use super::snapshot::Snapshot;
 use super::tree::{Cursor, PROVISIONAL_TIME_FLAG, Sources};
-use super::{Attributes, Change, Entry, Guard, ListedFile, Naming, Origin, PathVersion};
+use super::{Attributes, Change, Entry, Guard, ListedFile, Naming, Origin};
 use crate::ClientError;
 use crate::time::get_current_time_ms;
+
+/// A cursor looks up the terms of this many paths for each entry that it has returned.
+const PREFETCH_FACTOR: usize = 8;
 
 /// One published state of a catalog, with this process's unpublished changes.
 ///
@@ -23,6 +28,9 @@ use crate::time::get_current_time_ms;
 pub struct View {
     pub(super) snapshot: Arc<Snapshot>,
     pub(super) sources: Sources,
+    pub(super) terms: Arc<TermCache>,
+    /// See [`View::with_manifest_terms`].
+    pub(super) resolves_terms: bool,
 }
 
 /// When a setting changed last, and its value.
@@ -65,6 +73,8 @@ pub fn is_at_or_below(path: &[u8], tree_path: &[u8]) -> bool {
 pub struct EntryCursor {
     records: Cursor,
     tree_path: Vec<u8>,
+    view: View,
+    read_count: usize,
 }
 
 impl EntryCursor {
@@ -75,7 +85,8 @@ impl EntryCursor {
             if is_at_or_below(&key[1..], &self.tree_path)
                 && let Some(entry) = Entry::decode(&key[1..], &value)
             {
-                return Some(entry);
+                self.read_count += 1;
+                return Some(self.view.resolve_term(entry, PREFETCH_FACTOR * self.read_count).await);
             }
         }
     }
@@ -134,9 +145,20 @@ impl View {
         self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
     }
 
+    /// Fails if the account had a catalog, and the network has dropped all of it.
+    pub fn check_unexpired(&self) -> Result<(), ClientError> {
+        let Snapshot { head_id, ledger_log, file_ids, log, .. } = &*self.snapshot;
+        let was_used = head_id.is_some() || ledger_log.end_position() > 0;
+        if was_used && file_ids.is_empty() && log.charges.is_empty() && self.snapshot.is_complete() {
+            return Err(ClientError::Catalog("the account's catalog has expired, and its paths are lost".into()));
+        }
+        Ok(())
+    }
+
     /// Lists the current entries whose paths start with `prefix`.
     pub fn list_entries(&self, prefix: &[u8]) -> EntryCursor {
-        EntryCursor { records: self.sources.open_cursor(build_key(NAME_SECTION, prefix)), tree_path: Vec::new() }
+        let records = self.sources.open_cursor(build_key(NAME_SECTION, prefix));
+        EntryCursor { records, tree_path: Vec::new(), view: self.clone(), read_count: 0 }
     }
 
     /// Lists the current entries at and below `path`.
@@ -159,17 +181,8 @@ impl View {
     pub async fn find_guarded_entry(&self, path: &[u8]) -> (Option<Entry>, Guard) {
         let value = self.sources.get_value(build_key(NAME_SECTION, path)).await.unwrap_or_default();
         let time_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.time_ms);
-        (Entry::decode(path, &value), Guard { path: path.to_vec(), time_ms })
-    }
-
-    /// Lists every deletion of a path, in the order of the paths and then of the times.
-    pub async fn list_deletions(&self) -> Vec<PathVersion> {
-        let decode_deletion = |(key, value): &(bytes::Bytes, bytes::Bytes)| {
-            let modified_at_ms = decode_value::<()>(value)?.0.time_ms;
-            Some(PathVersion { path: key.get(1 + NONCE_LENGTH..)?.to_vec(), modified_at_ms })
-        };
-        let records = self.copy_records(&[vec![DELETION_SECTION]]).await.0;
-        BTreeSet::from_iter(records.iter().filter_map(decode_deletion)).into_iter().collect()
+        let entry = OptionFuture::from(Entry::decode(path, &value).map(|entry| Box::pin(self.resolve_term(entry, 0))));
+        (entry.await, Guard { path: path.to_vec(), time_ms })
     }
 
     /// Lists every file with its deals and paths.

@@ -43,7 +43,7 @@ pub(super) async fn list_files(
 ) -> Result<impl IntoResponse, WireError> {
     let account = authenticate_account(&services.accounts, &headers)?;
     let parameters: Parameters = parse_query(&uri)?;
-    let view = services.client.open_catalog(&account.key)?.get_recent_view().await;
+    let view = services.client.open_catalog(&account.key)?.get_recent_view().await.with_manifest_terms();
     let page = match parameters.search.trim().parse() {
         Ok(file_id) => find_paths(&view, file_id, &parameters.prefix).await,
         Err(_) => scan_paths(&view, &parameters).await?,

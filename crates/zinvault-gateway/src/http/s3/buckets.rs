@@ -20,7 +20,7 @@ impl Session<'_> {
 
     /// Succeeds for an existing bucket too, as S3 does in its default region.
     pub async fn create_bucket(mut self, bucket: &str) -> S3Result {
-        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?;
+        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
         if self.find_bucket_setting(bucket).await.is_some_and(|setting| setting.is_enabled) {
             return Ok(());
         }
@@ -28,7 +28,7 @@ impl Session<'_> {
     }
 
     pub async fn delete_bucket(mut self, bucket: &str) -> S3Result {
-        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?;
+        self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
         if self.has_objects(bucket).await {
             return Err(s3_error!(BucketNotEmpty));
         }

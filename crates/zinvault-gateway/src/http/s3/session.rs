@@ -87,7 +87,7 @@ impl Backend {
 
     pub(super) async fn open_account<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
         let catalog = self.services.uploads.get_catalog(&account.key.id);
-        Session { backend: self, account, catalog, view: catalog.get_recent_view().await }
+        Session { backend: self, account, catalog, view: catalog.get_recent_view().await.with_manifest_terms() }
     }
 
     /// Like [`Backend::open_bucket`], for a request that reads nothing else from the session's view. If the last
@@ -97,7 +97,7 @@ impl Backend {
         let catalog = self.services.uploads.get_catalog(&account.key.id);
         let mut session = Session { backend: self, account, catalog, view: catalog.get_local_view() };
         if session.check_bucket(bucket).await.and_then(|()| session.check_view()).is_err() {
-            session.view = Box::pin(catalog.fetch_view()).await.map_err(to_s3_error)?;
+            session.view = Box::pin(catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
         }
         let session = self.check_host(request, session).await?;
         session.check_bucket(bucket).await.map(|()| session)
@@ -172,10 +172,10 @@ impl Session<'_> {
     ///
     /// A view that lags can only make the guard fail. A refusal needs one with every acknowledged change.
     pub async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
-        let mut view = self.catalog.get_recent_view().await;
+        let mut view = self.catalog.get_recent_view().await.with_manifest_terms();
         let (mut entry, mut guard) = view.find_guarded_entry(path).await;
         if check_entry(entry.as_ref().filter(|entry| is_live(entry))).is_err() {
-            view = Box::pin(self.catalog.fetch_view()).await.map_err(to_s3_error)?;
+            view = Box::pin(self.catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
             (entry, guard) = view.find_guarded_entry(path).await;
         }
         view.check_complete().map_err(to_s3_error)?;

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use zinvault_client::archive::{Archive, ArchiveError, ArchivePath};
 use zinvault_client::catalog::{
@@ -28,13 +28,22 @@ struct SelectionArguments {
     /// Use this earlier state of the catalog, from `ls --manifests`, or this published manifest.
     #[arg(long, value_name = "MANIFEST_ID")]
     manifest: Option<FileId>,
+    /// Use the versions that were current at this time in UTC, such as `2027-01-08T17:00:00Z`.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms, conflicts_with = "manifest")]
+    as_of: Option<u64>,
+}
+
+fn parse_time_ms(text: &str) -> Result<u64> {
+    let time = humantime::parse_rfc3339(text).context("expected a time in UTC, such as 2027-01-08T17:00:00Z")?;
+    Ok(time.duration_since(std::time::UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
 impl SelectionArguments {
     async fn fetch_view(&self, archive: &Archive) -> Result<View> {
-        Ok(match self.manifest {
-            Some(revision_id) => archive.catalog()?.fetch_revision_view(revision_id).await?,
-            None => archive.catalog()?.fetch_view().await?,
+        Ok(match (self.manifest, self.as_of) {
+            (Some(revision_id), _) => archive.catalog()?.fetch_revision_view(revision_id).await?,
+            (_, Some(time_ms)) => archive.catalog()?.fetch_view().await?.rewind_tree(self.get_path(), time_ms).await?,
+            _ => archive.catalog()?.fetch_view().await?,
         })
     }
 
@@ -43,9 +52,10 @@ impl SelectionArguments {
         path.strip_suffix(b"/").unwrap_or(path)
     }
 
-    /// Fails if `view` was incomplete, or if the selected path has no entries.
+    /// Fails if `view` was incomplete or has expired, or if the selected path has no entries.
     fn check_results(&self, view: &View, has_entries: bool) -> Result<()> {
         view.check_complete()?;
+        view.check_unexpired()?;
         let path = String::from_utf8_lossy(self.get_path()).into_owned();
         ensure!(has_entries || path.is_empty(), ArchiveError::UnknownPath { path });
         Ok(())
@@ -61,10 +71,10 @@ pub struct ListArguments {
     #[command(flatten)]
     selection: SelectionArguments,
     /// List the catalog's states, newest first, instead of its files.
-    #[arg(long, conflicts_with_all = ["versions", "path"])]
+    #[arg(long, conflicts_with_all = ["versions", "path", "as_of"])]
     manifests: bool,
-    /// List every version of each path with its deals, replaced and deleted ones included.
-    #[arg(long)]
+    /// List every version of each path with its deals, and every deletion.
+    #[arg(long, conflicts_with = "as_of")]
     versions: bool,
 }
 
@@ -75,7 +85,9 @@ pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> 
         let has_entries = match (manifests, versions) {
             (true, _) => return print_revisions(&*archive.catalog()?, view.revision_id(), output).await,
             (_, true) => print_versions(&view, path, output).await?,
-            _ => print_entries(&view, path, output).await?,
+            // A published manifest may list the deals of another account.
+            _ if selection.manifest.is_some() => print_entries(&view, path, output).await?,
+            _ => print_entries(&view.clone().with_manifest_terms(), path, output).await?,
         };
         selection.check_results(&view, has_entries)
     });
@@ -83,10 +95,10 @@ pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> 
 }
 
 async fn print_entries(view: &View, path: &[u8], output: Output) -> Result<bool> {
-    let (mut entries, mut has_entries, now_ms) = (view.list_tree(path), false, get_current_time_ms());
+    let (mut entries, mut has_entries) = (view.list_tree(path), false);
     while let Some(entry) = entries.read_entry().await {
         let (file_id, size, path) = (entry.digest.file_id, entry.digest.size, format_path(entry.as_path()));
-        let remark = if entry.is_expired(now_ms) { "  (expired)" } else { "" };
+        let remark = if entry.is_expired(get_current_time_ms()) { "  (expired)" } else { "" };
         output.print_result(&entry.to_document(), format_args!("{file_id} {size:>12}  {path}{remark}"))?;
         has_entries = true;
     }
@@ -96,22 +108,36 @@ async fn print_entries(view: &View, path: &[u8], output: Output) -> Result<bool>
 async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool> {
     let (rules, mut files, mut rows) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
     while let Some(mut file) = files.read_file().await {
-        let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.versions));
+        let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.history));
         if versions.is_empty() && file.get_latest_deal().is_some() {
             versions.push(PathVersion { path: Vec::new(), modified_at_ms: 0 });
         }
+        file.versions.clear();
         versions.retain(|version| is_at_or_below(&version.path, path));
-        rows.extend(versions.into_iter().map(|version| (version, is_renewed, file.clone())));
+        rows.extend(versions.into_iter().map(|version| (version, is_renewed, Some(file.clone()))));
     }
+    let deletions = view.list_deletions().await.into_iter().filter(|deletion| is_at_or_below(&deletion.path, path));
+    rows.extend(deletions.map(|deletion| (deletion, false, None)));
     rows.sort_by(|(left, ..), (right, ..)| (&left.path, right.modified_at_ms).cmp(&(&right.path, left.modified_at_ms)));
+    rows.dedup_by_key(|(version, _, file)| (version.path.clone(), file.as_ref().map(|file| file.file_id)));
+    let mut previous_path = None;
     for (version, is_renewed, file) in &rows {
-        let is_current = view.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == file.file_id);
+        let (modified_at, path) = (get_real_time(version.modified_at_ms).map(format_timestamp), to_path(&version.path));
+        let time = modified_at.as_deref().unwrap_or("-");
+        let Some(file) = file else {
+            let fields = json!({"modified_at": modified_at, "current": false, "deleted": true});
+            let text = format!("{:64} {:>12}  {time:24}  deleted  {}", "-", "-", format_path(path));
+            output.print_result(&merge_fields(describe_path(path), fields), text)?;
+            continue;
+        };
+        // Of a path's rows with the current content, only the newest is current.
+        let is_current = view.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == file.file_id)
+            && previous_path.replace(&version.path) != Some(&version.path);
         let deals = file.deals.iter().filter(|deal| deal.is_saved).map(|deal| {
             let [recorded_at, expires_at] = [deal.recorded_at_ms, deal.expires_at_ms].map(format_timestamp);
             json!({"recorded_at": recorded_at, "expires_at": expires_at, "height": deal.height, "price": deal.price})
         });
-        let modified_at = get_real_time(version.modified_at_ms).map(format_timestamp);
-        let (file_id, size, path) = (file.file_id, file.size, to_path(&version.path));
+        let (file_id, size) = (file.file_id, file.size);
         let fields = json!({
             "file_id": file_id,
             "size": size,
@@ -121,7 +147,7 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
             "renew": is_renewed,
             "deals": Vec::from_iter(deals),
         });
-        let (time, state) = (modified_at.as_deref().unwrap_or("-"), if is_current { "current" } else { "earlier" });
+        let state = if is_current { "current" } else { "earlier" };
         let remark = if *is_renewed { "" } else { "  (not renewed)" };
         let text = format!("{file_id} {size:>12}  {time:24}  {state}  {}{remark}", format_path(path));
         output.print_result(&merge_fields(describe_path(path), fields), text)?;

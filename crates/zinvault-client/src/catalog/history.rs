@@ -1,0 +1,80 @@
+//! Queries of a catalog's past: its deletions, and its paths at an earlier time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+
+use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
+use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_value};
+use super::tree::{PROVISIONAL_TIME_FLAG, Sources, Table, split_time};
+use super::{Attributes, Change, Entry, Origin, PathVersion, View, get_real_time, is_at_or_below};
+use crate::ClientError;
+
+impl View {
+    /// Lists every deletion of a path, in the order of the paths and then of the times.
+    pub async fn list_deletions(&self) -> Vec<PathVersion> {
+        let mut times = BTreeMap::<Vec<u8>, BTreeSet<u64>>::new();
+        let mut cursor = self.sources.open_cursor(vec![DELETION_SECTION]);
+        while let Some((key, value)) = cursor.read_record().await {
+            if let Some((path, (rank, ()))) = key.get(1 + NONCE_LENGTH..).zip(decode_value(&value)) {
+                times.entry(path.to_vec()).or_default().insert(rank.time_ms);
+            }
+        }
+        // Clients of protocol version 2 recorded a deletion only as a name without content.
+        let mut cursor = self.sources.open_cursor(vec![NAME_SECTION]);
+        while let Some((key, value)) = cursor.read_record().await {
+            if let Some((rank, None::<()>)) = decode_value(&value) {
+                times.entry(key[1..].to_vec()).or_insert_with(|| [rank.time_ms].into());
+            }
+        }
+        let list_versions = |(path, times): (Vec<u8>, BTreeSet<u64>)| {
+            times.into_iter().map(move |modified_at_ms| PathVersion { path: path.clone(), modified_at_ms })
+        };
+        times.into_iter().flat_map(list_versions).collect()
+    }
+
+    /// Builds a view with only the entries at and below `tree_path` that were current at `time_ms`.
+    ///
+    /// A replaced version has no attributes, and is left out with a warning if the network has dropped it.
+    pub async fn rewind_tree(&self, tree_path: &[u8], time_ms: u64) -> Result<View, ClientError> {
+        // The time and the file id of each path's last change. A deletion has no file id.
+        let mut last_changes = BTreeMap::new();
+        let mut add_change = |PathVersion { path, modified_at_ms }, file_id| {
+            if modified_at_ms <= time_ms && is_at_or_below(&path, tree_path) {
+                let last_change = last_changes.entry(path).or_insert((modified_at_ms, file_id));
+                *last_change = (modified_at_ms, file_id).max(*last_change);
+            }
+        };
+        let mut files = self.list_files();
+        while let Some(file) = files.read_file().await {
+            file.history.into_iter().for_each(|version| add_change(version, Some(file.file_id)));
+        }
+        self.list_deletions().await.into_iter().for_each(|deletion| add_change(deletion, None));
+
+        let (table, mut names) =
+            (Arc::<Table>::default(), self.sources.open_cursor([&[NAME_SECTION], tree_path].concat()));
+        while let Some((key, value)) = names.read_record().await {
+            if split_time(&value).0 & !PROVISIONAL_TIME_FLAG <= time_ms && is_at_or_below(&key[1..], tree_path) {
+                last_changes.remove(&key[1..]);
+                table.insert_records([(key, value)]);
+            }
+        }
+        let (store, account_id) = (&self.terms.store, self.terms.account_id);
+        let versions = last_changes.into_iter().filter_map(|(path, (time_ms, id))| Some((path, time_ms, id?)));
+        let mut results = futures::stream::iter(versions)
+            .map(|(path, time_ms, file_id)| async move { (path, time_ms, store.find_deal(account_id, file_id).await) })
+            .buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        while let Some((path, modified_at_ms, result)) = results.next().await {
+            if let Err(ClientError::NotFound { .. }) = result {
+                tracing::warn!("skipping {:?}, whose version of that time has expired", String::from_utf8_lossy(&path));
+                continue;
+            }
+            let origin = get_real_time(modified_at_ms).map_or(Origin::Manifest, |_| Origin::Upload);
+            let (attributes, mut change) = (Attributes { origin, ..Attributes::default() }, Change::default());
+            change.set_entry(&Entry::new(path, &result?, attributes, modified_at_ms));
+            table.insert_records(change.0);
+        }
+        Ok(View { sources: Sources { runs: [].into(), tables: vec![table], ..self.sources.clone() }, ..self.clone() })
+    }
+}

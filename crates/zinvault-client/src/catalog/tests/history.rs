@@ -1,0 +1,56 @@
+//! Earlier states and expiry.
+
+use super::*;
+use crate::time::get_current_time_ms;
+
+#[tokio::test]
+async fn rewound_view_has_the_version_of_each_time() {
+    let (fixture, mut change) = (Fixture::new(), Change::default());
+    fixture.store.0.lock().deals.extend([1, 2, 4].map(make_deal));
+    for (path, number, time_ms) in [("a", 1, 10), ("a", 2, 20), ("a", 1, 40), ("a", 3, 50), ("a", 4, 60), ("ab", 5, 1)]
+    {
+        change.set_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
+    }
+    [30, 70].into_iter().for_each(|time_ms| change.remove_entry(b"a", time_ms));
+    change.add_record(b"Nversion2".into(), 80, 0, &None::<()>);
+    let catalog = fixture.open_catalog();
+    catalog.apply_change(change).await.unwrap();
+    let view = catalog.fetch_view().await.unwrap();
+    assert_eq!(Vec::from_iter(view.list_deletions().await.iter().map(|it| it.modified_at_ms)), [30, 70, 80]);
+    let sizes = [None, Some(1), Some(2), None, Some(1), None, Some(4), None];
+    for time_ms in 0..80 {
+        let expected = Vec::from_iter(sizes[time_ms as usize / 10].map(|size| ("a".to_owned(), size)));
+        assert_eq!(list_sizes(&view.rewind_tree(b"a", time_ms).await.unwrap(), "").await, expected, "{time_ms}");
+    }
+    fixture.store.0.lock().unavailable_ids.insert(make_deal(2).file_id);
+    assert!(view.rewind_tree(b"a", 20).await.is_err());
+}
+
+#[tokio::test]
+async fn manifest_entries_get_the_terms_of_their_deals() {
+    let (fixture, deal) = (Fixture::new(), DealEntry { recorded_at_ms: 1 << 40, ..make_deal(2) });
+    fixture.publish_manifest(&[("dropped", 1), ("stored", 2), ("unreachable", 3)]).await;
+    fixture.publish_file("version3", &make_deal(4)).await;
+    fixture.store.0.lock().deals.push(deal);
+    fixture.store.0.lock().unavailable_ids.insert(make_deal(3).file_id);
+    let view = fixture.open_catalog().fetch_view().await.unwrap().with_manifest_terms();
+    let mut cursor = view.list_entries(b"");
+    for expected in [true, false, false, false] {
+        assert_eq!(cursor.read_entry().await.unwrap().is_expired(get_current_time_ms()), expected);
+    }
+    let entry = view.find_entry(b"stored").await.unwrap();
+    assert_eq!((entry.modified_at_ms, entry.expires_at_ms), (deal.recorded_at_ms, Some(deal.expires_at_ms)));
+}
+
+#[tokio::test]
+async fn expired_catalog_differs_from_an_unused_account() {
+    let fixture = Fixture::new();
+    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().is_err();
+    assert!(!is_expired().await);
+    fixture.publish_file("a", &make_deal(1)).await;
+    assert!(!is_expired().await);
+    fixture.store.0.lock().files.clear();
+    assert!(is_expired().await);
+    fixture.publish_file("b", &make_deal(2)).await;
+    assert!(!is_expired().await);
+}
