@@ -48,9 +48,9 @@ pub enum FileState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Availability {
-    /// A holder or a standby has answered this client.
+    /// A holder or a standby has answered this client, or another node has decoded a segment from parity.
     Available,
-    /// No holder has answered this client.
+    /// No holder has answered this client, and no node could decode the file.
     Unreachable,
     /// The paid term has ended, so the holders may delete the file.
     Expired,
@@ -155,7 +155,7 @@ impl Client {
         file_id: FileId,
     ) -> Result<Option<DealEntry>, ClientError> {
         let search = self.lookup.find_deals(file_id, Some(account_id)).await;
-        let live_deals = search.deals.iter().filter(|deal| deal.is_live(get_current_time_ms()));
+        let live_deals = search.deals.iter().filter(|deal| deal.is_reusable(get_current_time_ms()));
         if let Some(deal) = live_deals.max_by_key(|deal| deal.get_rank()) {
             return Ok(Some(deal.entry));
         }
@@ -165,7 +165,8 @@ impl Client {
         }
     }
 
-    async fn probe_holders(&self, holder_ids: Vec<OperatorId>) -> Availability {
+    /// Returns whether any of `holder_ids` answers.
+    async fn probe_holders(&self, holder_ids: Vec<OperatorId>) -> bool {
         let light_client = &self.light_client;
         let ask_holders = || async {
             let call_node = |node: Arc<Node>| async move { node.fetch_report().await };
@@ -180,14 +181,11 @@ impl Client {
                 ask_holders().await
             }
         };
-        match tokio::time::timeout(PROBE_TIMEOUT, Box::pin(ask_twice)).await {
-            Ok(true) => Availability::Available,
-            _ => Availability::Unreachable,
-        }
+        tokio::time::timeout(PROBE_TIMEOUT, Box::pin(ask_twice)).await == Ok(true)
     }
 
     /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether a holder answers.
-    pub async fn get_deal_status(&self, deal: &FileDeal) -> Result<FileStatus, ClientError> {
+    pub async fn get_deal_status(self: &Arc<Self>, deal: &FileDeal) -> Result<FileStatus, ClientError> {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
         let (volume, access) = tokio::join!(self.state.volumes.run_query(deal.volume_id), access);
         let (volume, is_withheld) = (volume?, access.is_err_and(|error| error.is_withheld()));
@@ -197,7 +195,12 @@ impl Client {
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
             Some(_) if is_withheld => Some(Availability::Withheld),
             Some(_) => {
-                Some(self.probe_holders(volume.iter().flat_map(|volume| volume.list_source_ids()).collect()).await)
+                let holder_ids = volume.iter().flat_map(|volume| volume.list_source_ids()).collect();
+                let has_parity = volume.as_ref().is_some_and(|volume| volume.parity.coverage.is_some());
+                let read_segment = || tokio::time::timeout(PROBE_TIMEOUT, Box::pin(self.open_file(deal.entry.file_id)));
+                let is_readable =
+                    self.probe_holders(holder_ids).await || (has_parity && matches!(read_segment().await, Ok(Ok(_))));
+                Some(if is_readable { Availability::Available } else { Availability::Unreachable })
             }
         };
         let standbys = volume.iter().flat_map(|volume| volume.list_good_standbys(deal.entry.end_chunk()));

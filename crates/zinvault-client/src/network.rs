@@ -1,12 +1,13 @@
 //! The constants of one network, from its genesis document.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zinvault_config::read_genesis;
 use zinvault_ledger::genesis::Genesis;
-use zinvault_ledger::ids::{Credits, NetworkId};
+use zinvault_ledger::ids::{AccountId, Credits, NetworkId};
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::parameters::Parameters;
 
@@ -22,12 +23,16 @@ pub struct Network {
     current_parameters: Arc<parking_lot::RwLock<Parameters>>,
     founders: Arc<TrustedVoters>,
     founder_urls: Arc<OperatorUrls>,
+    genesis_balances: Arc<BTreeMap<AccountId, Credits>>,
 }
 
 impl From<&Genesis> for Network {
     fn from(genesis: &Genesis) -> Self {
         let founder_urls = genesis.founders.iter().map(|founder| (founder.compute_id(), founder.profile.url.clone()));
+        let balances =
+            genesis.accounts.iter().map(|account| (AccountId::from_first_key(&account.key), account.balance));
         Self {
+            genesis_balances: Arc::new(balances.collect()),
             parameters: Arc::new(genesis.parameters.clone()),
             current_parameters: Arc::new(genesis.parameters.clone().into()),
             founders: Arc::new(genesis.build_trusted_voters()),
@@ -86,6 +91,10 @@ impl Network {
     /// Returns whether the network had catalog logs when the client last read its prices.
     pub fn has_catalog_log(&self) -> bool {
         self.current_parameters.read().rules().has_catalog_log
+    }
+
+    pub(crate) fn get_genesis_balance(&self, account_id: &AccountId) -> Credits {
+        self.genesis_balances.get(account_id).copied().unwrap_or(0)
     }
 
     pub(crate) fn set_prices(&self, parameters: &Parameters) {

@@ -11,7 +11,9 @@ use tokio::sync::Semaphore;
 use zinvault_client::Client;
 use zinvault_client::archive::term::compute_renewal_window_ms;
 use zinvault_client::archive::{Archive, ArchiveError, Expiries, RenewalOptions};
+use zinvault_client::catalog::Entry;
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
+use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use crate::accounts::Accounts;
@@ -90,6 +92,21 @@ impl RenewalService {
         let error =
             total.error.as_ref().map(|_| "checking or renewing an account's files failed; see /v1/account".into());
         Finding { error, ..total }.format_warning()
+    }
+
+    /// Returns the expiry for a new path of the file of `entry`, after a renewal unless most of its term is left.
+    pub async fn ensure_most_of_term(&self, account_id: AccountId, entry: &Entry) -> Result<u64, WireError> {
+        let archive = self.archives.iter().find(|it| it.account.id == account_id).expect("the account is configured");
+        let term_ms = archive.client.get_recent_parameters().await.retention_ms;
+        if let Some(expiry_ms) = entry.expires_at_ms.filter(|&it| it > get_current_time_ms() + term_ms / 2) {
+            return Ok(expiry_ms);
+        }
+        let timeout = UPLOAD_TIMEOUT_TIME_UNITS * archive.client.network().time_unit();
+        match Box::pin(archive.ensure_most_of_term(entry.digest.file_id, timeout)).await {
+            Ok(deal) => Ok(Box::pin(archive.catalog()?.publish_changes()).await.map(|()| deal.expires_at_ms)?),
+            Err(ArchiveError::Client(error)) => Err(error.into()),
+            Err(error) => Err(WireError::new(ErrorCode::Unavailable, error)),
+        }
     }
 
     /// Checks each account regularly. Never returns.

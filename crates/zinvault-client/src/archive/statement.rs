@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use futures::StreamExt;
 use serde::Serialize;
+use zinvault_ledger::account::Account;
+use zinvault_ledger::balance::BalanceCause;
 use zinvault_ledger::ids::FileId;
 use zinvault_ledger::state::{Transfer, TransferKind};
 
@@ -15,6 +17,7 @@ use crate::catalog::{ListedDeal, ListedFile, View};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LineKind {
+    Genesis,
     Deposit,
     Deal,
     /// It has the time of its deal.
@@ -22,9 +25,27 @@ pub enum LineKind {
     /// The deals of one commit of the catalog.
     Catalog,
     Withdrawal,
-    /// The balance less all other lines: a genesis balance, bonds, operators' pay and deals that are not listed yet.
-    Other,
+    WithholdingFees,
+    AuditDeposits,
+    Bonds,
+    StoragePay,
+    BlockRewards,
+    FraudRewards,
+    /// What the ledger has charged for deals beyond the listed ones, such as those of a running or killed `put`.
+    UnlistedDeals,
+    /// In place of `UnlistedDeals` if the balance changed before the ledger kept totals, so it may include pay and bonds.
+    Unitemized,
 }
+
+/// The causes of which the ledger keeps only the total.
+const TOTAL_LINES: [(BalanceCause, LineKind); 6] = [
+    (BalanceCause::WithholdingFee, LineKind::WithholdingFees),
+    (BalanceCause::AuditDeposit, LineKind::AuditDeposits),
+    (BalanceCause::Bond, LineKind::Bonds),
+    (BalanceCause::StoragePay, LineKind::StoragePay),
+    (BalanceCause::BlockReward, LineKind::BlockRewards),
+    (BalanceCause::FraudReward, LineKind::FraudRewards),
+];
 
 /// One line of a statement.
 #[derive(Debug, Clone)]
@@ -57,15 +78,33 @@ fn add_deal_lines(lines: &mut Vec<StatementLine>, file: &ListedFile) {
     }
 }
 
+/// Adds the lines that come from the ledger's totals.
+fn add_total_lines(lines: &mut Vec<StatementLine>, account: &Account, genesis_balance: i128) {
+    let (balance, totals) = (i128::from(account.balance), &account.balance_totals);
+    let amounts = TOTAL_LINES.map(|(cause, kind)| (kind, totals.get_total(cause)));
+    let amounts = amounts.into_iter().chain([(LineKind::Genesis, genesis_balance)]).filter(|(_, amount)| *amount != 0);
+    lines.extend(amounts.map(|(kind, amount)| StatementLine::new(kind, None, amount)));
+    let difference = balance - lines.iter().map(|line| line.amount).sum::<i128>();
+    if difference != 0 {
+        tracing::warn!("the listed deals and transfers differ from the ledger by {difference} credits");
+        let has_all_causes = genesis_balance + totals.compute_sum() == balance;
+        let kind = if has_all_causes { LineKind::UnlistedDeals } else { LineKind::Unitemized };
+        lines.push(StatementLine::new(kind, None, difference));
+    }
+}
+
 impl Archive {
     /// Lists the lines in the order of their times. Their amounts add up to the balance.
     pub async fn build_statement(&self, view: &View) -> Result<Vec<StatementLine>, ArchiveError> {
-        let (mut lines, mut migrated_files, mut cursor) = (Vec::new(), Vec::new(), view.list_files());
+        let (mut lines, mut files_without_deals, mut cursor) = (Vec::new(), Vec::new(), view.list_files());
+        let mut receipt_ids = self.list_receipt_file_ids().await?;
         while let Some(file) = cursor.read_file().await {
+            receipt_ids.remove(&file.file_id);
             add_deal_lines(&mut lines, &file);
-            migrated_files.extend(file.deals.is_empty().then_some(file));
+            files_without_deals.extend(file.deals.is_empty().then_some(file));
         }
-        let mut results = futures::stream::iter(migrated_files)
+        files_without_deals.extend(receipt_ids.into_iter().map(ListedFile::from));
+        let mut results = futures::stream::iter(files_without_deals)
             .map(|file| async move { (self.client.list_receipts(file.file_id, Some(self.account.id)).await, file) })
             .buffered(MAX_CONCURRENT_LOOKUPS);
         while let Some((result, file)) = results.next().await {
@@ -89,10 +128,25 @@ impl Archive {
                 ..StatementLine::new(kind, Some(timestamp_ms), amount)
             });
         }
-        let balance = self.client.get_account(self.account.id).await?.balance;
-        let other_amount = i128::from(balance) - lines.iter().map(|line| line.amount).sum::<i128>();
-        lines.extend((other_amount != 0).then(|| StatementLine::new(LineKind::Other, None, other_amount)));
+        if let Some(account) = self.client.get_account_entry(self.account.id).await? {
+            add_total_lines(&mut lines, &account, self.client.network().get_genesis_balance(&self.account.id).into());
+        }
         lines.sort_by_key(|line| (line.time_ms, line.kind));
         Ok(lines)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::memory_store::MemoryStore;
+
+    #[test]
+    fn refund_offsets_its_deal() {
+        let (deal, mut lines) = (ListedDeal::from(&MemoryStore::build_deal(1)), Vec::new());
+        let deals = vec![ListedDeal { is_saved: false, ..deal }, deal];
+        add_deal_lines(&mut lines, &ListedFile { deals, ..ListedFile::default() });
+        let expected = [(LineKind::Deal, -10_001), (LineKind::Refund, 10_001), (LineKind::Deal, -10_001)];
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| (line.kind, line.amount))), expected);
     }
 }

@@ -11,6 +11,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::{SavedError, SavedProof};
 
 use crate::ClientError;
+use crate::archive::term::has_most_of_term_left;
 use crate::chain::{ChainStatus, LightClient, ProofCache};
 use crate::receipt::{Receipt, VolumeProof};
 use crate::time::get_current_time_ms;
@@ -20,7 +21,7 @@ use crate::wire::{
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
-/// The number of holders that must agree that a volume has no live deal for a query. One alone could make an account
+/// The number of holders that must agree that a volume has no reusable deal for a query. One alone could make an account
 /// pay twice, or hide a saved file.
 const ABSENCE_QUORUM: usize = 2;
 /// The operators that are asked if the holders do not answer.
@@ -50,6 +51,11 @@ impl FoundDeal {
     /// Returns whether the deal is neither voided nor expired at `now_ms`.
     pub fn is_live(&self, now_ms: u64) -> bool {
         !matches!(self.state, DealState::Voided) && self.entry.expires_at_ms > now_ms
+    }
+
+    /// Returns whether a write of the same bytes at `now_ms` needs no other deal.
+    pub fn is_reusable(&self, now_ms: u64) -> bool {
+        self.is_live(now_ms) && has_most_of_term_left(&self.entry, now_ms)
     }
 }
 
@@ -140,9 +146,11 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
         for (open_query, result) in open_queries.iter_mut().zip(results) {
             let Some(deals) = result else { continue };
             let Some(query) = open_query.take() else { continue };
-            if deals.iter().any(|deal| deal.is_live(get_current_time_ms())) {
+            let now_ms = get_current_time_ms();
+            if deals.iter().any(|deal| deal.is_reusable(now_ms)) {
                 let _ = query.sender.send(Ok(deals));
             } else {
+                let deals = if query.has_live_deal(now_ms) { query.deals } else { deals };
                 *open_query = Some(OpenQuery { answer_count: query.answer_count + 1, deals, ..query });
             }
         }
@@ -160,7 +168,8 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
         let recovered = parse_response(&node, &request.queries, response)?;
         Ok(Vec::from_iter(results.into_iter().zip(recovered).map(|(result, recovered)| result.or(recovered))))
     };
-    let is_unanswered = |query: &OpenQuery| query.answer_count < ABSENCE_QUORUM;
+    let is_unanswered =
+        |query: &OpenQuery| query.answer_count < ABSENCE_QUORUM && !query.has_live_deal(get_current_time_ms());
     let others = open_queries.iter().flatten().any(is_unanswered).then(|| light_client.directory.list_operators());
     let others = others.into_iter().flatten().take(MAX_OTHER_NODES).collect();
     let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_other_node);
@@ -175,18 +184,25 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
             }
         }
     }
-    for OpenQuery { sender, answer_count, deals } in open_queries.into_iter().flatten() {
+    for query in open_queries.into_iter().flatten() {
         let build_error = || hedge.build_error(&format!("the deals of volume {volume_id}"));
-        let _ = sender.send((answer_count >= ABSENCE_QUORUM).then_some(deals).ok_or_else(build_error));
+        let result = if is_unanswered(&query) { Err(build_error()) } else { Ok(query.deals) };
+        let _ = query.sender.send(result);
     }
 }
 
-/// A query for which no holder has reported a live deal so far.
+/// A query for which no holder has reported a reusable deal so far.
 struct OpenQuery {
     sender: oneshot::Sender<Result<Vec<FoundDeal>, ClientError>>,
     answer_count: usize,
-    /// The voided and expired deals in the last answer.
+    /// The first answer with a live deal, or else the last one.
     deals: Vec<FoundDeal>,
+}
+
+impl OpenQuery {
+    fn has_live_deal(&self, now_ms: u64) -> bool {
+        self.deals.iter().any(|deal| deal.is_live(now_ms))
+    }
 }
 
 fn parse_response(

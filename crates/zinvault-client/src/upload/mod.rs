@@ -25,6 +25,7 @@ use table::{DealPosition, SavedEvent, TrackedDeal, Wakeup};
 use tracker::Registration;
 pub(crate) use tracker::Tracker;
 
+use crate::archive::term::has_most_of_term_left;
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
@@ -97,6 +98,7 @@ impl Client {
             registration,
             found_deals: Vec::new(),
             has_checked_funds: false,
+            min_reusable_sequence: 0,
             permit: None,
         };
         // The steps are boxed so that an upload occupies little memory while it waits for blocks.
@@ -133,6 +135,8 @@ struct Driver<'a> {
     /// The deals to which the next step's `deal_index` refers.
     found_deals: Vec<FoundDeal>,
     has_checked_funds: bool,
+    /// The deals below it had under half of their term left before this upload sent its own.
+    min_reusable_sequence: u32,
     /// Kept during a look-up that is repeated after a long wait for it.
     permit: Option<WindowPermit<'a>>,
 }
@@ -246,9 +250,13 @@ impl Driver<'_> {
             let voided_deals = duplicates().filter(|deal| matches!(deal.state, DealState::Voided));
             voided_deals.for_each(|deal| self.client.record_refund(&deal.entry));
         }
+        // A deal of this upload always counts, so that a fast clock cannot cause a second payment.
+        for deal in deals.iter().filter(|deal| !self.has_checked_funds && !has_most_of_term_left(&deal.entry, now_ms)) {
+            self.min_reusable_sequence = self.min_reusable_sequence.max(deal.entry.sequence.saturating_add(1));
+        }
         let describe_deal = |deal: &FoundDeal| {
             let status = match deal.state {
-                _ if !deal.is_live(now_ms) => DealStatus::Ended,
+                _ if !deal.is_live(now_ms) || deal.entry.sequence < self.min_reusable_sequence => DealStatus::Ended,
                 DealState::Saved(_) => DealStatus::Saved,
                 _ => DealStatus::Pending,
             };

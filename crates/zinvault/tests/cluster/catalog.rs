@@ -57,7 +57,7 @@ fn check_wrong_uploads_cost_nothing(devnet: &Devnet) {
             std::thread::sleep(Duration::from_millis(200));
         }
     });
-    assert_eq!(list_field(&run_as_first_client(devnet, "statement"), "type"), ["other"]);
+    assert_eq!(list_field(&run_as_first_client(devnet, "statement"), "type"), ["genesis"]);
 }
 
 #[test]

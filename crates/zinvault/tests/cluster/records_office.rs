@@ -131,7 +131,7 @@ fn renewal_extends_the_term_at_the_quoted_price() {
     assert_eq!(devnet.get_balance(), balance - price);
     let statement = run_as_first_client(&devnet, "statement");
     let types: Vec<_> = statement.iter().map(|line| line["type"].as_str().unwrap()).collect();
-    assert!(types == ["other", "deal", "catalog", "deal", "catalog"] && statement[0]["amount"] == initial_balance);
+    assert!(types == ["genesis", "deal", "catalog", "deal", "catalog"] && statement[0]["amount"] == initial_balance);
 
     let first_receipt = std::fs::read(stored["receipt_path"].as_str().unwrap()).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&first_receipt).unwrap()["expires_at"], stored["expires_at"]);

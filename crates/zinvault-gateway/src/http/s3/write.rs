@@ -141,6 +141,8 @@ impl<'a> Session<'a> {
         {
             return Err(s3_error!(NotImplemented, "a copy cannot add the checksum {algorithm}"));
         }
+        let expiry = self.backend.services.renewal.ensure_most_of_term(self.account_id(), &source).await;
+        let source = Entry { expires_at_ms: Some(expiry.map_err(to_s3_error)?), ..source };
         let (entry, mut change) =
             (Entry { path, attributes, modified_at_ms: compute_next_time(None), ..source }, Change::default());
         change.set_entry(&entry);

@@ -5,6 +5,7 @@ use zinvault_client::{AuditVerdict, CopyAudit, FileAudit};
 use zinvault_ledger::ids::REPLICA_COUNT;
 
 use super::history::DealArguments;
+use super::read::resolve_file_id;
 use super::session::read_optional_key;
 use crate::output::Output;
 
@@ -18,15 +19,17 @@ pub struct Arguments {
 }
 
 pub async fn audit_file(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { deal: DealArguments { file_id, account, config }, samples } = arguments;
+    let Arguments { deal: DealArguments { source, account, config }, samples } = arguments;
     let audit = config
         .run_with_client(async |client, config| {
             let reader = read_optional_key(config).unwrap_or_default();
-            Ok(client.audit_file(file_id, account, samples, reader.as_deref()).await?)
+            Ok(client
+                .audit_file(resolve_file_id(client, config, &source).await?, account, samples, reader.as_deref())
+                .await?)
         })
         .await?;
     output.print_result(&audit, format_audit(&audit))?;
-    let failure_count = audit.count_failures();
+    let (file_id, failure_count) = (audit.file_id, audit.count_failures());
     ensure!(failure_count == 0, "{failure_count} of {REPLICA_COUNT} copies of file {file_id} did not pass the audit");
     Ok(())
 }

@@ -1,20 +1,24 @@
 //! `zinvault history`.
 
+use std::ffi::OsString;
+
 use anyhow::Result;
 use zinvault_client::{FileHistory, HistoryDeal};
 use zinvault_ledger::history::HistoryGap;
-use zinvault_ledger::ids::{AccountId, FileId};
+use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::standby::StandbyStatus;
 
+use super::read::resolve_file_id;
 use super::session::{ConfigArguments, open_optional_catalog};
 use crate::output::Output;
 
 /// Selects one deal of a saved file.
 #[derive(clap::Args)]
 pub struct DealArguments {
-    /// The file's BLAKE3 hash.
-    pub file_id: FileId,
+    /// The file's BLAKE3 hash in hexadecimal, or its path in the account's catalog.
+    #[arg(value_name = "FILE_ID_OR_PATH")]
+    pub source: OsString,
     /// Use only this account's deals [default: those of all accounts].
     #[arg(long, value_name = "ACCOUNT_ID")]
     pub account: Option<AccountId>,
@@ -23,11 +27,11 @@ pub struct DealArguments {
 }
 
 pub async fn show_history(arguments: DealArguments, output: Output) -> Result<()> {
-    let DealArguments { file_id, account, config } = arguments;
+    let DealArguments { source, account, config } = arguments;
     let operation = config.run_with_client(async |client, config| {
         // It has the first receipt of a renewed file.
         open_optional_catalog(client, config)?;
-        Ok(client.get_file_history(file_id, account).await?)
+        Ok(client.get_file_history(resolve_file_id(client, config, &source).await?, account).await?)
     });
     let history = operation.await?;
     output.print_result(&history, format_history(&history))

@@ -65,9 +65,10 @@ fn write_csv(rows: impl Iterator<Item = Row>, destination: impl std::io::Write) 
 
 fn format_row(row: &Row) -> String {
     let subject = row.path.clone().or(row.reference.clone()).or(row.file_id.map(|file_id| file_id.to_string()));
-    let (time, kind) = (row.time.as_deref().unwrap_or("-"), format!("{:?}", row.r#type).to_lowercase());
+    let (time, kind) = (row.time.as_deref().unwrap_or("-"), serde_json::json!(row.r#type));
+    let kind = kind.as_str().unwrap_or_default();
     let text =
-        format!("{time:24}  {kind:10} {:>+20}  {}", row.amount, format_path(subject.unwrap_or_default().as_ref()));
+        format!("{time:24}  {kind:16} {:>+20}  {}", row.amount, format_path(subject.unwrap_or_default().as_ref()));
     text.trim_end().to_owned()
 }
 
