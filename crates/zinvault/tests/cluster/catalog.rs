@@ -90,6 +90,15 @@ fn all_interfaces_share_one_catalog_and_refuse_the_wrong_bytes() {
     assert_eq!(read_tree(&devnet.get_path("restored")), paths.map(Into::into).into_iter().zip(file_ids).collect());
     assert_eq!(run_as_first_client(&devnet, "expiries --within 20years --receipt-dir none").len(), 7);
     assert_eq!(run_as_first_client(&devnet, "ls --versions web").len(), 3);
+    let versions = run_as_first_client(&devnet, "ls --versions scans/shape");
+    assert!(versions[0]["deleted"] == true && versions[1]["file_id"] == compute_file_id(b"file"), "{versions:?}");
+    let time = versions[1]["modified_at"].as_str().unwrap();
+    run_as_first_client(&devnet, &format!("restore scans --as-of {time} --output earlier"));
+    assert_eq!(std::fs::read(devnet.get_path("earlier/scans/shape")).unwrap(), b"file");
+    assert_eq!(run_as_first_client(&devnet, "audit scans/1")[0]["file_id"], compute_file_id(b"a"));
+    assert!(run_as_first_client(&devnet, "history scans/1")[0].to_string().contains(&compute_file_id(b"a")));
+    let types = list_field(&run_as_first_client(&devnet, "statement"), "type");
+    assert!(types.iter().all(|kind| ["genesis", "deal", "refund", "catalog"].contains(&kind.as_str())), "{types:?}");
 
     let (first_page, cursor) = get_page(&devnet, "prefix=scans&limit=2");
     let (second_page, last_cursor) = get_page(&devnet, &format!("prefix=scans&cursor={}", cursor.as_str().unwrap()));
@@ -112,13 +121,20 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     let file_id = compute_file_id(b"kept");
     let first_receipt = devnet.wait_for_receipt(&file_id);
     run_as_first_client(&devnet, "renew --stop deeds/dropped");
+    let run_as_second_client = |arguments| {
+        parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, arguments).output().unwrap())
+    };
+    write_file(&devnet.get_path("repeated"), b"repeated");
+    run_as_second_client("put repeated");
     let head_path =
         format!("/v1/files/{}", run_as_first_client(&devnet, "balance")[0]["manifest_id"].as_str().unwrap());
     let is_due = || !run_as_first_client(&devnet, "expiries --within 15s").is_empty();
     wait_until("the term nearly ends", Duration::from_secs(90), is_due);
     assert_eq!(run_as_first_client(&devnet, "renew --within 1year").len(), 1);
-    let mut command = build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deeds/kept");
-    parse_success(command.output().unwrap());
+    run_as_second_client("put repeated --as second");
+    let expiries = list_field(&run_as_second_client("ls"), "expires_at");
+    assert!(expiries[0] < expiries[1], "the new path has the old term: {expiries:?}");
+    run_as_second_client("put deeds/kept");
     let has_expired = || devnet.build_get(&head_path).send().unwrap().status() == 404;
     wait_until("the old catalog files expire", Duration::from_secs(90), has_expired);
 
