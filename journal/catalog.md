@@ -70,3 +70,10 @@ different content from another local path.
 Leases and `/proc` show open writers, but miss other hosts and would refuse every log that a service keeps open. `put`
 requires 2 s without a change before it pays, and checks again at the receipt. A writer that pauses for longer costs one
 deal, but its prefix gets no name and the command fails.
+
+## Dates of files that only a manifest lists
+
+Such a file stayed listed after it had expired, dated 1970. Writing its dates when a commit absorbs the manifest would miss
+the catalogs that have absorbed theirs already. The manifest's own expiry is only an upper bound, since it may list older
+deals. So listings look up each deal, in growing batches, and cache it until it expires. The cost for large listings is not
+measured. `ls` at first still showed no mark, because it read the clock before the look-up.
