@@ -45,12 +45,22 @@ fn one_seed_replays_exactly() {
     assert_ne!(report.chain_digest, run(2).chain_digest);
 }
 
-#[test]
-fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
-    let options = ScenarioOptions { nodes: Some(110), blocks: Some(8), ..ScenarioOptions::default() };
+fn assert_load_swing_replays(uploads_per_minute: Option<u32>) {
+    let options = ScenarioOptions { nodes: Some(110), blocks: Some(8), uploads_per_minute, ..ScenarioOptions::default() };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
     assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
+}
+
+#[test]
+fn load_swing_with_parallel_delivery_keeps_its_pace_and_replays_exactly() {
+    assert_load_swing_replays(Some(2_500));
+}
+
+#[test]
+#[ignore = "long run"]
+fn load_swing_to_the_peak_keeps_its_pace_and_replays_exactly() {
+    assert_load_swing_replays(None);
 }
 
 #[test]
