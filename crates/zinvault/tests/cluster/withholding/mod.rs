@@ -93,13 +93,15 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     assert!(run_failing_command(&[&"withhold", &file_id, &"--config", configs[0]]).contains("--reason"));
     assert!(run_failing_command(&[&"reinstate", &file_id, &"--config", configs[0]]).contains("has no order"));
 
-    // A holder that is cut off keeps serving the file, as a dishonest one would, unless the command happens to submit
-    // the order to it and it then makes a block of its own.
+    // A holder that is cut off keeps serving the file, as a dishonest one would. It is paused during the
+    // command, which would otherwise submit the order to it too.
     let isolated_index = devnet.list_holders(&devnet.wait_for_receipt(&file_id))[0];
     devnet.partition_nodes(&[isolated_index], &Vec::from_iter((0..5).filter(|index| *index != isolated_index)));
-    let order = issue_order(&devnet, "withhold", 0, &file_id);
     let request = SegmentRequest { file_id: file_id.parse().unwrap(), segment_index: 0 };
-    assert!(matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_)) | Err(451)));
+    devnet.signal_node(isolated_index, rustix::process::Signal::STOP);
+    let order = issue_order(&devnet, "withhold", 0, &file_id);
+    devnet.signal_node(isolated_index, rustix::process::Signal::CONT);
+    assert!(matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_))));
     for _ in 0..20 {
         assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
     }
