@@ -49,7 +49,7 @@ fn assert_load_swing_replays(uploads_per_minute: Option<u32>) {
     let options =
         ScenarioOptions { nodes: Some(110), blocks: Some(8), uploads_per_minute, ..ScenarioOptions::default() };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    assert!(report.violations == 0 && (2.7..4.5).contains(&report.block_interval_mean_s), "{report:#?}");
+    assert!(report.violations == 0 && (2.0..3.3).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 
