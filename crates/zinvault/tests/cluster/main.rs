@@ -6,6 +6,7 @@ mod chain;
 mod cheating;
 mod disk_faults;
 mod environment;
+mod expiry;
 mod file_index;
 mod flooding_peer;
 mod founders;
