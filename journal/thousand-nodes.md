@@ -6,7 +6,14 @@ This entry describes protocol version 1, and the simulator before it [charged fo
 
 Do 1,000 real nodes with 600 voters behave as the simulator says through a load swing, the loss of 10% of the operators
 and a partition? 200 nodes filled most of a 32-core machine, so this needed several. 63 machines with 8 cores give each
-node the half core that it is meant to need. [Performance](../docs/performance.md#1000-nodes) has the figures.
+node the half core that it is meant to need. The load was 20,000 uploads a minute, on slow links.
+
+| Case | Figure | Measured | Simulated |
+| --- | --- | --- | --- |
+| No fault | Receipt p50 and p99 | 81 s, 91 s | 88 s, 107 s |
+| | The mean node | 0.16 cores, 231 MiB, 5.8 Mbit/s | |
+| 60 operators killed | Slowest upload | 344 s | 376 s |
+| Even partition for 60 s | Slowest upload; blocks in the next 180 s | 321 s; 8 | 214 s; 16.5 |
 
 ## Load swing and mass failure
 
