@@ -65,3 +65,10 @@ fn chains_of_version_2_replay_with_identical_commitments() {
     assert_eq!(replay_chain("version2-chains/short-deadlines.bin"), 27);
     assert_eq!(replay_chain("version2-chains/upgraded.bin"), 26);
 }
+
+#[test]
+fn chains_of_version_3_replay_with_identical_commitments() {
+    for name in ["random-records.bin", "upgraded.bin", "withheld-demand.bin"] {
+        assert!(replay_chain(&format!("version3-chains/{name}")) >= 5, "{name} has too few kinds of outcome");
+    }
+}
