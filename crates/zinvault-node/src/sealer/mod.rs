@@ -10,6 +10,9 @@ mod maintenance;
 mod plaintext;
 mod pool;
 mod refresh;
+mod salvage;
+#[cfg(test)]
+mod salvage_tests;
 mod sealing_job;
 mod sealing_plan;
 mod shards;

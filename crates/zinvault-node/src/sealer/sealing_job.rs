@@ -23,6 +23,7 @@ use super::Sealer;
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
+use super::salvage::is_source_damaged;
 use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
@@ -63,7 +64,8 @@ impl SealingJob {
         if self.is_retry || volume.needs_decoding() {
             source = source.with_parity(&self.sealer.context, &self.view.tip.state, volume, true);
         }
-        let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, &source)).await else {
+        let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, &source, !self.is_retry)).await
+        else {
             return Ok(0);
         };
         let SealingPlan { base, segments } = plan?;
@@ -73,11 +75,25 @@ impl SealingJob {
         let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, self.task.kind));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();
-        self.write_units(base, &segments, commit_interval, self.seal_units(&source, &segments, class).boxed()).await?;
+        let result = self
+            .write_units(base, &segments, commit_interval, self.seal_units(&source, &segments, class).boxed())
+            .await;
+        // Only a retry has asked every source, parity included.
+        if self.is_retry && self.task.kind.is_repair() && result.as_ref().is_err_and(is_source_damaged) {
+            let salvage =
+                async { self.salvage_segments(&source, self.build_plan(volume, &source, true).await?, class).await };
+            self.cancellation.run_until_cancelled(salvage).await.transpose()?;
+        }
+        result?;
         Ok(if class == WorkClass::Upload { missing_bytes } else { 0 })
     }
 
-    async fn build_plan(&self, volume: &Volume, source: &VolumeSource) -> anyhow::Result<SealingPlan> {
+    async fn build_plan(
+        &self,
+        volume: &Volume,
+        source: &VolumeSource,
+        allows_reuse: bool,
+    ) -> anyhow::Result<SealingPlan> {
         let (context, volume_id) = (self.sealer.context.clone(), volume.id);
         let stored = run_blocking(move || context.replicas.get_volume(volume_id)).await?;
         let versions = stored.map(|stored| stored.versions().to_vec()).unwrap_or_default();
@@ -87,10 +103,11 @@ impl SealingJob {
                 copy_saved_proofs(&self.sealer, &self.view, volume_id, 1).await;
             }
         };
+        // The plan reads stored entries from its base, which has no gaps.
+        let bases = Vec::from_iter(versions.iter().filter(|version| !version.has_gaps()).cloned());
         let (entries, ()) =
-            tokio::join!(load_entries(&context, &self.view, volume, &self.task.target, &versions, source), copy_proofs);
-        let (entries, task, challenge, allows_reuse) =
-            (entries?, self.task.clone(), self.view.challenge, !self.is_retry);
+            tokio::join!(load_entries(&context, &self.view, volume, &self.task.target, &bases, source), copy_proofs);
+        let (entries, task, challenge) = (entries?, self.task.clone(), self.view.challenge);
         Ok(run_blocking(move || plan_segments(&context, &task, challenge, &versions, &entries, allows_reuse)).await)
     }
 
@@ -175,7 +192,7 @@ impl SealingJob {
         run_blocking(move || Ok(version.read_sealed(positions.clone())?.leaves.into_iter().zip(positions).min())).await
     }
 
-    async fn begin_version(&self, base: &Base) -> StoreResult<VersionWriter> {
+    pub(super) async fn begin_version(&self, base: &Base) -> StoreResult<VersionWriter> {
         let (context, volume_id, base) = (self.sealer.context.clone(), self.task.volume_id, base.clone());
         run_blocking(move || {
             let mut writer = context.replicas.begin_version(volume_id, base.version.as_deref())?;
@@ -214,7 +231,7 @@ impl SealingJob {
     }
 }
 
-fn list_peer_ranges(plan: &[PlannedSegment]) -> Vec<SegmentRange> {
+pub(super) fn list_peer_ranges(plan: &[PlannedSegment]) -> Vec<SegmentRange> {
     let is_from_peers = |segment: &PlannedSegment| matches!(segment.source, SegmentSource::Peers);
     plan.chunk_by(|left, right| left.deal_index == right.deal_index && is_from_peers(left) == is_from_peers(right))
         .filter(|run| is_from_peers(&run[0]))
@@ -227,7 +244,7 @@ fn list_peer_ranges(plan: &[PlannedSegment]) -> Vec<SegmentRange> {
 }
 
 /// Takes the bytes of one unit's `segments` from `fetched_segments`, if they come from peers.
-async fn receive_buffers(
+pub(super) async fn receive_buffers(
     segments: &[PlannedSegment],
     fetched_segments: &mut SegmentStream,
 ) -> anyhow::Result<Vec<SegmentBuffer>> {

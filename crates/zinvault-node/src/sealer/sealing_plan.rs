@@ -130,7 +130,10 @@ pub(super) fn plan_segments(
     allows_reuse: bool,
 ) -> SealingPlan {
     let tickets = &task.ticket_positions;
-    let bases = versions.iter().filter_map(|version| measure_base(version, entries, tickets, challenge));
+    let bases = versions
+        .iter()
+        .filter(|version| !version.has_gaps())
+        .filter_map(|version| measure_base(version, entries, tickets, challenge));
     let base = bases.max_by_key(|base| base.chunk_count).unwrap_or_default();
     let stored_files = if allows_reuse { index_files_after_base(versions, &base) } else { HashMap::new() };
 
@@ -153,7 +156,9 @@ pub(super) fn plan_segments(
             let positions = segment.get_positions(entry.first_chunk);
             let has_tickets = positions.start < tickets.end && tickets.start < positions.end;
             let end_index = segment.get_chunk_indices().end;
-            let stored = stored_files.get(&deal_id).filter(|file| file.sealed_chunk_count >= end_index);
+            let stored = stored_files.get(&deal_id).filter(|file| {
+                file.sealed_chunk_count >= end_index && !file.version.has_gap(segment.get_positions(file.first_chunk))
+            });
             segment.source = match (stored.cloned(), plaintext.clone()) {
                 (Some(file), _) if !has_tickets => SegmentSource::Reused(file),
                 (_, Some(content)) => SegmentSource::Local(content),

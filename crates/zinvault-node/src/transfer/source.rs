@@ -43,6 +43,15 @@ pub enum TransferError {
     NoPeers { volume_id: VolumeId },
     #[error("all {peer_count} other holders of volume {volume_id} failed, the last one with: {last_error}")]
     AllPeersFailed { volume_id: VolumeId, peer_count: usize, last_error: PeerError },
+    #[error("a holder of volume {volume_id} cannot read the requested data, and no other source supplied it")]
+    Unreadable { volume_id: VolumeId },
+}
+
+impl TransferError {
+    /// Returns whether a source has the data but cannot read it.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
 }
 
 /// What answers queries.
@@ -233,7 +242,11 @@ impl VolumeSource {
                 Ok(value) => return Ok(value),
                 Err(last_error) => {
                     tracing::debug!(volume_id, peer_index = index, error = %last_error, "a holder failed a request");
-                    failure = TransferError::AllPeersFailed { volume_id, peer_count: tried_indices.len(), last_error };
+                    failure = if failure.is_unreadable() || last_error == PeerError::Refused(Refusal::Unreadable) {
+                        TransferError::Unreadable { volume_id }
+                    } else {
+                        TransferError::AllPeersFailed { volume_id, peer_count: tried_indices.len(), last_error }
+                    };
                 }
             }
         }

@@ -9,6 +9,7 @@ mod cache;
 mod deals;
 mod extent;
 mod files;
+mod gap;
 mod log;
 mod read;
 mod recovery;

@@ -78,6 +78,10 @@ impl StoredVersion {
             }
         }
         for deal_index in shared.kept_deal_count..self.deals().deal_count() {
+            let first_chunk = self.get_deal(deal_index)?.entry.first_chunk;
+            if self.has_gap(first_chunk..first_chunk + 1) {
+                continue;
+            }
             match self.read_outboard(deal_index) {
                 Err(error) if error.is_data_loss() => damage.outboard_indices.push(deal_index),
                 other => drop(other?),

@@ -1,0 +1,122 @@
+//! Copies the files that follow a segment which no source can read, so that they outlast the damaged copy.
+//!
+//! The result is a version with gaps. It serves reads and later repairs, and is never recorded on the ledger.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use zinvault_holder::sealing::WorkClass;
+use zinvault_seal::content::get_outboard_length;
+
+use super::sealing_job::{SealingJob, list_peer_ranges, receive_buffers};
+use super::sealing_plan::{PlannedSegment, SealingPlan, SegmentSource};
+use super::work_unit::{SealedUnit, WorkUnit};
+use crate::run_blocking;
+use crate::transfer::{TransferError, VolumeSource};
+
+/// The segments in flight. Each has a request of its own, so that a damaged one fails no other.
+const SEGMENT_WINDOW: usize = 32;
+
+enum SalvagedSegment {
+    Sealed(SealedUnit),
+    /// `outboard` is empty unless the segment is the first of its file.
+    Gap {
+        outboard: Vec<u8>,
+    },
+}
+
+/// Returns whether `error` says that no source supplied some data, and that one has it but cannot read it.
+pub(super) fn is_source_damaged(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(TransferError::is_unreadable)
+}
+
+impl SealingJob {
+    /// Stores every segment of `plan` that a source can read. `plan` must reuse the chunks of an earlier salvage.
+    pub(super) async fn salvage_segments(
+        &self,
+        source: &VolumeSource,
+        plan: SealingPlan,
+        class: WorkClass,
+    ) -> anyhow::Result<()> {
+        let (base, segments) = (plan.base, Arc::<[PlannedSegment]>::from(plan.segments));
+        let (replicas, volume_id) = (self.sealer.context.replicas.clone(), self.task.volume_id);
+        let store = replicas.clone();
+        let stored = run_blocking(move || store.get_volume(volume_id)).await?;
+        let previous = stored.and_then(|it| it.versions().iter().rfind(|it| it.has_gaps()).cloned());
+        // Reads use the longest version, so it must not have a gap where `base` has chunks.
+        let is_outdated = previous.as_ref().is_some_and(|it| it.has_gap(0..base.chunk_count));
+        if previous.is_some() && !is_outdated && !self.has_fetchable_segment(source, &segments).await {
+            return Ok(());
+        }
+
+        let mut writer = self.begin_version(&base).await?;
+        let results =
+            stream::iter(0..segments.len()).map(|index| self.salvage_segment(source, &segments, index, class));
+        let mut results = results.buffered(SEGMENT_WINDOW).boxed();
+        let (mut has_gap, min_chunk_count) = (false, previous.map_or(0, |it| it.chunk_count()));
+        for segment in segments.iter().cloned() {
+            let salvaged = match results.next().await.context("a planned segment has no result")? {
+                Ok(salvaged) => salvaged,
+                Err(_) if has_gap && writer.chunk_count() > min_chunk_count => break,
+                Err(error) => return Err(error),
+            };
+            has_gap |= matches!(salvaged, SalvagedSegment::Gap { .. });
+            writer = run_blocking(move || {
+                match salvaged {
+                    SalvagedSegment::Sealed(unit) => unit.write_to(&mut writer)?,
+                    SalvagedSegment::Gap { outboard } => {
+                        if segment.deal_index == writer.deal_count() {
+                            writer.push_deal(segment.entry, &outboard)?;
+                        }
+                        writer.append_gap(segment.get_chunk_indices().count())?;
+                    }
+                }
+                anyhow::Ok(writer)
+            })
+            .await?;
+        }
+        run_blocking(move || {
+            let number = writer.commit()?.number();
+            replicas.retain_versions(volume_id, |it| it.number() >= number || !it.has_gaps())
+        })
+        .await?;
+        tracing::warn!(volume_id, "no source can read a part of the volume; stored its readable segments");
+        Ok(())
+    }
+
+    async fn has_fetchable_segment(&self, source: &VolumeSource, segments: &[PlannedSegment]) -> bool {
+        let fetches = stream::iter(0..segments.len()).map(|index| async move {
+            let segment = &segments[index..=index];
+            matches!(segment[0].source, SegmentSource::Peers)
+                && source.fetch_segments(list_peer_ranges(segment)).next_segment().await.is_ok()
+        });
+        fetches.buffer_unordered(SEGMENT_WINDOW).boxed().any(std::future::ready).await
+    }
+
+    async fn salvage_segment(
+        &self,
+        source: &VolumeSource,
+        plan: &Arc<[PlannedSegment]>,
+        index: usize,
+        class: WorkClass,
+    ) -> anyhow::Result<SalvagedSegment> {
+        let segment = &plan[index..=index];
+        match receive_buffers(segment, &mut source.fetch_segments(list_peer_ranges(segment))).await {
+            Ok(buffers) => {
+                let unit = WorkUnit { plan: plan.clone(), segment_indices: index..index + 1, buffers };
+                unit.start_sealing(&self.sealer, class, self.view.challenge).await.map(SalvagedSegment::Sealed)
+            }
+            Err(error) if !is_source_damaged(&error) => Err(error),
+            Err(_) if plan[index].segment_index > 0 => Ok(SalvagedSegment::Gap { outboard: Vec::new() }),
+            Err(_) => {
+                let PlannedSegment { deal_index, entry, .. } = plan[index];
+                let outboard = match source.fetch_outboard(deal_index, entry).await {
+                    Ok(outboard) => outboard,
+                    Err(_) => vec![0; get_outboard_length(entry.size) as usize],
+                };
+                Ok(SalvagedSegment::Gap { outboard })
+            }
+        }
+    }
+}
