@@ -61,6 +61,10 @@ impl<B: Backend> Engine<B> {
             match action {
                 // Every block of the tree is in the journal already.
                 FinalityAction::Persist { mark, snapshot } => {
+                    // An abstention ends above every forgotten witness proof. A later download must not restart it.
+                    if self.mark.vote.is_incomplete() && !mark.is_incomplete() {
+                        self.mark.witness_height = self.mark.witness_height.max(self.finality.get_certified().height);
+                    }
                     self.mark.vote = mark;
                     self.stored_rounds = Some(Arc::new(snapshot));
                     self.persist_mark();

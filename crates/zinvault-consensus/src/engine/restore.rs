@@ -26,6 +26,7 @@ use crate::backend::Backend;
 use crate::chain_block::{ChainBlock, StoredBlock};
 use crate::config::EngineConfig;
 use crate::delay_probe::DelayProbe;
+use crate::finality::VoteMark;
 use crate::peers::Peers;
 use crate::storage::{JournalRecord, SigningMark, StoredChain};
 use crate::sync::Synchronizer;
@@ -116,10 +117,13 @@ impl<B: Backend> Engine<B> {
         let certificate =
             finality_proof.as_ref().filter(|_| !is_restarted).map(|proof| Arc::new(proof.certificate.clone()));
         let final_headers = recent_final_blocks.iter().map(|(block, _)| block.header().clone()).collect();
+        if !has_mark {
+            mark.vote = VoteMark::new_incomplete();
+        }
         let finality = chain.start_finality(
             certificate,
             final_headers,
-            has_mark.then(|| mark.vote.clone()),
+            Some(mark.vote.clone()),
             stored_rounds.as_deref().cloned(),
         );
 

@@ -41,6 +41,17 @@ pub struct VoteMark {
     headers: Vec<Arc<Header>>,
 }
 
+impl VoteMark {
+    /// Returns the mark of a node whose stored mark is missing.
+    pub(crate) fn new_incomplete() -> Self {
+        Self { is_incomplete: true, ..Self::default() }
+    }
+
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+}
+
 /// The bits of the byte that follows `VoteMark::votes`. Earlier releases set only the first.
 const INCOMPLETE_FLAG: u8 = 1;
 const HEADERS_FLAG: u8 = 2;
@@ -74,7 +85,7 @@ pub(super) struct SigningGuard {
 
 impl SigningGuard {
     pub fn new(mark: Option<VoteMark>) -> Self {
-        let mark = mark.unwrap_or(VoteMark { is_incomplete: true, ..VoteMark::default() });
+        let mark = mark.unwrap_or_else(VoteMark::new_incomplete);
         Self { mark, has_unsaved_change: false, old_height_bound: None, verified_lock: None }
     }
 
@@ -170,7 +181,8 @@ impl SigningGuard {
         self.old_height_bound = Some(height.min(self.old_height_bound.unwrap_or(Height::MAX)));
     }
 
-    fn can_resume_at(&self, height: Height) -> bool {
+    /// Returns whether the node abstains, and a block at `height` is newer than the start of the abstention.
+    pub fn can_resume_at(&self, height: Height) -> bool {
         self.mark.is_incomplete && self.old_height_bound.is_some_and(|bound| height > bound)
     }
 
@@ -185,13 +197,13 @@ impl SigningGuard {
         }
     }
 
-    /// Ends the abstention if the target of `certificate`, which holds precommits of `voters`, is newer than its start.
+    /// Ends the abstention if `target`, which a quorum of `voters` has precommitted in `round`, is newer than its start.
     ///
     /// A quorum precommitted in that round after the start, so the round was not complete before it, and no
     /// forgotten vote is in a later round. A forgotten lock may be of this set, but of no later one.
-    pub fn resume_after(&mut self, certificate: &Certificate, voters: &VoterSet) {
-        if self.can_resume_at(certificate.target.height) {
-            let next_round = (certificate.set_id, certificate.round.saturating_add(1));
+    pub fn resume_after(&mut self, voters: &VoterSet, round: u64, target: BlockRef) {
+        if self.can_resume_at(target.height) {
+            let next_round = (voters.set_id, round.saturating_add(1));
             self.mark.lowest_open_round = self.mark.lowest_open_round.max(next_round);
             (self.mark.is_incomplete, self.has_unsaved_change) = (false, true);
             if voters.has_lock_votes() {

@@ -85,6 +85,12 @@ impl Rounds {
         })
     }
 
+    /// Finds the highest round in which a quorum has precommitted one block, and that block.
+    pub fn find_decided_round(&self) -> Option<(u64, BlockRef)> {
+        let mut groups = self.logs.values().flat_map(|log| log.get_step(VoteKind::Precommit).groups());
+        groups.rfind(|group| group.weight >= self.quorum_weight).map(|group| (group.votes.round, group.votes.target))
+    }
+
     /// Adds the votes of the last completed round and of the current one, with their headers, to `snapshot`.
     pub fn fill_snapshot(&self, host: &dyn FinalityHost, ancestry: &mut Ancestry, snapshot: &mut RoundSnapshot) {
         let certified = ancestry.certified();

@@ -61,3 +61,19 @@ fn voter_completes_a_round_that_it_skipped_on_a_certificate_that_is_lost() {
     network.nodes[0].mark.as_mut().unwrap().finalized_height = finalized_height;
     assert_progress_after_disk_loss(network);
 }
+
+#[test]
+fn witness_proofs_of_a_lost_mark_start_no_second_abstention() {
+    let mut network = Network::start();
+    while network.nodes[0].mark.as_ref().is_some_and(|mark| !(1..=mark.finalized_height).contains(&mark.witness_height))
+    {
+        network.run_for(50);
+    }
+    // Node 0 gets no candidate, so that no new witness proof raises its mark.
+    network.filter =
+        Box::new(|_, to, message| (to != 0 || !matches!(message, Message::Candidate { .. })).then_some(message));
+    (network.nodes[0].mark, network.nodes[0].store) = (None, MemoryStore::default());
+    network.start_nodes([0]);
+    network.wait_for_views(0..1, |view| !view.is_abstaining);
+    assert_progress_after_disk_loss(network);
+}

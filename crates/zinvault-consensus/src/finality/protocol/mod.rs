@@ -180,22 +180,37 @@ impl Protocol {
                 session.handle_certification(&certification);
             }
         }
-        let voters = &self.certificates.voters;
-        // A node outside the set may see nothing but lock quorums.
-        if self.get_membership(voters.set_id).is_none()
-            && let Some(lock_quorum) =
-                self.certificates.list_highest().find(|it| it.set_id == voters.set_id && it.is_lock_quorum())
-        {
-            self.guard.resume_in_next_set(lock_quorum);
-        }
-        let Some(certificate) = self.certificates.get_round_certificate(voters.set_id).cloned() else { return };
-        self.guard.resume_after(&certificate, voters);
+        self.end_abstention(context);
+        let set_id = self.certificates.voters.set_id;
+        let Some(certificate) = self.certificates.get_round_certificate(set_id).cloned() else { return };
         if self
             .session
             .as_mut()
             .is_some_and(|session| session.insert_certificate(context, &mut self.ancestry, &certificate))
         {
             self.check_own_precommits(context, &certificate);
+        }
+    }
+
+    /// Ends an abstention once a newer block is certified and the round that decided it is known.
+    fn end_abstention(&mut self, context: &mut Context) {
+        if !self.guard.can_resume_at(self.ancestry.certified().height) {
+            return;
+        }
+        let voters = &self.certificates.voters;
+        let certified_round = self.certificates.get_round_certificate(voters.set_id).map(|it| (it.round, it.target));
+        // A lock quorum has no round. If it arrives before the last precommit, no certificate is built for its block.
+        let decided_round = self.session.as_ref().and_then(|session| session.rounds.find_decided_round());
+        for (round, target) in certified_round.into_iter().chain(decided_round) {
+            self.guard.resume_after(voters, round, target);
+        }
+        if self.session.is_none() {
+            let mut highest = self.certificates.list_highest();
+            if let Some(lock_quorum) = highest.find(|it| it.set_id == voters.set_id && it.is_lock_quorum()) {
+                self.guard.resume_in_next_set(lock_quorum);
+            }
+        } else if self.guard.is_abstaining() && self.timers.admit_catch_up(context) {
+            context.actions.push_back(FinalityAction::SendToAnyPeer(self.build_round_request()));
         }
     }
 

@@ -270,3 +270,27 @@ fn certificate_that_is_lowered_into_the_previous_set_is_not_relayed() {
     let lowered = certificate.lower_target(handover.height, |block| network.headers.get(&block.hash)).unwrap();
     assert_eq!(gossip_message(&mut network, |_| FinalityMessage::Certificate(Arc::new(lowered))), Verdict::Ignore);
 }
+
+#[test]
+fn abstention_ends_although_every_lock_quorum_arrives_before_its_precommits() {
+    let (mut network, [mut block, _]) = start_lone_node(0);
+    network.nodes[0].finality.abstain();
+    network.run_for(20);
+    while block.height <= CONFIRMATION_DEPTH {
+        gossip_lock_quorum(&mut network, block);
+        block = network.make_block(block);
+        network.import_chain(0, block);
+    }
+    network.deliver(1, 0, Delivery::Gossip, &convert_to_certificate(make_locks(&network, block, &[1, 2, 3])));
+    let finality = &mut network.nodes[0].finality;
+    assert!(finality.is_abstaining());
+    let is_round_request = |action| matches!(action, FinalityAction::SendToAnyPeer(FinalityMessage::RoundRequest(_)));
+    assert!(std::iter::from_fn(|| finality.poll_action()).any(is_round_request));
+
+    for (indices, is_abstaining) in [(&[1, 2][..], true), (&[1, 2, 3], false)] {
+        let precommits = make_votes(&network, block.height, VoteKind::Precommit, block, indices);
+        let snapshot = RoundSnapshot { votes: vec![precommits], ..RoundSnapshot::default() };
+        network.deliver(1, 0, Delivery::Direct, &FinalityMessage::RoundSnapshot(Arc::new(snapshot)));
+        assert_eq!(network.nodes[0].finality.is_abstaining(), is_abstaining);
+    }
+}
