@@ -3,6 +3,7 @@
 pub mod append_log;
 mod atomic;
 mod backup;
+mod bad_sector;
 mod directory;
 pub mod frame;
 mod group;
@@ -16,6 +17,7 @@ pub use atomic::{
     remove_temporary_files, replace_file, replace_single_writer_file, resolve_output_path, stream_single_writer_file,
 };
 pub use backup::{restore_from_backup, write_backup};
+pub use bad_sector::{is_bad_sector, read_skipping_bad_sectors};
 pub use directory::{create_directory, create_leaf_directory, get_parent_directory, sync_directory};
 pub use group::{FileWrite, write_file_group};
 pub use lock::{lock_directory, lock_path};

@@ -28,8 +28,8 @@ impl LoadedLog {
         };
         let scan = scan_log(path, &file).with_path("read", path)?;
         if !scan.is_recognized {
-            let mut bytes = Vec::new();
-            std::io::Read::read_to_end(&mut &file, &mut bytes).with_path("read", path)?;
+            let mut bytes = vec![0; file.metadata().with_path("inspect", path)?.len() as usize];
+            zinvault_fs::read_skipping_bad_sectors(&file, &mut bytes, 0).with_path("read", path)?;
             let (payloads, integrity) = version1::decode_log(&mut bytes);
             return Ok(Self { payloads, integrity, writer: None, is_compact: false });
         }

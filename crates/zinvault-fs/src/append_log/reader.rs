@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::format::{FILE_HEADER, FORMAT_VERSION, FRAME_HEADER_LENGTH, FrameHeader, FrameKey, NO_RECORD_INDEX};
 use super::{LogWriter, Record};
+use crate::bad_sector::PAGE_LENGTH;
 
 const READ_LENGTH: usize = 16 << 10;
-const PAGE_LENGTH: u64 = 4096;
-/// `EIO`, which a bad sector yields.
-const IO_ERROR_CODE: i32 = 5;
 
 /// The worst fault in a log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,19 +148,8 @@ impl FrameReader<'_> {
             self.buffer_offset = offset - offset % PAGE_LENGTH;
             let buffer_end = end.max(offset + READ_LENGTH as u64).min(self.file_length);
             self.buffer.resize((buffer_end - self.buffer_offset) as usize, 0);
-            self.file.read_exact_at(&mut self.buffer, self.buffer_offset).or_else(|_| self.read_pages())?;
+            crate::read_skipping_bad_sectors(self.file, &mut self.buffer, self.buffer_offset)?;
         }
         Ok(Some(&self.buffer[(offset - self.buffer_offset) as usize..][..length]))
-    }
-
-    /// Fills the buffer page by page, so that a bad sector costs only the frames in it.
-    fn read_pages(&mut self) -> io::Result<()> {
-        for (page_index, page) in (0..).zip(self.buffer.chunks_mut(PAGE_LENGTH as usize)) {
-            match self.file.read_exact_at(page, self.buffer_offset + page_index * PAGE_LENGTH) {
-                Err(error) if error.raw_os_error() == Some(IO_ERROR_CODE) => page.fill(0),
-                result => result?,
-            }
-        }
-        Ok(())
     }
 }

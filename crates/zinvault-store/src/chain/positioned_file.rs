@@ -99,19 +99,30 @@ impl PositionedFile {
         OffsetReader { file: &self.file, offset }
     }
 
-    /// Reads `N` bytes, or returns `None` if they lie past the end or are all zero, as unwritten bytes are.
+    /// Reads `N` bytes, or returns `None` if they lie past the end, are in a bad sector or are all zero, as unwritten bytes are.
     pub fn read_array<const N: usize>(&self, offset: u64) -> StoreResult<Option<[u8; N]>> {
         let mut bytes = [0; N];
         match self.file.read_exact_at(&mut bytes, offset) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => result.map(|()| (bytes != [0; N]).then_some(bytes)).with_path("read", &self.path),
+            result => self.ignore_bad_sector(offset, result.map(|()| (bytes != [0; N]).then_some(bytes))),
+        }
+    }
+
+    /// Treats the value at `offset` as missing if its read failed on a bad sector.
+    fn ignore_bad_sector<T>(&self, offset: u64, result: io::Result<Option<T>>) -> StoreResult<Option<T>> {
+        match result {
+            Err(error) if zinvault_fs::is_bad_sector(&error) => {
+                tracing::warn!(path = %self.path.display(), offset, %error, "ignoring an unreadable value");
+                Ok(None)
+            }
+            result => result.with_path("read", &self.path),
         }
     }
 
     /// Reads the frame at `offset`, and returns its value and its end. A missing or damaged frame is `None`.
     pub fn read_frame<T: BorshDeserialize>(&self, offset: u64) -> StoreResult<Option<(T, u64)>> {
         let mut reader = self.open_reader(offset);
-        let Some(payload) = durable::read_frame(&mut reader, MAX_VALUE_LENGTH).with_path("read", &self.path)? else {
+        let Some(payload) = self.ignore_bad_sector(offset, durable::read_frame(&mut reader, MAX_VALUE_LENGTH))? else {
             if self.read_array::<FRAME_HEADER_LENGTH>(offset)?.is_some() {
                 tracing::warn!(path = %self.path.display(), offset, "ignoring a torn or damaged value");
             }

@@ -83,7 +83,7 @@ impl FileIndex {
         create_directory(directory)?;
         let opened = Manifest::read(directory).and_then(|manifest| Ok((manifest.open_runs(directory)?, manifest)));
         let (runs, manifest) = match opened {
-            Err(error) if is_damage(&error) => {
+            Err(error) if error.is_data_loss() => {
                 tracing::warn!(%error, "emptying the damaged file index");
                 Manifest::default().write(directory)?;
                 Default::default()
@@ -254,10 +254,6 @@ impl FileIndex {
         }
         result
     }
-}
-
-fn is_damage(error: &StoreError) -> bool {
-    matches!(error, StoreError::Corrupt { .. }) || error.is_not_found()
 }
 
 /// Returns the runs from the oldest one that is too small for the runs after it, or no runs.

@@ -178,7 +178,9 @@ impl Run {
         let build_error = || StoreError::corrupt(&self.path, format!("page {page_index} is truncated or damaged"));
         let mut page = [0; PAGE_LENGTH];
         match self.file.read_exact_at(&mut page, page_index * PAGE_LENGTH as u64) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => return Err(build_error()),
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof || zinvault_fs::is_bad_sector(&error) => {
+                return Err(build_error());
+            }
             result => result.with_path("read", &self.path)?,
         }
         let payload = read_frame(&mut &page[..], PAGE_LENGTH).with_path("read", &self.path)?;

@@ -1,5 +1,7 @@
 //! Flips bits throughout every stored format, as release 0.1.0 wrote it and as this release writes it.
 
+#[cfg(target_os = "linux")]
+mod bad_sectors;
 mod chain;
 mod foreign_files;
 mod logs;
