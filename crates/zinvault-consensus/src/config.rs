@@ -9,8 +9,10 @@ use zinvault_ledger::block::TicketProof;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
-use zinvault_ledger::ids::OperatorId;
-use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::header::Header;
+use zinvault_ledger::ids::{Height, OperatorId};
+use zinvault_ledger::light::{FinalityProof, TrustedVoters};
+use zinvault_ledger::operator::{Membership, Operator};
 use zinvault_ledger::state::State;
 use zinvault_ledger::voters::sum_weights;
 use zinvault_seal::Hash;
@@ -93,9 +95,47 @@ pub struct Restart {
 }
 
 impl Restart {
-    /// Returns whether the restart drops `block`, whose voter set has the operators that satisfy `is_voter`.
-    pub(crate) fn is_dropped(&self, block: &BlockRef, is_voter: impl Fn(&OperatorId) -> bool) -> bool {
-        block.height >= self.base.height && *block != self.base && self.lost_operators.iter().any(is_voter)
+    fn is_beyond_base(&self, block: &BlockRef) -> bool {
+        block.height >= self.base.height && *block != self.base
+    }
+
+    /// Returns whether no lost operator can have joined again by `height`. Survivors sign no higher block of the old chain.
+    fn is_near_base(&self, genesis: &Genesis, height: Height) -> bool {
+        height.saturating_sub(self.base.height) <= 2 * genesis.parameters.confirmation_depth
+    }
+
+    /// Returns whether the voters of `state` show that it is on the dropped chain.
+    pub(crate) fn is_state_dropped(&self, genesis: &Genesis, state: &State) -> bool {
+        let is_founder = |operator: &Operator| (operator.registration_index as usize) < genesis.founders.len();
+        let is_original_voter = |operator_id| {
+            state.voters().find_voter(operator_id).is_some()
+                && (self.is_near_base(genesis, state.height())
+                    || state.get_operator(operator_id).is_some_and(is_founder))
+        };
+        self.is_beyond_base(&BlockRef { height: state.height(), hash: state.tip_hash() })
+            && self.lost_operators.iter().any(is_original_voter)
+    }
+
+    /// Returns whether `proof` is of the dropped chain, by the lost operators' keys in the node's final `state`.
+    pub(crate) fn is_proof_dropped(&self, genesis: &Genesis, state: &State, proof: &FinalityProof) -> bool {
+        let has_rejoined = |operator: &Operator| {
+            state.height() > self.base.height
+                && (operator.membership == Membership::Active || state.voters().find_voter(&operator.id).is_some())
+        };
+        let operators = self.lost_operators.iter().filter_map(|operator_id| state.get_operator(operator_id));
+        let lost_keys: BTreeSet<_> = operators.filter(|it| !has_rejoined(it)).map(|it| it.keys.signing_key).collect();
+        let lost_weight = proof.voters.sum_weights(|key| lost_keys.contains(key));
+        let other_weight = proof.voters.sum_weights(|key| !lost_keys.contains(key));
+        // Far above the base, the old chain exists only if the lost operators are a quorum by themselves.
+        let max_lost_weight =
+            if self.is_near_base(genesis, proof.header.height) { 0 } else { other_weight.saturating_mul(2) };
+        self.is_beyond_base(&proof.certificate.target) && lost_weight > max_lost_weight
+    }
+
+    /// Returns whether the final headers at the base's height and at the next one contradict the restart.
+    pub fn is_contradicted_by(&self, base: &Header, child: &Header) -> bool {
+        child.parent_hash != self.base.hash
+            || [base.voter_set_hash, base.next_voter_set_hash].contains(&child.voter_set_hash)
     }
 }
 

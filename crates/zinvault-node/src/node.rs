@@ -58,7 +58,7 @@ impl Node {
         )?);
         let retained_block_count = (!config.storage.archive).then_some(config.storage.retained_block_count.get());
         let (chain_store, stored_chain) = ChainStore::open(&config.chain_directory(), &genesis, retained_block_count)?;
-        let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, stored_chain)?;
+        let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, &chain_store, stored_chain)?;
         let catalog = Catalog::open(&config.data_dir, replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {

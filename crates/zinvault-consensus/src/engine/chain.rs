@@ -26,6 +26,8 @@ pub(super) struct Chain<B> {
     pub is_synced: bool,
     pub is_online: bool,
     pub settled_height: Height,
+    /// The last voter set that may be the first of a restart after a lost quorum.
+    pub restarted_set_id: Option<u64>,
     pub clock: Clock,
     pub queue_delay: QueueDelay,
 }
@@ -114,6 +116,11 @@ impl<B: Backend> FinalityHost for Chain<B> {
     fn get_restart_height(&self) -> Option<Height> {
         let heights = self.config.restarts.iter().map(|restart| restart.base.height);
         heights.filter(|&height| height > self.tree.root().block().height).min()
+    }
+
+    fn needs_all_signers(&self, set_id: u64) -> bool {
+        // A restart also reduces the next set if that is announced already.
+        self.restarted_set_id.is_some_and(|restarted_set_id| set_id <= restarted_set_id + 1)
     }
 
     fn get_settled_height(&self) -> Height {

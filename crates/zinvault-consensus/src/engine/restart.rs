@@ -1,6 +1,5 @@
 //! Continues from a certified block without the operators whose permanent loss has ended the quorum.
 
-use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
 
@@ -22,12 +21,7 @@ pub(super) fn derive_restarted_state(config: &EngineConfig, state: &State) -> Re
 
 /// Fails if the final `state` is at or above the base of a restart, and still has the lost operators as voters.
 fn check_restarts_applied(config: &EngineConfig, state: &State) -> Result<(), RestoreError> {
-    let block = BlockRef { height: state.height(), hash: state.tip_hash() };
-    match config
-        .restarts
-        .iter()
-        .find(|restart| restart.is_dropped(&block, |id| state.voters().find_voter(id).is_some()))
-    {
+    match config.restarts.iter().find(|restart| restart.is_state_dropped(&config.genesis, state)) {
         Some(restart) => Err(RestoreError::WrongRestartBase {
             base_height: restart.base.height,
             finalized_height: state.height(),
@@ -46,6 +40,7 @@ impl<B: Backend> Chain<B> {
         let Some(state) = derive_restarted_state(&self.config, root.state())? else {
             return check_restarts_applied(&self.config, root.state()).map(|()| false);
         };
+        self.restarted_set_id = Some(state.child_voters().set_id);
         // The ranks have changed, so the old witness proof is void. Each survivor witnesses the base for itself, and its
         // rank delays its tickets as usual.
         let own_rank = self.find_witness_rank(state.voters(), base.height, usize::MAX).filter(|_| base.height > 0);

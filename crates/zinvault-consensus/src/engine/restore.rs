@@ -99,6 +99,8 @@ impl<B: Backend> Engine<B> {
         let mut mark = SigningMark { lost_witness_height, ..mark };
 
         let finalized = root.point.clone();
+        // A snapshot does not show whether its voter set began with a restart.
+        let restarted_set_id = (!config.restarts.is_empty()).then(|| root.state().child_voters().set_id);
         let tree = BlockTree::new(now_ms, root, &config.genesis.parameters);
         let mut chain = Chain {
             config,
@@ -107,6 +109,7 @@ impl<B: Backend> Engine<B> {
             is_synced: false,
             is_online: false,
             settled_height: 0,
+            restarted_set_id,
             clock: Clock { now_ms, unix_offset_ms: 0 },
             queue_delay: Default::default(),
         };

@@ -27,6 +27,11 @@ pub trait FinalityHost {
     fn get_handover_height(&self, set_id: u64) -> Height;
     /// Returns the height of the base of a restart that is configured and not final yet. Certificates above it are void.
     fn get_restart_height(&self) -> Option<Height>;
+    /// Returns whether set `set_id` may be one that no handover has announced. Clients accept such a set by the old
+    /// weight of its signers, so its lock quorums wait for further votes and keep every signature.
+    fn needs_all_signers(&self, _set_id: u64) -> bool {
+        false
+    }
     /// Returns the height of a certificate that the node has known for the whole conflict wait while it caught up.
     fn get_settled_height(&self) -> Height;
     /// Returns whether a published message reaches a peer. No conflict wait starts before that.

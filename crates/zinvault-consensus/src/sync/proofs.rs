@@ -9,13 +9,10 @@ use crate::action::PeerId;
 use crate::message::{LATEST_SET_ID, Message, MessageError, Request, Response};
 use crate::voter_sets::{find_voter_set, get_voters_at};
 
-/// Returns whether `proof` lies above the base of a restart and has a lost operator's key, as far as the node knows it.
+/// Returns whether `proof` is of a chain that a configured restart has dropped.
 pub(super) fn is_dropped_by_restart(context: &SyncContext, proof: &FinalityProof) -> bool {
-    let is_voter = |operator_id: &_| {
-        let operator = context.state.get_operator(operator_id);
-        operator.is_some_and(|operator| proof.voters.sum_weights(|key| *key == operator.keys.signing_key) > 0)
-    };
-    context.config.restarts.iter().any(|restart| restart.is_dropped(&proof.certificate.target, is_voter))
+    let config = context.config;
+    config.restarts.iter().any(|restart| restart.is_proof_dropped(&config.genesis, context.state, proof))
 }
 
 impl Synchronizer {

@@ -9,6 +9,7 @@ use zinvault_ledger::light::ChainProofError;
 use zinvault_ledger::state::State;
 
 use super::download::{Progress, Stage};
+use super::proofs::is_dropped_by_restart;
 use super::settling::compute_wait_ms;
 use super::{SyncContext, Synchronizer};
 use crate::action::PeerId;
@@ -154,8 +155,8 @@ impl Synchronizer {
             &state.tip_hash(),
             &anchor.witness,
         )?;
-        let is_voter = |operator_id: &_| state.voters().find_voter(operator_id).is_some();
-        if context.config.restarts.iter().any(|restart| restart.is_dropped(&anchor.proof.certificate.target, is_voter))
+        if is_dropped_by_restart(context, &anchor.proof)
+            || context.config.restarts.iter().any(|restart| restart.is_state_dropped(&context.config.genesis, &state))
         {
             return Ok(Progress::Failed);
         }

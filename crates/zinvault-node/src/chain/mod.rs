@@ -20,14 +20,14 @@ mod serve;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tokio::sync::{mpsc, watch};
 use zinvault_config::key_file::read_key_file;
-use zinvault_consensus::{Engine, EngineConfig, RealBackend, SigningMark, StoredChain};
+use zinvault_consensus::{Engine, EngineConfig, RealBackend, RestoreError, SigningMark, StoredChain};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::state::State;
-use zinvault_store::chain::ValueFile;
+use zinvault_store::chain::{ChainStore, ValueFile};
 
 use crate::chain_handle::{ChainHandle, LocalInput};
 pub use zinvault_consensus::ChainView;
@@ -58,13 +58,16 @@ pub(crate) fn restore_chain(
     config: &NodeConfig,
     genesis: &Arc<Genesis>,
     keyring: &Keyring,
+    store: &ChainStore,
     stored_chain: StoredChain,
 ) -> Result<(ChainHandle, RestoredChain)> {
     let conflict_path = config.data_dir.join(CONFLICT_FILE_NAME);
     ensure!(
         !conflict_path.exists(),
-        "the node halted on two conflicting certificates; move {} away once the operators agree on one chain",
-        conflict_path.display()
+        "the node halted on two conflicting certificates; move {} away once the operators agree on one chain, and \
+         keep {} unless this node has finalized the other chain",
+        conflict_path.display(),
+        config.chain_directory().display()
     );
     let previous_key_path = config.chain.previous_key_file.as_deref();
     let (mark_file, mark) = open_signing_mark(&config.key_file, previous_key_path)?;
@@ -82,11 +85,37 @@ pub(crate) fn restore_chain(
     engine_config.upgrade_notice_ms = config.chain.upgrade_notice_ms;
     engine_config.is_archive = config.storage.archive;
     let clock = EngineClock::start();
-    let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark)
-        .with_context(|| format!("cannot restore the chain in {}", config.chain_directory().display()))?;
+    let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark).map_err(|error| {
+        let directory = config.chain_directory();
+        let message = match error {
+            RestoreError::InvalidBlock { .. } => format!("cannot restore the chain in {}", directory.display()),
+            RestoreError::Restart { .. } | RestoreError::WrongRestartBase { .. } => describe_wrong_restart(config),
+        };
+        anyhow::Error::new(error).context(message)
+    })?;
+    check_restart_headers(config, store, engine.build_view().finalized.block.height)?;
     let (inputs, local_inputs) = mpsc::channel(LOCAL_INPUT_QUEUE_LENGTH);
     let handle = ChainHandle { views: watch::Sender::new(engine.build_view()), inputs };
     Ok((handle, RestoredChain { engine, clock, mark_file, local_inputs }))
+}
+
+fn describe_wrong_restart(config: &NodeConfig) -> String {
+    format!("chain.restarts does not match the intact chain in {}", config.chain_directory().display())
+}
+
+/// Fails if the stored headers show that the final chain has passed the base of a restart without that restart.
+fn check_restart_headers(config: &NodeConfig, store: &ChainStore, finalized_height: u64) -> Result<()> {
+    for restart in config.chain.restarts.iter().filter(|restart| (1..finalized_height).contains(&restart.base.height)) {
+        let height = restart.base.height;
+        if let (Some(base), Some(child)) = (store.read_header(height)?, store.read_header(height + 1)?) {
+            ensure!(
+                !restart.is_contradicted_by(&base.header, &child.header),
+                "{}: it is final up to height {finalized_height}, and has no such restart at height {height}",
+                describe_wrong_restart(config)
+            );
+        }
+    }
+    Ok(())
 }
 
 impl RestoredChain {

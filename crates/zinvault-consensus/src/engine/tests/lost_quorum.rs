@@ -140,3 +140,42 @@ fn survivor_takes_neither_blocks_nor_a_snapshot_of_the_dropped_chain() {
         network.wait_until_final(SURVIVORS, base_height + 2);
     }
 }
+
+#[test]
+fn lock_quorums_after_a_restart_have_every_online_survivor() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    let base = ALL_NODES.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    network.stop_nodes(ALL_NODES);
+    let restart = Restart { base, lost_operators: vec![derive_operator_id(0)] };
+    network.nodes.iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
+    network.start_nodes(1..ALL_NODES.end);
+    for (height, expected_count) in [(base.height + 3, 6), (base.height + 7, 5)] {
+        network.wait_until_final(SURVIVORS, height);
+        for proof in SURVIVORS.map(|index| network.get_view(index).finality_proof.clone().unwrap()) {
+            assert!(proof.certificate.is_lock_quorum());
+            assert_eq!(proof.certificate.list_signers(&proof.voters).unwrap().len(), expected_count);
+        }
+        network.stop_nodes([1]);
+    }
+}
+
+#[test]
+fn lost_operator_among_much_later_voters_does_not_mark_the_dropped_chain() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    let base = network.get_view(0).finalized.clone();
+    network.wait_until_final(ALL_NODES, 20);
+    let view = network.get_view(0);
+    let (state, proof) = (&view.finalized.state, view.finality_proof.as_ref().unwrap());
+    let last_id = state.list_operators().max_by_key(|operator| operator.registration_index).unwrap().id;
+    let restart = Restart { base: base.block, lost_operators: vec![last_id] };
+    let mut genesis = network.chain.genesis.clone();
+    assert!(restart.is_state_dropped(&genesis, state));
+    // An operator that registers again has a `registration_index` above those of the founders.
+    genesis.founders.pop();
+    assert!(!restart.is_state_dropped(&genesis, state));
+    assert!([&base.state, state].iter().all(|state| !restart.is_proof_dropped(&genesis, state, proof)));
+    let restart = Restart { lost_operators: (0..5).map(derive_operator_id).collect(), ..restart };
+    assert!(restart.is_proof_dropped(&genesis, &base.state, proof));
+}

@@ -224,7 +224,7 @@ impl Protocol {
                         self.certificates.list_highest().filter(|it| it.is_lock_quorum() && it.set_id == voters.set_id);
                     let base_height =
                         quorums.map(|it| it.target.height).fold(self.certificates.finalized_height, u64::max);
-                    locks.build_new_quorum(voters, &self.ancestry, base_height)
+                    locks.build_new_quorum(context, voters, &self.ancestry, base_height)
                 })
             });
         let Some(certificate) = certificate else { return false };
@@ -293,8 +293,9 @@ impl Protocol {
         let session_deadline = self.session.as_ref().and_then(Session::poll_timeout);
         let flush_deadlines =
             self.memberships.values().map(|membership| membership.as_ref()?.grid.as_ref()?.poll_timeout());
+        let lock_deadlines = self.memberships.values().flatten().map(|membership| membership.locks.poll_timeout());
         let deadlines =
             [startup_deadline, session_deadline, self.certificates.poll_timeout(), self.timers.poll_timeout()];
-        deadlines.into_iter().chain(flush_deadlines).flatten().min()
+        deadlines.into_iter().chain(flush_deadlines).chain(lock_deadlines).flatten().min()
     }
 }
