@@ -36,6 +36,10 @@ impl<B: Backend> Engine<B> {
         {
             return Some(NodeFault::NoReplies);
         }
+        if let Some(step) = self.pending_step {
+            let seconds = step.unix_offset_ms.abs_diff(self.chain.clock.unix_offset_ms) / 1000;
+            return Some(NodeFault::ClockAhead { seconds });
+        }
         let samples = Some(&self.diagnosis.arrival_offsets_ms).filter(|samples| samples.len() == CLOCK_SAMPLE_COUNT)?;
         let leads_ms = samples.iter().map(|offset_ms| offset_ms.saturating_add(self.chain.clock.unix_offset_ms));
         let lead_ms = leads_ms.min_by_key(|lead_ms| lead_ms.unsigned_abs())?;

@@ -6,6 +6,7 @@ mod candidates;
 mod catch_up;
 mod chain;
 mod clock;
+mod clock_step;
 mod diagnosis;
 mod finalize;
 mod import;
@@ -35,6 +36,7 @@ use zinvault_seal::Hash;
 
 use self::candidates::EarlyCandidate;
 use self::chain::Chain;
+use self::clock_step::PendingStep;
 use self::diagnosis::Diagnosis;
 use self::pending::PendingBlock;
 use self::pool::Pool;
@@ -114,6 +116,7 @@ pub struct Engine<B: Backend = RealBackend> {
     peers: Peers,
     sync: Synchronizer,
     diagnosis: Diagnosis,
+    pending_step: Option<PendingStep>,
     is_halted: bool,
     now_ms: u64,
     /// When [`Engine::advance`] has work to do without a further input.
@@ -154,12 +157,6 @@ impl<B: Backend> Engine<B> {
             engine.call_synchronizer(|sync, context| sync.remove_peer(context, peer));
             engine.wake_now();
         });
-    }
-
-    /// Sets the Unix time less the monotonic time, which is zero at the start. Call this when the Unix clock is stepped.
-    pub fn set_unix_offset(&mut self, offset_ms: i64) {
-        self.chain.clock.unix_offset_ms = offset_ms;
-        self.wake_now();
     }
 
     /// Records that the next input has waited for `wait_ms`. Call this before every input, timeouts included.
@@ -265,6 +262,7 @@ impl<B: Backend> Engine<B> {
     /// Does all work that is due. Each step names its next deadline, or asks for another pass if it changed something.
     fn advance(&mut self) {
         self.wake_ms = self.now_ms + self.timing.status_interval_ms;
+        self.apply_due_clock_step();
         self.import_pending_blocks();
         self.finality.advance(self.now_ms, &self.chain);
         self.drain_finality_actions();

@@ -161,6 +161,7 @@ impl<B: Backend> Engine<B> {
             stored_rounds,
             peers,
             diagnosis: Diagnosis::default(),
+            pending_step: None,
             is_halted: false,
             now_ms,
             wake_ms: now_ms,

@@ -2,6 +2,7 @@
 
 mod bad_blocks;
 mod catch_up;
+mod clock_steps;
 mod decoding;
 mod faults;
 mod fork_choice;

@@ -1,0 +1,59 @@
+//! Steps of a day in the system clocks.
+
+use std::ops::Range;
+
+use super::network::{ALL_NODES, Network};
+use crate::NodeFault;
+
+const DAY_MS: u64 = 86_400_000;
+
+fn start_network() -> Network {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network
+}
+
+fn set_offsets(network: &mut Network, indices: Range<usize>, offset_ms: u64) {
+    for index in indices {
+        network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms as i64));
+    }
+}
+
+#[test]
+fn chain_keeps_the_true_time_while_the_clocks_of_a_quorum_are_briefly_a_day_ahead() {
+    let mut network = start_network();
+    for (offset_ms, expected_fault) in [(DAY_MS, Some(NodeFault::ClockAhead { seconds: 86_400 })), (0, None)] {
+        set_offsets(&mut network, 0..5, offset_ms);
+        network.wait_until_final(ALL_NODES, network.get_view(0).tip.block.height + 3);
+        assert!(network.get_view(0).tip.state.timestamp_ms() <= network.now_ms);
+        assert_eq!(network.get_view(0).fault, expected_fault);
+    }
+}
+
+#[test]
+fn lasting_step_applies_after_its_delay_and_a_confirmed_step_at_once() {
+    let mut network = start_network();
+    set_offsets(&mut network, 1..ALL_NODES.end, DAY_MS);
+    network.run_for(380 * network.chain.genesis.parameters.time_unit_ms());
+    assert!(network.get_view(0).finalized.state.timestamp_ms() > network.now_ms + DAY_MS / 2);
+    set_offsets(&mut network, 0..1, DAY_MS);
+    network.run_for(1);
+    assert_eq!(network.nodes[0].engine.as_ref().unwrap().chain.clock.unix_offset_ms, DAY_MS as i64);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a quorum that starts with clocks ahead stops the chain")]
+fn chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead() {
+    let mut network = start_network();
+    network.stop_nodes(ALL_NODES);
+    network.run_for(DAY_MS);
+    network.start_nodes(ALL_NODES);
+    network.wait_until_final(ALL_NODES, 6);
+    for index in ALL_NODES {
+        network.drive_node(index, |engine, _| engine.set_unix_offset(-(DAY_MS as i64)));
+    }
+    let height = network.get_view(0).tip.block.height;
+    network.run_for(120_000);
+    let has_resumed = network.get_view(0).finalized.block.height > height + 2;
+    assert!(has_resumed, "known issue: a quorum that starts with clocks ahead stops the chain");
+}
