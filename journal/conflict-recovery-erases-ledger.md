@@ -8,4 +8,4 @@ Both steps assumed that one node follows them while the others run. Now only nod
 and none deletes it. A wrong restart entry has its own message, which calls the chain intact. Letting the node decide from its checkpoint
 was rejected: a node below the checkpoint's height cannot tell which chain it is on.
 
-The tests are `conflict_recovery` and `lost_quorum` among the cluster tests. The cost is one comparison of hashes for each operator.
+The test is `conflict_recovery_on_all_nodes_keeps_the_ledger`. The cost is one comparison of hashes for each operator.

@@ -1,4 +1,7 @@
-//! The documented restart from the last final block, after three of seven operators are permanently lost.
+//! The documented recoveries that involve every node: from a lost quorum, and from conflicting chains.
+
+use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, from_value};
 use zinvault_ledger::Hash;
@@ -45,4 +48,51 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
     });
     devnet.assert_readable(&content);
     verify_receipt(&devnet, &old_receipt);
+}
+
+#[test]
+fn conflict_recovery_on_all_nodes_keeps_the_ledger() {
+    const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
+    let mut devnet = Devnet::start("--operators 4 --observers 1 --set epoch_ms=2400000");
+    let (operators, observer) = (&ALL_NODES[..4], 4);
+    let content = generate_content(1, 1_000);
+    devnet.save_file(&content);
+    let get_final_height = |devnet: &Devnet, index| {
+        devnet.get_node_json(index, "/v1/status").and_then(|status| status["finalized_height"].as_u64()).unwrap_or(0)
+    };
+    let wait_until_final = |devnet: &Devnet, index, height| {
+        wait_until("the height is final", devnet.get_intervals(120), || get_final_height(devnet, index) >= height);
+    };
+
+    // Operators that return to old signing marks sign a second chain, while the observer keeps the first.
+    let fork_height = devnet.get_tip_height(0) + 4;
+    let data_paths = ALL_NODES.map(|index| devnet.cluster.nodes[index].data_dir.clone());
+    let node_paths = ALL_NODES.map(|index| devnet.cluster.nodes[index].config.parent().unwrap().to_owned());
+    devnet.kill_nodes(&ALL_NODES);
+    for path in &node_paths[..observer] {
+        assert!(Command::new("cp").arg("-a").args([path, &path.with_extension("backup")]).status().unwrap().success());
+    }
+    devnet.restart_nodes(&ALL_NODES);
+    wait_until_final(&devnet, observer, fork_height);
+    devnet.kill_nodes(operators);
+    let rejected_height = get_final_height(&devnet, observer);
+    devnet.kill_nodes(&[observer]);
+    for path in &node_paths[..observer] {
+        fs::remove_dir_all(path).unwrap();
+        fs::rename(path.with_extension("backup"), path).unwrap();
+    }
+    devnet.restart_nodes(operators);
+    wait_until_final(&devnet, 0, rejected_height);
+    devnet.restart_nodes(&[observer]);
+    let evidence_paths = data_paths.each_ref().map(|path| path.join("conflict-evidence"));
+    wait_until("a node has halted", devnet.get_intervals(120), || evidence_paths.iter().any(|path| path.exists()));
+
+    devnet.kill_nodes(&ALL_NODES);
+    evidence_paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+    devnet.restart_nodes(operators);
+    verify_receipt(&devnet, &devnet.save_file(&generate_content(2, 1_000)));
+    fs::rename(data_paths[observer].join("chain"), data_paths[observer].join("chain.old")).unwrap();
+    devnet.restart_nodes(&[observer]);
+    wait_until_final(&devnet, observer, get_final_height(&devnet, 0));
+    devnet.assert_readable(&content);
 }
