@@ -86,6 +86,8 @@ impl Archive {
             match result.map(|deal| deal.entry) {
                 Ok(deal) if deal.expires_at_ms > end_ms => {}
                 Ok(DealEntry { size, expires_at_ms, .. }) => files.push(OwnedFile { size, expires_at_ms, ..file }),
+                Err(ClientError::NotFound { file_id }) if file.path.is_none() && self.receipts.is_foreign(&file_id) => {
+                }
                 Err(ClientError::NotFound { .. }) => expiries.expired_files.extend(file.is_renewed.then_some(file)),
                 Err(error) => expiries.failures.push((file.file_id, error)),
             }

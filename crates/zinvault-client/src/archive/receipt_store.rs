@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 use zinvault_ledger::Hash;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, NetworkId};
 
 use super::group_writer::{GroupWriter, MAX_GROUP_LENGTH};
 use super::term::has_most_of_term_left;
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
+use crate::time::format_timestamp;
 use zinvault_fs::{DEFAULT_MODE, FileWrite, get_parent_directory, replace_file};
 
 /// Bounds the encoded receipts in memory: one group is written while the next fills.
@@ -21,6 +23,10 @@ const PROOF_DIRECTORY_NAME: &str = "proofs";
 
 fn get_proof_path(receipt_directory: &Path, chain_hash: &Hash) -> PathBuf {
     receipt_directory.join(PROOF_DIRECTORY_NAME).join(format!("{chain_hash}.proof"))
+}
+
+fn format_name_infix(account_id: &AccountId) -> String {
+    format!("-{account_id:.8}.")
 }
 
 fn read_bounded_text(path: &Path) -> io::Result<String> {
@@ -50,6 +56,7 @@ struct ReceiptSubject {
     file_id: FileId,
     account_id: Option<AccountId>,
     network_id: Option<NetworkId>,
+    recorded_at: Option<String>,
 }
 
 /// Reads one or more concatenated receipts without verifying them.
@@ -57,6 +64,20 @@ fn read_subjects(path: &Path) -> io::Result<Vec<ReceiptSubject>> {
     let text = read_bounded_text(path)?;
     let subjects: Vec<_> = serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?;
     if subjects.is_empty() { Err(io::Error::other("it is empty")) } else { Ok(subjects) }
+}
+
+/// Returns a path for the receipt of `deal` that holds no other deal's. Sequences start again after an expiry.
+fn select_receipt_path(directory: &Path, deal: &DealEntry) -> PathBuf {
+    let prefix = format!("{}{}", deal.file_id, format_name_infix(&deal.account_id));
+    let path = match deal.sequence {
+        0 => directory.join(format!("{prefix}json")),
+        sequence => directory.join(format!("{prefix}{sequence}.json")),
+    };
+    let mut saved_times = read_subjects(&path).unwrap_or_default().into_iter().filter_map(|it| it.recorded_at);
+    if saved_times.all(|time| time == format_timestamp(deal.recorded_at_ms)) {
+        return path;
+    }
+    directory.join(format!("{prefix}{}-{}.json", deal.sequence, deal.recorded_at_ms))
 }
 
 /// One account's receipts in a directory, which other accounts may share.
@@ -96,11 +117,13 @@ impl ReceiptStore {
 
     /// Returns the path of the receipt of the first deal for `file_id`.
     pub fn get_receipt_path(&self, file_id: &FileId) -> PathBuf {
-        self.directory.join(format!("{file_id}{}json", self.get_name_infix()))
+        self.directory.join(format!("{file_id}{}json", format_name_infix(&self.account_id)))
     }
 
-    fn get_name_infix(&self) -> String {
-        format!("-{:.8}.", self.account_id)
+    /// Returns whether the receipt for `file_id` is another account's. Earlier releases gave those this account's name.
+    pub(super) fn is_foreign(&self, file_id: &FileId) -> bool {
+        let is_foreign = |subject: &ReceiptSubject| subject.account_id.is_some_and(|id| id != self.account_id);
+        read_subjects(&self.get_receipt_path(file_id)).is_ok_and(|subjects| subjects.iter().all(is_foreign))
     }
 
     /// Fails if the receipt for `file_id` could not be saved. Blocks the thread.
@@ -122,7 +145,7 @@ impl ReceiptStore {
     ///
     /// It warns of each file that it does not use.
     pub fn list_file_ids(&self, network_id: NetworkId) -> Result<BTreeSet<FileId>, ArchiveError> {
-        let (infix, mut file_ids, mut foreign_count) = (self.get_name_infix(), BTreeSet::new(), 0);
+        let (infix, mut file_ids, mut foreign_count) = (format_name_infix(&self.account_id), BTreeSet::new(), 0);
         if !self.directory.try_exists().with_path("list", &self.directory)? {
             return Ok(file_ids);
         }
@@ -159,10 +182,7 @@ impl ReceiptStore {
     /// Writes `receipt` durably and returns its path. Each deal has its own, so a renewal replaces no receipt.
     pub async fn save_receipt(&self, receipt: Receipt, form: ReceiptForm) -> Result<PathBuf, ArchiveError> {
         let _permit = self.write_permits.acquire().await;
-        let (entry, mut path) = (receipt.entry(), self.get_receipt_path(&receipt.entry().file_id));
-        if entry.sequence > 0 {
-            path.set_extension(format!("{}.json", entry.sequence));
-        }
+        let (entry, path) = (receipt.entry(), select_receipt_path(&self.directory, receipt.entry()));
         if form == ReceiptForm::Compact {
             // The saved receipt may be standalone.
             if read_receipt_file(&path, &self.verifier).is_ok_and(|saved| saved.entry() == entry) {
@@ -184,5 +204,30 @@ impl ReceiptStore {
             written_proofs.insert(proof.hash());
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::memory_store::MemoryStore;
+
+    #[test]
+    fn later_deal_with_the_same_sequence_gets_another_path() {
+        let (directory, deal) = (tempfile::tempdir().unwrap(), MemoryStore::build_deal(1));
+        let path = select_receipt_path(directory.path(), &deal);
+        let document =
+            serde_json::json!({"file_id": deal.file_id, "recorded_at": format_timestamp(deal.recorded_at_ms)});
+        std::fs::write(&path, document.to_string()).unwrap();
+        assert_eq!(select_receipt_path(directory.path(), &deal), path);
+        assert_ne!(select_receipt_path(directory.path(), &DealEntry { recorded_at_ms: 60_000, ..deal }), path);
+    }
+
+    #[test]
+    fn receipt_is_named_after_the_account_of_its_deal() {
+        let directory = tempfile::tempdir().unwrap();
+        let deal = DealEntry { account_id: borsh::from_slice(&[0xab; 32]).unwrap(), ..MemoryStore::build_deal(1) };
+        let expected = directory.path().join(format!("{}-{:.8}.json", deal.file_id, deal.account_id));
+        assert_eq!(select_receipt_path(directory.path(), &deal), expected);
     }
 }
