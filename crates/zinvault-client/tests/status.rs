@@ -47,5 +47,6 @@ async fn outdated_client_asks_for_a_newer_release() {
     let network = MockNetwork::start().await;
     network.set_behavior(0..mock_network::OPERATOR_COUNT, Behavior::NewerVersion);
     let error = network.start_client().fetch_checkpoint().await.unwrap_err().to_string();
-    assert!(error.contains("protocol version is 4") && error.contains("install a newer release"), "{error}");
+    let expected = format!("protocol version is {}", zinvault_ledger::version::PROTOCOL_VERSION + 1);
+    assert!(error.contains(&expected) && error.contains("install a newer release"), "{error}");
 }

@@ -129,11 +129,10 @@ impl Genesis {
                 let parameters = genesis.parameters.to_current();
                 genesis.replace_parameters(parameters)
             }
-            2 => {
+            version @ 2..=PROTOCOL_VERSION => {
                 let genesis: Self = parse_json(json)?;
-                Self { parameters: genesis.parameters.to_version2(), ..genesis }
+                Self { parameters: genesis.parameters.to_version(version), ..genesis }
             }
-            PROTOCOL_VERSION => parse_json(json)?,
             found => return Err(UnsupportedVersion { found }.into()),
         };
         genesis.validate()?;

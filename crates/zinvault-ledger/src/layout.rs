@@ -1,7 +1,7 @@
 //! The encodings of headers and state entries in the released protocol versions.
 //!
 //! The types in memory are always those of the current version. While a network runs an older one, the fields that it
-//! lacks keep the values that this table gives them.
+//! lacks keep the values that this table gives them. Versions 3 and 4 have the same fields.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Result, Write};
@@ -23,7 +23,7 @@ use crate::obligation::{Demander, Obligation, Scan};
 use crate::operator::{Membership, Operator, OperatorKeys, OperatorProfile, RefreshJob, Usage};
 use crate::saved::RecordedSeal;
 use crate::state::Globals;
-use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+use crate::version::ProtocolVersion;
 use crate::volume::{Append, Replica, ReplicaStatus, SuspensionReason, Volume};
 use crate::voters::VoterSet;
 
@@ -62,7 +62,7 @@ macro_rules! define_layouts {
         impl Layout for $type {
             fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
                 match version {
-                    PROTOCOL_VERSION => self.serialize(writer)?,
+                    3.. => self.serialize(writer)?,
                     $(1 => { $(self.$field1.write_layout(version, writer)?;)* })?
                     _ => { $(self.$field2.write_layout(version, writer)?;)* }
                 }
@@ -71,7 +71,7 @@ macro_rules! define_layouts {
 
             fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
                 match version {
-                    PROTOCOL_VERSION => Self::deserialize_reader(reader),
+                    3.. => Self::deserialize_reader(reader),
                     $(1 => read_fields!(version, reader, [$($field1),*], $lacked1 $lacked2),)?
                     _ => read_fields!(version, reader, [$($field2),*], $lacked2),
                 }

@@ -44,6 +44,7 @@ pub mod upload_order;
 pub mod version;
 pub mod version1;
 pub mod version2;
+mod version3;
 pub mod volume;
 pub mod voters;
 pub mod withholding;

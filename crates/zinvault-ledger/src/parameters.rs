@@ -59,21 +59,21 @@ macro_rules! define_parameters {
             #[borsh(skip)]
             #[serde(skip)]
             pub version1: Option<version1::Parameters>,
-            /// Whether the network runs version 2.
+            /// The version that the network runs, if that is neither version 1 nor the current one.
             #[borsh(skip)]
             #[serde(skip)]
-            pub is_version2: bool,
+            pub earlier_version: Option<ProtocolVersion>,
         }
 
         impl Parameters {
             /// Returns the profile for real networks.
             pub fn production() -> Self {
-                Self { $($name: $production,)* version1: None, is_version2: false }
+                Self { $($name: $production,)* version1: None, earlier_version: None }
             }
 
             /// Returns the profile with every time divided by ten, small volumes and one sealing round.
             pub fn dev() -> Self {
-                Self { $($name: $dev,)* version1: None, is_version2: false }
+                Self { $($name: $dev,)* version1: None, earlier_version: None }
             }
 
             /// Lists every parameter.
@@ -255,13 +255,12 @@ impl Parameters {
 
     /// Returns the version of the network that has these parameters.
     pub fn protocol_version(&self) -> ProtocolVersion {
-        if self.version1.is_some() {
-            1
-        } else if self.is_version2 {
-            2
-        } else {
-            PROTOCOL_VERSION
-        }
+        if self.version1.is_some() { 1 } else { self.earlier_version.unwrap_or(PROTOCOL_VERSION) }
+    }
+
+    /// Returns the same values for a network that runs `version`, which is at least 2.
+    pub fn to_version(&self, version: ProtocolVersion) -> Self {
+        Self { version1: None, earlier_version: (version < PROTOCOL_VERSION).then_some(version), ..self.clone() }
     }
 
     /// Returns the silence under a demand after which replacements start sealing in a mass failure, or 0 for never.

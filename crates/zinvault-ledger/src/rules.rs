@@ -1,6 +1,6 @@
-//! Every rule in which protocol version 3 differs from version 2. Version 1 has the values of version 2.
+//! Every rule in which protocol versions 2, 3 and 4 differ. Version 1 has the values of version 2.
 //!
-//! Other code reads a row, and never compares a version with 2 or 3. A row is a number, a flag, or a function whose
+//! Other code reads a row, and never compares a version with 2, 3 or 4. A row is a number, a flag, or a function whose
 //! old form lies in [`crate::version2`]. Fields are listed in `layout`, and records in `version2::records`.
 
 use crate::parameters::Parameters;
@@ -8,13 +8,23 @@ use crate::parity::{GroupRequest, SHARD_COUNT};
 use crate::state::State;
 use crate::transition::Transition;
 use crate::transition::assignment::Candidate;
-use crate::version::{PROTOCOL_VERSION, ProtocolVersion};
+use crate::version::ProtocolVersion;
 use crate::version2;
 use crate::volume::Volume;
 
-/// Each row is `name: type = value in version 2 => value in version 3;`.
+macro_rules! select_last {
+    ($only:expr) => {
+        $only
+    };
+    ($first:expr, $last:expr) => {
+        $last
+    };
+}
+
+/// Each row is `name: type = value in version 2 => value in version 3 => value in version 4;`. Without the last
+/// value, version 4 has that of version 3.
 macro_rules! define_rules {
-    ($($(#[$documentation:meta])* $visibility:vis $name:ident: $type:ty = $old:expr => $new:expr;)*) => {
+    ($($(#[$documentation:meta])* $visibility:vis $name:ident: $type:ty = $old:expr => $new:expr $(=> $newest:expr)?;)*) => {
         /// The rules of one protocol version.
         pub struct Rules {
             $($(#[$documentation])* $visibility $name: $type,)*
@@ -22,6 +32,7 @@ macro_rules! define_rules {
 
         static VERSION_2: Rules = Rules { $($name: $old,)* };
         static VERSION_3: Rules = Rules { $($name: $new,)* };
+        static VERSION_4: Rules = Rules { $($name: select_last!($new $(, $newest)?),)* };
     };
 }
 
@@ -94,7 +105,11 @@ define_rules! {
 impl Rules {
     /// Returns the rules of `version`.
     pub fn for_version(version: ProtocolVersion) -> &'static Self {
-        if version < PROTOCOL_VERSION { &VERSION_2 } else { &VERSION_3 }
+        match version {
+            ..=2 => &VERSION_2,
+            3 => &VERSION_3,
+            _ => &VERSION_4,
+        }
     }
 }
 

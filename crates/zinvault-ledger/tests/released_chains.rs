@@ -1,6 +1,6 @@
-//! Replays chains that commits 223d6c2 and 09a35f1 recorded from random records and outages.
+//! Replays chains that commits 223d6c2, 09a35f1 and 0e3fdce recorded from random records and outages.
 //!
-//! A failure means that this code would leave a network that still runs version 1 or 2. Never record the chains again.
+//! A failure means that this code would leave a network that still runs version 1, 2 or 3. Never record the chains again.
 
 use std::collections::HashSet;
 use std::path::PathBuf;

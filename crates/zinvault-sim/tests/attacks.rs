@@ -69,7 +69,7 @@ fn omitted_chunks_reach_a_receipt_only_in_version_1() {
     };
     // The attack on version 1 does not succeed in every seed.
     assert!(run_version(1, 6).violated_properties.contains(&Property::Receipt));
-    for version in [2, 3] {
+    for version in 2..=zinvault_ledger::version::PROTOCOL_VERSION {
         let report = run_version(version, 1);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
     }

@@ -33,7 +33,7 @@ impl LightClient {
                 Ok((anchor, proof)) => {
                     let header = self.verify_state_anchor(&node, &anchor, known_block).await?;
                     proof.verify(&header.state_root).map_err(CallError::from_invalid)?;
-                    let parameters = Parameters { is_version2: header.protocol_version == 2, ..proof.parameters };
+                    let parameters = proof.parameters.to_version(header.protocol_version);
                     let proposals = proof.proposals;
                     Ok(ParameterStatus { parameters, proposals, ledger_time_ms: proof.ledger_time_ms })
                 }

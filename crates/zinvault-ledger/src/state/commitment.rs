@@ -222,8 +222,7 @@ impl State {
         }
         match version {
             1 => globals.parameters = genesis.parameters.clone().into(),
-            2 => globals.parameters = globals.parameters.to_version2().into(),
-            _ => {}
+            _ => globals.parameters = globals.parameters.to_version(version).into(),
         }
         let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
         Ok(Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index: Default::default() })

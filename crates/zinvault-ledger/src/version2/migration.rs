@@ -9,7 +9,8 @@ impl State {
     pub fn migrate(&self) -> Self {
         match self.parameters().version1 {
             Some(old_parameters) => self.migrate_version1(old_parameters),
-            None if self.parameters().is_version2 => self.migrate_version2(),
+            None if self.protocol_version() == 2 => self.migrate_version2(),
+            None if self.protocol_version() == 3 => self.migrate_version3(),
             None => self.clone(),
         }
     }

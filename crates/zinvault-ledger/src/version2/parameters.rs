@@ -12,13 +12,13 @@ const MIGRATED_MIN_DELAY_MS: u64 = 125;
 impl Parameters {
     /// Returns these parameters for a network that starts at version 2.
     pub fn to_version2(&self) -> Self {
-        Self { version1: None, is_version2: true, ..self.clone() }
+        self.to_version(2)
     }
 
     /// Returns the parameters with which version 3 starts. A network that has chosen its own pace keeps it.
     pub(super) fn migrate_version2(&self) -> Self {
         let has_default_pace = [self.min_delay_ms, self.lottery_mean_ms, self.witness_timeout_ms] == PRODUCTION_PACE;
         let min_delay_ms = if has_default_pace { MIGRATED_MIN_DELAY_MS } else { self.min_delay_ms };
-        Self { is_version2: false, min_delay_ms, ..self.clone() }
+        Self { min_delay_ms, ..self.to_version(3) }
     }
 }

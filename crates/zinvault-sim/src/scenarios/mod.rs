@@ -158,8 +158,8 @@ impl ScenarioOptions {
             config.version1_overrides = Some(self.overrides.clone());
         } else {
             config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");
-            if self.protocol_version == Some(2) {
-                config.parameters = config.parameters.to_version2();
+            if let Some(version) = self.protocol_version {
+                config.parameters = config.parameters.to_version(version);
             }
         }
         let (min_ms, max_ms) =
