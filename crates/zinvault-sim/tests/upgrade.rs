@@ -11,3 +11,10 @@ fn an_upgrade_during_random_faults_violates_no_promise() {
         assert!(report.violations == 0 && report.extra_figures["mean_activated_during_faults"] > 0.0, "{report:#?}");
     }
 }
+
+#[test]
+fn idle_network_of_version_1_activates_each_version_in_time() {
+    let options = ScenarioOptions { protocol_version: Some(1), blocks: Some(1), ..ScenarioOptions::default() };
+    let report = run_seeds(Scenario::Upgrade, 0..8, &options, |_| ());
+    assert!(report.violations == 0 && report.extra_figures["mean_activated_during_faults"] == 0.0, "{report:#?}");
+}

@@ -116,16 +116,32 @@ pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.add_actor(RandomFaults::new(ALL_FAULTS, mean_gap_ms, duration_ms));
     simulation.run_for(duration_ms);
 
-    let is_upgraded = |world: &World| world.final_state.protocol_version() == PROTOCOL_VERSION;
     let activated_share = f64::from(simulation.world.final_state.protocol_version() > old_version);
     simulation.world.metrics.set_figure("mean_activated_during_faults", activated_share);
     check_recovery(&mut simulation);
-    simulation.run_until(REPAIR_DEADLINE_MS, is_upgraded);
-    if !is_upgraded(&simulation.world) {
-        simulation.world.report_violation(Property::Progress, format!("version {PROTOCOL_VERSION} has not activated"));
-    }
+    check_activations(&mut simulation);
     check_recovery(&mut simulation);
     simulation.into_metrics()
+}
+
+/// Checks that each remaining version starts within the deadline, and within two handovers of the end of its notice.
+fn check_activations(simulation: &mut Simulation) {
+    /// The notice, the greatest clock offset at its signing, and one period of announcements.
+    const READINESS_MS: u64 = 60_000 + 90_000 + 40_000;
+
+    let get_set_id = |world: &World| world.final_state.voters().set_id;
+    for version in simulation.world.final_state.protocol_version() + 1..=PROTOCOL_VERSION {
+        let is_active = |world: &World| world.final_state.protocol_version() >= version;
+        simulation.run_until(READINESS_MS, is_active);
+        let last_set_id = get_set_id(&simulation.world) + 2;
+        simulation
+            .run_until(REPAIR_DEADLINE_MS - READINESS_MS, |world| is_active(world) || get_set_id(world) >= last_set_id);
+        if !is_active(&simulation.world) {
+            return simulation
+                .world
+                .report_violation(Property::Progress, format!("version {version} has not activated"));
+        }
+    }
 }
 
 /// Disks stay intact, because the weight that a damaged node will hold after the exits is not known in advance.
