@@ -15,7 +15,7 @@ const NEXT_VERSION: u8 = PROTOCOL_VERSION + 1;
 
 fn start_old_network(old_version: u8, notice_ms: u64) -> Network {
     let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() };
-    let parameters = if old_version == 1 { parameters.to_version1() } else { parameters.to_version2() };
+    let parameters = if old_version == 1 { parameters.to_version1() } else { parameters.to_version(old_version) };
     let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
     network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(notice_ms));
     network.start_nodes(ALL_NODES);
