@@ -197,8 +197,13 @@ fn nothing_of_the_next_set_counts_or_is_relayed_in_place_of_the_handover() {
     let precommits = make_votes(&network, EPOCH_LENGTH, VoteKind::Precommit, handover, &[1, 2, 3]);
     gossip_message(&mut network, |_| FinalityMessage::Votes(precommits));
     assert_eq!(gossip_lock_quorum(&mut network, votes.target), Verdict::Accept);
-    network.run_for(CONFLICT_WAIT_MS);
-    assert!(has_published_certificate(&network, handover));
+    // The conflict wait starts with the relay, whose delay depends on the hash of the handover.
+    let deadline_ms = network.now_ms + CONFLICT_WAIT_MS;
+    while !has_published_certificate(&network, handover) {
+        assert!(network.now_ms < deadline_ms, "the certificate of the handover was not relayed");
+        network.run_for(20);
+    }
+    network.run_for(CONFLICT_WAIT_MS - 80);
     assert_eq!(network.list_final_heights(), [handover.height - 1]);
     gossip_message(&mut network, |network| FinalityMessage::Votes(make_locks(network, handover, &[1, 2])));
     assert_eq!(network.list_final_heights(), [votes.target.height]);
