@@ -21,6 +21,9 @@ const SIGNATURES = {
   zip: /^504b0304/,
   txt: /^(0[9acd]|[2-9a-f].)+$/,
 };
+/** A member that each of these ZIP-based formats has. */
+const ZIP_MEMBERS = { docx: "word/document.xml", xlsx: "xl/workbook.xml", pptx: "ppt/presentation.xml" };
+const ZIP_DIRECTORY_BYTES = 65_536;
 
 /** @param {string} path */
 export function getReceiptName(path) {
@@ -28,13 +31,35 @@ export function getReceiptName(path) {
 }
 
 /**
+ * Keeps the directories in the name, so that the receipts of `a/x.pdf` and `b/x.pdf` differ.
+ * @param {Blob} receipt
+ * @param {string} path
+ */
+export function saveReceipt(receipt, path) {
+  saveBlob(receipt, getReceiptName(path).replaceAll("/", " - "));
+}
+
+/**
+ * Reads the member names at the end of a ZIP archive, and returns the extension of its format.
+ * @param {string} fileId
+ * @param {AbortSignal} signal
+ */
+async function detectZipFormat(fileId, signal) {
+  const response = await sendRequest(`v1/files/${fileId}`, { range: `bytes=-${ZIP_DIRECTORY_BYTES}`, signal });
+  const text = await receiveBody(response.text());
+  return Object.entries(ZIP_MEMBERS).find(([, member]) => text.includes(member))?.[0] ?? "zip";
+}
+
+/**
  * Names a file that is not in the account's catalog. Names are private, so the archive cannot supply one.
  * @param {string} fileId
  * @param {Uint8Array} firstBytes
+ * @param {AbortSignal} signal
  */
-export function deriveFileName(fileId, firstBytes) {
+export async function deriveFileName(fileId, firstBytes, signal) {
   const hex = Array.from(firstBytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-  const extension = Object.entries(SIGNATURES).find(([, pattern]) => pattern.test(hex))?.[0];
+  const format = Object.entries(SIGNATURES).find(([, pattern]) => pattern.test(hex))?.[0];
+  const extension = format === "zip" ? await detectZipFormat(fileId, signal) : format;
   return `document-${fileId.slice(0, 8)}${extension ? `.${extension}` : ""}`;
 }
 
@@ -88,7 +113,7 @@ async function downloadFile(fileId, path) {
 async function downloadReceipt(fileId, path) {
   const response = await sendRequest(`v1/files/${fileId}/receipt`, { token: session?.token });
   if (response.status !== 200) throw new ApiError("no_receipt_yet");
-  saveBlob(await receiveBody(response.blob()), getReceiptName(path));
+  saveReceipt(await receiveBody(response.blob()), path);
 }
 
 /**

@@ -1,6 +1,6 @@
 /** @file Lists and searches the account's files. */
 
-import { listFiles, sleep } from "./api.js";
+import { fetchJson, hasErrorCode, listFiles, sleep } from "./api.js";
 import { createActionBar, createButton, createElement, createFileLink, createNote, getElement } from "./dom.js";
 import { createDownloadButtons } from "./download.js";
 import { formatDate, formatSize } from "./format.js";
@@ -28,6 +28,25 @@ function createFileRow({ file_id: fileId, path, size, modified_at: modifiedAt, e
 }
 
 /**
+ * Finds a file that the account has stored, but to which no path leads any more.
+ * @param {string} fileId
+ * @param {AbortSignal} signal
+ */
+async function describeUnlistedFile(fileId, signal) {
+  try {
+    /** @type {Partial<import("./api.js").Receipt>} */
+    const receipt = await fetchJson(`v1/files/${fileId}/receipt?account_id=${session?.accountId}`, { signal });
+    const text = receipt.recorded_at
+      ? `This account stored this file on ${formatDate(receipt.recorded_at)}. It has no name now, or its name has gone to another file. `
+      : "This file is still being saved. ";
+    return [createNote(text, createFileLink(fileId, "Details"))];
+  } catch (error) {
+    if (!hasErrorCode(error, "not_found")) throw error;
+    return [createNote("This account has stored no file with this id.")];
+  }
+}
+
+/**
  * Returns the next rows, followed by a button that replaces itself with the rows after them.
  * @param {string} search
  * @param {string | null} cursor
@@ -46,6 +65,7 @@ async function createPage(search, cursor, signal) {
 
   if (list.childElementCount === 0) {
     if (!isFirstPage) return [createNote("There are no more files.")];
+    if (/^[0-9a-f]{64}$/i.test(search)) return describeUnlistedFile(search.toLowerCase(), signal);
     return [createNote(search ? "No name contains all of these words." : "This account has stored no files yet.")];
   }
   const nextPage = new ResultArea(createElement("div", {}));

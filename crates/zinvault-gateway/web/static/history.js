@@ -47,9 +47,10 @@ function createEventRow(event) {
 /**
  * Routine audits are counted, not listed.
  * @param {string} fileId
+ * @param {boolean} isPublic Whether a read without a token has just succeeded.
  * @param {AbortSignal} signal
  */
-export async function describeHistory(fileId, signal) {
+export async function describeHistory(fileId, isPublic, signal) {
   /** @type {FileHistory} */
   const { deals, events, orders, gaps } = await fetchJson(`v1/files/${fileId}/history`, { signal });
   const notableEvents = [
@@ -63,7 +64,13 @@ export async function describeHistory(fileId, signal) {
   const lastAudit = passedAudits.at(-1);
   const missingCount = gaps.reduce((sum, gap) => sum + gap.missing_count, 0);
   const countText = formatCount(passedAudits.length, "routine check");
+  const lastOrders = new Map(
+    orders.toSorted((left, right) => left.height - right.height).map((order) => [order.account_id, order.type]),
+  );
   const sentences = [
+    isPublic &&
+      [...lastOrders.values()].includes("withhold") &&
+      "One account withholds this file, but it is public, because another account has stored the same content and does not withhold it.",
     lastAudit && `The copies have passed ${countText}, the last on ${formatTime(lastAudit.recorded_at)}.`,
     missingCount > 0 && `No operator that answers has ${formatCount(missingCount, "further event")} of this history.`,
   ];

@@ -1,6 +1,6 @@
 /** @file Shows one file: whether it can be read now, its copies and its history. */
 
-import { ApiError, fetchJson, listFiles } from "./api.js";
+import { ApiError, fetchJson, listFiles, sleep } from "./api.js";
 import { createActionBar, createElement, createFieldList, createIdLabel, createNotice, getElement } from "./dom.js";
 import { createDownloadButtons, deriveFileName, readFirstBytes } from "./download.js";
 import { createErrorNotice, toApiError } from "./errors.js";
@@ -13,6 +13,7 @@ import { session } from "./session.js";
 /** @import { FileStatus } from "./api.js" */
 
 const REPLICA_COUNT = 3;
+const REFRESH_INTERVAL_MS = 5000;
 
 const input = getElement("lookup-id", HTMLInputElement);
 const result = new ResultArea(getElement("lookup-result", HTMLElement));
@@ -21,10 +22,17 @@ const result = new ResultArea(getElement("lookup-result", HTMLElement));
  * The verdict rests on a real read, since the ledger learns of lost copies late, and not at all while it is paused.
  * @param {FileStatus} status
  * @param {ApiError | null} readError
+ * @param {boolean} isOwnFile
  */
-function createVerdict(status, readError) {
+function createVerdict(status, readError, isOwnFile) {
+  if (readError?.code === "withheld" && isOwnFile) {
+    const text =
+      "Its history gives the reason, and its receipts stay valid. This account stored it, and can download it.";
+    return createNotice("warning", "This file is withheld from the public.", text);
+  }
   if (readError?.code === "withheld") return createErrorNotice(readError);
-  if (status.state === "pending") return createNotice("info", "This file is not saved yet.", "Look again in a minute.");
+  if (status.state === "pending")
+    return createNotice("info", "This file is not saved yet.", "This page shows when it is.");
   if (status.availability === "expired") {
     const advice = readError
       ? "Store the document again to keep it."
@@ -59,6 +67,7 @@ async function listOwnPaths(fileId, signal) {
 }
 
 /**
+ * Returns a text that changes with the state of the file, and a function that builds its view.
  * @param {string} fileId
  * @param {AbortSignal} signal
  */
@@ -70,7 +79,7 @@ async function describeFile(fileId, signal) {
     readFirstBytes(fileId, signal).catch(toApiError),
   ]);
   const [readError, firstBytes] = readResult instanceof ApiError ? [readResult, new Uint8Array()] : [null, readResult];
-  const verdict = createVerdict(status, readError);
+  const verdict = createVerdict(status, readError, paths.length > 0);
   const fields = createFieldList({
     Name: paths.map((path) => createElement("div", {}, path)),
     Size: formatSize(status.size),
@@ -78,25 +87,61 @@ async function describeFile(fileId, signal) {
     Copies: describeCopies(status, readError),
     "Operators on record": status.replicas.map((replica) => createIdLabel(replica.operator_id)),
   });
-  if (status.state === "pending") return [verdict, fields];
+  const summary = `${verdict.querySelector("p")?.textContent} ${fields.textContent}`;
+  if (status.state === "pending") return { summary, buildView: () => [verdict, fields] };
+  const name = paths[0] ?? (await deriveFileName(fileId, firstBytes, signal));
+  return { summary, buildView: () => [verdict, ...createSavedView(fileId, name, fields, readError, signal)] };
+}
 
+/**
+ * @param {string} fileId
+ * @param {string} name
+ * @param {HTMLElement} fields
+ * @param {ApiError | null} readError
+ * @param {AbortSignal} signal
+ */
+function createSavedView(fileId, name, fields, readError, signal) {
   const [downloadResult, history] = [
     new ResultArea(createElement("div", {})),
     new ResultArea(createElement("div", {})),
   ];
-  const buttons = createDownloadButtons(fileId, paths[0] ?? deriveFileName(fileId, firstBytes), downloadResult);
+  const buttons = createDownloadButtons(fileId, name, downloadResult);
   buttons.fileButton.className = "primary";
   buttons.fileButton.hidden = readError !== null && !(session && readError.code === "withheld");
-  history.runTask("Loading the history…", () => describeHistory(fileId, signal));
+  history.runTask("Loading the history…", () => describeHistory(fileId, readError === null, signal));
   const actions = createActionBar(buttons.fileButton, buttons.receiptButton);
-  return [verdict, actions, downloadResult.element, fields, createElement("h3", {}, "History"), history.element];
+  return [actions, downloadResult.element, fields, createElement("h3", {}, "History"), history.element];
+}
+
+/**
+ * Replaces the view whenever its summary changes, until `signal` aborts.
+ * @param {string} fileId
+ * @param {string} shownSummary
+ * @param {AbortSignal} signal
+ */
+async function watchFile(fileId, shownSummary, signal) {
+  for (;;) {
+    await sleep(REFRESH_INTERVAL_MS);
+    if (signal.aborted) return;
+    if (document.hidden || !result.element.checkVisibility()) continue;
+    const { summary, buildView } = await describeFile(fileId, signal).catch((error) => {
+      const apiError = toApiError(error);
+      return { summary: apiError.code, buildView: () => [createErrorNotice(apiError)] };
+    });
+    if (summary !== shownSummary && !signal.aborted) result.element.replaceChildren(...buildView());
+    shownSummary = summary;
+  }
 }
 
 /** @param {string} fileId Empty for a blank form. */
 export function lookUpFile(fileId) {
   input.value = fileId;
-  if (fileId) result.runTask("Looking for the file…", (signal) => describeFile(fileId.toLowerCase(), signal));
-  else result.clearResult();
+  if (!fileId) return result.clearResult();
+  result.runTask("Looking for the file…", async (signal) => {
+    const { summary, buildView } = await describeFile(fileId.toLowerCase(), signal);
+    watchFile(fileId.toLowerCase(), summary, signal);
+    return buildView();
+  });
 }
 
 input.addEventListener("input", () => result.clearResult());

@@ -5,10 +5,10 @@ import { createActionBar, createButton, createElement, createNote, createNotice,
 import { createErrorNotice, toApiError } from "./errors.js";
 import { registerFilePicker } from "./file-picker.js";
 import { formatCount, formatDate, formatSize } from "./format.js";
-import { quoteFile } from "./quote.js";
+import { computeMaxNamePrice, quoteFile } from "./quote.js";
 import { ResultArea } from "./result-area.js";
-import { refreshBalance, session } from "./session.js";
-import { addUploads, uploads } from "./upload-queue.js";
+import { refreshBalance, registerUnloadPrompt, session } from "./session.js";
+import { addUploads, uploadEvents, uploads } from "./upload-queue.js";
 
 /** @import { Prices } from "./api.js" */
 /** @import { Quote } from "./quote.js" */
@@ -103,6 +103,25 @@ async function quoteSelection(prices, signal) {
   });
 }
 
+/**
+ * Stores `files`, unless a quote has changed since it was shown: another writer may have taken a name meanwhile.
+ * @param {SelectedFile[]} files
+ */
+async function storeFiles(files) {
+  /** @type {Prices} */
+  const prices = await fetchJson("v1/prices");
+  let hasChangedQuote = false;
+  await runConcurrently(files, QUOTE_CONCURRENCY, async (selectedFile) => {
+    const quote = await quoteFile(selectedFile.file, selectedFile.path, prices, { token: session?.token });
+    if (JSON.stringify(quote) === JSON.stringify(selectedFile.quote)) return;
+    selectedFile.showQuote(quote, selectedFile.path);
+    hasChangedQuote = true;
+  });
+  if (hasChangedQuote) return reviewSelection();
+  await addUploads(files);
+  removeFiles(files);
+}
+
 /** @param {Prices} prices */
 function describeSelection(prices) {
   const readyFiles = [...selectedFiles].filter((file) => file.isReady);
@@ -111,15 +130,20 @@ function describeSelection(prices) {
     return [createNote("No file is ready. See the notes above."), createActionBar(clearButton)];
 
   const price = readyFiles.reduce((sum, file) => sum + file.quote.price, 0);
+  const maxPrice = readyFiles.reduce((sum, file) => sum + computeMaxNamePrice(file.path, prices), price);
   const term = `for storage until ${formatDate(Date.now() + prices.retention_ms)}.`;
   /** @type {HTMLElement[]} */
   const elements = [
     createElement("p", {}, createElement("strong", {}, `Price: ${formatCount(price, "credit")}`), ` ${term}`),
-    createNote("Recording the names costs a little extra. Content that this account has stored before is free."),
+    createNote(
+      `With the names, the total is at most ${formatCount(maxPrice, "credit")}. `,
+      "Content that this account has stored before costs only its name, in the first half of its term.",
+    ),
   ];
-  if (session && price > session.balance) {
+  if (session && maxPrice > session.balance) {
     const advice = `It has ${formatCount(session.balance, "credit")}. Remove files, or ask your administrator for more.`;
-    elements.push(createNotice("warning", "The account cannot pay for all of this.", advice));
+    const title = `The account ${price > session.balance ? "cannot" : "may be unable to"} pay for all of this.`;
+    elements.push(createNotice("warning", title, advice));
   }
   if (readyFiles.length < selectedFiles.size) {
     const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
@@ -127,9 +151,8 @@ function describeSelection(prices) {
   }
   const storeButton = createButton(`Store ${formatCount(readyFiles.length, "file")} publicly`, async () => {
     const selection = Object.assign(getElement("selection", HTMLElement), { inert: true });
-    await addUploads(readyFiles);
+    await storeFiles(readyFiles).catch(reviewSelection);
     selection.inert = false;
-    removeFiles(readyFiles);
   });
   storeButton.className = "primary";
   return [...elements, createActionBar(storeButton, clearButton)];
@@ -153,9 +176,11 @@ function reviewSelection() {
 }
 
 prefixInput.addEventListener("input", reviewSelection);
-addEventListener("beforeunload", (event) => {
-  if (selectedFiles.size > 0) event.preventDefault();
+uploadEvents.addEventListener("release", (event) => {
+  const path = /** @type {CustomEvent<string>} */ (event).detail;
+  if ([...selectedFiles].some((file) => file.path === path)) reviewSelection();
 });
+registerUnloadPrompt(() => selectedFiles.size > 0);
 registerFilePicker((pickedFiles) =>
   pickerResult.runTask("Listing the files…", async () => {
     for (const pickedFile of await pickedFiles) {

@@ -42,6 +42,17 @@ export async function refreshBalance() {
   showAccount();
 }
 
+/**
+ * Asks before the page is left while `hasUnsentWork` holds. Signing out never asks, because a cancelled reload would
+ * leave the token in memory, and unsent uploads resume at the next sign-in.
+ * @param {() => boolean} hasUnsentWork
+ */
+export function registerUnloadPrompt(hasUnsentWork) {
+  addEventListener("beforeunload", (event) => {
+    if (sessionStorage.getItem(STORAGE_KEY) !== null && hasUnsentWork()) event.preventDefault();
+  });
+}
+
 const tokenInput = getElement("token", HTMLInputElement);
 const signInResult = new ResultArea(getElement("sign-in-result", HTMLElement));
 tokenInput.addEventListener("input", () => signInResult.clearResult());

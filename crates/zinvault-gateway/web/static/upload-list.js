@@ -1,10 +1,10 @@
 /** @file Shows the upload queue: each file's progress, failure or receipt. */
 
 import { createActionBar, createButton, createElement, createFileLink, createNote, getElement } from "./dom.js";
-import { getReceiptName, saveBlob } from "./download.js";
+import { getReceiptName, saveBlob, saveReceipt } from "./download.js";
 import { createErrorNotice } from "./errors.js";
 import { formatCount, formatSize, formatTime } from "./format.js";
-import { session } from "./session.js";
+import { registerUnloadPrompt, session } from "./session.js";
 import { enqueueUpload, needsPage, removeUpload, runQueue, uploads } from "./upload-queue.js";
 import { createZip } from "./zip.js";
 
@@ -55,10 +55,10 @@ function describeUpload(upload) {
   const { status, path } = upload;
   if (status.state === "saved") {
     const label = createElement("strong", { className: "saved" }, "Saved.");
-    const saveReceipt = () => saveBlob(new Blob([status.receiptText]), getReceiptName(path));
+    const downloadReceipt = () => saveReceipt(new Blob([status.receiptText]), path);
     return [
       [createNote(label, ` Recorded ${formatTime(status.recordedAt)}`)],
-      [createButton("Download receipt", saveReceipt), createFileLink(status.fileId, "Details")],
+      [createButton("Download receipt", downloadReceipt), createFileLink(status.fileId, "Details")],
     ];
   }
   const removeButton = createButton("Remove", () => removeUpload(upload));
@@ -130,9 +130,7 @@ const retryAllButton = createButton("Try all again", () => listUploads("failed")
 const clearButton = createButton("Clear saved files from this list", () => listUploads("saved").forEach(removeUpload));
 getElement("upload-summary", HTMLElement).after(createActionBar(saveAllButton, retryAllButton, clearButton));
 
-addEventListener("beforeunload", (event) => {
-  if ([...uploads].some(needsPage)) event.preventDefault();
-});
+registerUnloadPrompt(() => [...uploads].some(needsPage));
 
 if (session) {
   runQueue(session, (upload) => {

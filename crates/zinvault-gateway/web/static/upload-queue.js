@@ -26,6 +26,8 @@ const MAX_POLLED_UPLOADS = 200;
 
 /** @type {Set<Upload>} In the order of their addition. */
 export const uploads = new Set();
+/** Emits `release` with the path of each upload that is saved, fails or is removed. */
+export const uploadEvents = new EventTarget();
 /** @type {Map<Upload, Blob>} */
 const contents = new Map();
 /** @type {Set<Upload>} */
@@ -46,6 +48,12 @@ function setStatus(upload, status) {
   upload.status = status;
   if (isNewState) saveUpload(upload);
   indexUpload(upload);
+  if (status.state === "saved" || status.state === "failed") releasePath(upload);
+}
+
+/** @param {Upload} upload */
+function releasePath(upload) {
+  uploadEvents.dispatchEvent(new CustomEvent("release", { detail: upload.path }));
 }
 
 /** @param {Upload} upload */
@@ -106,6 +114,7 @@ export function removeUpload(upload) {
   accessStore("uploads", (store) => store.delete(upload.key));
   dropContent(upload);
   reportChange(upload);
+  releasePath(upload);
 }
 
 /** @param {string} token */
@@ -160,7 +169,7 @@ async function pollReceipt(upload, token) {
   if (upload.status.state !== "pending") return;
   const { fileId } = upload.status;
   try {
-    const response = await sendRequest(`v1/files/${fileId}/receipt?account_id=${upload.key[0]}`, { token });
+    const response = await sendRequest(`v1/files/${fileId}/receipt?account_id=${upload.key[0]}&latest=true`, { token });
     // The receipt stays text, because parsing rounds integers above 2^53.
     const receiptText = await receiveBody(response.text());
     const { progress, recorded_at: recordedAt } = JSON.parse(receiptText);

@@ -68,6 +68,13 @@ function checkReceipt() {
 }
 
 receiptInput.form?.addEventListener("change", checkReceipt);
+// Chromium fires `cancel` when the same path is chosen again, although the file may have changed on disk.
+for (const input of [receiptInput, documentInput]) {
+  input.addEventListener("cancel", () => {
+    input.value = "";
+    result.clearResult();
+  });
+}
 receiptInput.form?.addEventListener("reset", () => result.clearResult());
 receiptInput.form?.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -61,7 +61,7 @@ test("a clerk stores files", async (context) => {
     await waitForText(page, "3 of 3 files saved.");
     await page.reload();
     const download = await clickDownload(findRow(page, "Müller"), "Download receipt");
-    assert.equal(download.name, "Müller v. State.pdf.receipt.json");
+    assert.equal(download.name, "2027 - case 1042 - Müller v. State.pdf.receipt.json");
     receipt = download.content;
     assert.equal(JSON.parse(String(receipt)).price, 290_009);
     await checkLayout(page, "saved");

@@ -33,9 +33,19 @@ fn curl_examples_of_the_manual_work() {
 #[test]
 #[ignore = "needs Chromium, Python and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
 fn web_page_works_in_chromium() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../zinvault-gateway/web/test/page.test.js");
+    run_browser_test("page.test.js", "--operators 7");
+}
+
+#[test]
+#[ignore = "needs Chromium, Python and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
+fn web_page_shows_true_prices_and_verdicts() {
+    run_browser_test("answers.test.js", "--operators 4");
+}
+
+fn run_browser_test(file_name: &str, devnet_options: &str) {
+    let script = format!("{}/../zinvault-gateway/web/test/{file_name}", env!("CARGO_MANIFEST_DIR"));
     let screenshot_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/screenshots");
-    let (devnet, mut command) = (Devnet::start("--operators 7"), Command::new("node"));
+    let (devnet, mut command) = (Devnet::start(devnet_options), Command::new("node"));
     command.env("CLUSTER_FILE", devnet.get_path("cluster.json")).env("SCREENSHOT_DIRECTORY", screenshot_directory);
     run_against_gateway(&devnet, command.arg(script));
 }
