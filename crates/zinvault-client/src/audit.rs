@@ -10,6 +10,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, OperatorId, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::volume::Replica;
 
+use crate::receipt::Receipt;
 use crate::transport::CallError;
 use crate::wire::ChunkProofRequest;
 use crate::{AccountKey, Client, ClientError};
@@ -68,8 +69,7 @@ impl FileAudit {
 }
 
 impl Client {
-    /// Has each holder of the deal of [`Client::get_latest_receipt`] prove `sample_count` random chunks, or all of them.
-    /// A withheld deal needs its account as `reader`.
+    /// Has each holder of the latest deal that `reader` may read prove `sample_count` random chunks, or all of them.
     pub async fn audit_file(
         &self,
         file_id: FileId,
@@ -77,7 +77,7 @@ impl Client {
         sample_count: u64,
         reader: Option<&AccountKey>,
     ) -> Result<FileAudit, ClientError> {
-        let receipt = self.get_latest_receipt(file_id, account_id).await?;
+        let receipt = self.find_auditable_receipt(file_id, account_id, reader.map(|reader| reader.id)).await?;
         let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
         let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
         let (chunk_count, sample_count) = (entry.chunk_count(), sample_count.clamp(1, entry.chunk_count()));
@@ -86,6 +86,26 @@ impl Client {
             .iter()
             .map(|holder| self.audit_copy(volume_id, holder.clone(), draw_positions(entry, sample_count), reader));
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
+    }
+
+    /// Holders prove a withheld deal only to its account, and their refusal must not count as a failed audit.
+    async fn find_auditable_receipt(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        reader_id: Option<AccountId>,
+    ) -> Result<Receipt, ClientError> {
+        let find_order = |owner_id| async move {
+            if reader_id == Some(owner_id) { Ok(None) } else { self.find_active_order(file_id, owner_id).await }
+        };
+        let latest_receipt = self.get_latest_receipt(file_id, account_id).await?;
+        let Some(order) = find_order(latest_receipt.entry().account_id).await? else { return Ok(latest_receipt) };
+        for receipt in self.list_receipts(file_id, account_id).await?.into_iter().rev() {
+            if find_order(receipt.entry().account_id).await?.is_none() {
+                return Ok(receipt);
+            }
+        }
+        Err(order.build_read_error())
     }
 
     async fn audit_copy(

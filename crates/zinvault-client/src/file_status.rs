@@ -1,7 +1,6 @@
 //! What the ledger says about one file: its deal, its receipt, its current copies and its price.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
@@ -11,14 +10,11 @@ use zinvault_ledger::standby::Protection;
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
 use crate::time::{format_timestamp, get_current_time_ms};
-use crate::transport::{Hedge, Node};
 use crate::wire::{ErrorCode, WireError};
 use crate::{Client, ClientError, FileDigest, Progress};
 
 /// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
 pub(crate) const RECEIPT_ATTEMPT_COUNT: usize = 3;
-/// A new connection and one request take two round trips of up to 4 s.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// A deal in a final block.
 #[derive(Debug, Clone)]
@@ -48,9 +44,9 @@ pub enum FileState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Availability {
-    /// A holder or a standby has answered this client, or another node has decoded a segment from parity.
+    /// A node has given this client a verified segment, from a copy or from parity.
     Available,
-    /// No holder has answered this client, and no node could decode the file.
+    /// No node has given this client a verified segment.
     Unreachable,
     /// The paid term has ended, so the holders may delete the file.
     Expired,
@@ -165,26 +161,7 @@ impl Client {
         }
     }
 
-    /// Returns whether any of `holder_ids` answers.
-    async fn probe_holders(&self, holder_ids: Vec<OperatorId>) -> bool {
-        let light_client = &self.light_client;
-        let ask_holders = || async {
-            let call_node = |node: Arc<Node>| async move { node.fetch_report().await };
-            let mut hedge =
-                Hedge::new(light_client.directory.find_operators(&holder_ids), &light_client.query_delay, call_node);
-            hedge.wait_for_response().await.is_some()
-        };
-        // The holders may be new, or may have moved.
-        let ask_twice = async {
-            ask_holders().await || {
-                light_client.refresh_directory_briefly().await;
-                ask_holders().await
-            }
-        };
-        tokio::time::timeout(PROBE_TIMEOUT, Box::pin(ask_twice)).await == Ok(true)
-    }
-
-    /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether a holder answers.
+    /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether it is readable.
     pub async fn get_deal_status(self: &Arc<Self>, deal: &FileDeal) -> Result<FileStatus, ClientError> {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
         let (volume, access) = tokio::join!(self.state.volumes.run_query(deal.volume_id), access);
@@ -194,14 +171,8 @@ impl Client {
             None => None,
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
             Some(_) if is_withheld => Some(Availability::Withheld),
-            Some(_) => {
-                let holder_ids = volume.iter().flat_map(|volume| volume.list_source_ids()).collect();
-                let has_parity = volume.as_ref().is_some_and(|volume| volume.parity.coverage.is_some());
-                let read_segment = || tokio::time::timeout(PROBE_TIMEOUT, Box::pin(self.open_file(deal.entry.file_id)));
-                let is_readable =
-                    self.probe_holders(holder_ids).await || (has_parity && matches!(read_segment().await, Ok(Ok(_))));
-                Some(if is_readable { Availability::Available } else { Availability::Unreachable })
-            }
+            Some(_) if self.has_readable_segment(deal.entry.file_id).await => Some(Availability::Available),
+            Some(_) => Some(Availability::Unreachable),
         };
         let standbys = volume.iter().flat_map(|volume| volume.list_good_standbys(deal.entry.end_chunk()));
         Ok(FileStatus {

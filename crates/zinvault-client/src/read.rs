@@ -1,12 +1,13 @@
 //! Verified reads. No byte is returned before its segment is checked against the file id.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use zinvault_ledger::ids::FileId;
@@ -25,6 +26,8 @@ const LAST_SEGMENT_INDEX: u64 = u64::MAX;
 /// Of the nodes that refer to holders, these are asked to recover the segment at once, since the holders have been tried
 /// by then. The earlier ones are asked if all else fails.
 const RECOVERING_REFERRALS: Range<usize> = 2..6;
+/// A referral and a segment each take a new connection and one request: four round trips of up to 4 s.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(18);
 
 #[derive(Clone)]
 struct VerifiedSegment {
@@ -43,7 +46,7 @@ fn verify_segment(file_id: &FileId, segment_index: u64, segment: Segment) -> Res
 /// A file whose size is verified and of which one holder has answered.
 #[derive(Clone)]
 pub struct FileReader {
-    source: Arc<SegmentSource>,
+    source: Arc<SegmentSource<Arc<Client>>>,
     last_segment: VerifiedSegment,
     read_ahead_permits: Option<Arc<Semaphore>>,
 }
@@ -60,18 +63,32 @@ impl Client {
         file_id: FileId,
         reader: Option<Arc<AccountKey>>,
     ) -> Result<FileReader, ClientError> {
-        let source = Arc::new(SegmentSource {
-            client: self.clone(),
-            file_id,
-            reader,
-            holders: Mutex::default(),
-            is_recovering: false.into(),
-        });
+        let source = Arc::new(SegmentSource::new(self.clone(), file_id, reader));
         Ok(FileReader {
             last_segment: source.fetch_segment(LAST_SEGMENT_INDEX).await?,
             source,
             read_ahead_permits: None,
         })
+    }
+
+    /// Returns whether some node supplies the file's last segment, from a copy or from parity.
+    pub(crate) async fn has_readable_segment(&self, file_id: FileId) -> bool {
+        let source = SegmentSource::new(self, file_id, None);
+        let segment = tokio::time::timeout(PROBE_TIMEOUT, source.fetch_segment(LAST_SEGMENT_INDEX).boxed());
+        matches!(segment.await, Ok(Ok(_)))
+    }
+
+    /// Returns whether `reader` gets every segment of the file, which this downloads and verifies.
+    pub async fn is_file_readable(&self, file_id: FileId, reader: Option<Arc<AccountKey>>) -> bool {
+        let source = SegmentSource::new(self, file_id, reader);
+        let fetch_size = |index| source.fetch_segment(index).map(|result| result.map(|it| it.file_size)).boxed();
+        let Ok(file_size) = fetch_size(LAST_SEGMENT_INDEX).await else { return false };
+        for segment_index in 0..count_segments(file_size) - 1 {
+            if fetch_size(segment_index).await.is_err() {
+                return false;
+            }
+        }
+        true
     }
 }
 
@@ -125,8 +142,8 @@ impl FileReader {
 }
 
 /// Fetches the segments of one file, and remembers where they came from.
-struct SegmentSource {
-    client: Arc<Client>,
+struct SegmentSource<C> {
+    client: C,
     file_id: FileId,
     reader: Option<Arc<AccountKey>>,
     holders: Mutex<Vec<Arc<Node>>>,
@@ -140,7 +157,11 @@ enum SegmentAnswer {
     Withheld,
 }
 
-impl SegmentSource {
+impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
+    fn new(client: C, file_id: FileId, reader: Option<Arc<AccountKey>>) -> Self {
+        Self { client, file_id, reader, holders: Mutex::default(), is_recovering: false.into() }
+    }
+
     async fn fetch_segment(&self, segment_index: u64) -> Result<VerifiedSegment, ClientError> {
         match self.search_nodes(segment_index).await {
             // The holders may be new, may have moved or may have been busy.

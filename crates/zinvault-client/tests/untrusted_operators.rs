@@ -339,3 +339,14 @@ async fn receipt_with_any_change_is_rejected() {
         assert!(other_network.create_verifier().verify_json(document.to_string().as_bytes()).is_err());
     }
 }
+
+#[tokio::test]
+async fn deal_is_reused_only_if_its_bytes_are_readable() {
+    let network = MockNetwork::start().await;
+    let client = network.start_client();
+    store_bytes(&client, b"filing").await;
+    assert_eq!(run_upload(&client, make_request(b"filing")).await.unwrap().entry().sequence, 0);
+    network.set_behavior(HOLDERS, Behavior::WrongBytes);
+    assert_eq!(run_upload(&client, make_request(b"filing")).await.unwrap().entry().sequence, 1);
+    assert_eq!(network.count_deals(), 2);
+}

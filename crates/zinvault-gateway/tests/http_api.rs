@@ -147,6 +147,15 @@ async fn same_bytes_are_charged_once_for_each_account() {
 }
 
 #[tokio::test]
+async fn bytes_of_a_damaged_file_are_stored_again() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, generate_bytes(1, MIB + 1));
+    fixture.expect_receipt(fixture.build_upload("first", "", &bytes), 201, &bytes).await;
+    fixture.network.set_behavior(HOLDERS, Behavior::WrongSegment(0));
+    fixture.expect_receipt(fixture.build_upload("first", "", &bytes), 201, &bytes).await;
+    assert_eq!(fixture.network.count_deals(), 2);
+}
+
+#[tokio::test]
 async fn bad_requests_get_their_own_errors_and_cost_nothing() {
     let (fixture, oversized) = (Fixture::start(GatewayLimits::default()).await, vec![0; 8 * MIB + 1]);
     expect_error(fixture.build_upload("unknown", "", b"x"), 401, "unauthorized").await;

@@ -46,6 +46,8 @@ pub enum UploadError {
 pub enum DealStatus {
     /// The deal was voided, or its term has ended.
     Ended,
+    /// The deal is saved, but no node has supplied verified bytes of the file.
+    Unreadable,
     Pending,
     Saved,
 }
@@ -160,6 +162,9 @@ impl Upload {
 
     /// Continues with an earlier deal, or sends a new one if there certainly is none.
     pub fn handle_lookup(&mut self, context: &mut Context, result: LookupResult) -> Step {
+        if let Some(step) = self.wait_for_readable_copy(context, &result.deals) {
+            return step;
+        }
         if let Some(step) = self.adopt_deal(context, &result.deals) {
             (self.holders_deadline_tick, self.has_found_deal) = (None, true);
             return step;
@@ -290,13 +295,30 @@ impl Upload {
         Step::BackOff { delay_ms, lasting_cause: (remaining_doublings == 0).then_some(cause) }
     }
 
+    /// Backs off while the best of `deals` is unreadable. After the timeout, none of them counts as a duplicate.
+    fn wait_for_readable_copy(&mut self, context: &mut Context, deals: &[KnownDeal]) -> Option<Step> {
+        let duplicates = || deals.iter().filter(|deal| deal.sequence >= self.min_sequence);
+        if duplicates().map(|deal| deal.status).max()? != DealStatus::Unreadable {
+            return None;
+        }
+        let next_sequence = duplicates().map(|deal| deal.sequence).max()?.saturating_add(1);
+        let tick = self.lookup_position.finalized_tick;
+        if tick < *self.holders_deadline_tick.get_or_insert(tick.saturating_add(UNREACHABLE_HOLDERS_TIMEOUT_TICKS)) {
+            return Some(
+                self.back_off(context, "no copy of the account's earlier deal for the file is readable".into()),
+            );
+        }
+        (self.min_sequence, self.deal.sequence) = (next_sequence, self.deal.sequence.max(next_sequence));
+        None
+    }
+
     /// Continues with the best of the account's deals. If none is usable, selects the next sequence number.
     fn adopt_deal(&mut self, context: &Context, deals: &[KnownDeal]) -> Option<Step> {
         let duplicates = || deals.iter().enumerate().filter(|(_, deal)| deal.sequence >= self.min_sequence);
         let last_sequence = duplicates().map(|(_, deal)| deal.sequence).max()?;
         let (deal_index, best) = duplicates().max_by_key(|(_, deal)| (deal.status, deal.expires_at_ms))?;
         match best.status {
-            DealStatus::Ended => {
+            DealStatus::Ended | DealStatus::Unreadable => {
                 self.deal.sequence = self.deal.sequence.max(last_sequence.saturating_add(1));
                 None
             }

@@ -13,10 +13,13 @@ use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, VolumeLocation};
 const MAX_LAG_RETRIES: u32 = 3;
 
 /// The volumes that may contain a file, newest first.
+#[derive(Default)]
 pub(super) struct FileVolumes {
     pub volumes: Vec<VolumeLocation>,
     /// Set if fewer than a quorum of operators answered.
     pub error: Option<ClientError>,
+    /// Set with `error` if the operators' URLs have changed since the query began.
+    pub is_directory_outdated: bool,
 }
 
 pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(FileId, Height), FileVolumes>) {
@@ -40,7 +43,8 @@ pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(
         Ok(response.files)
     };
     let quorum = light_client.directory.get_quorum();
-    let mut hedge = Hedge::new(light_client.directory.list_operators(), &light_client.query_delay, call_node);
+    let operators = light_client.directory.list_operators();
+    let mut hedge = Hedge::new(operators.clone(), &light_client.query_delay, call_node);
     hedge.start_calls(quorum);
 
     let mut volumes_by_file = vec![Vec::new(); batch.len()];
@@ -54,8 +58,17 @@ pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(
             volumes.extend(listed_volumes.into_iter().take(MAX_FILE_VOLUMES));
         }
     }
+    let is_directory_outdated = error.is_some() && {
+        light_client.refresh_directory_briefly().await;
+        let was_listed = |node: &Arc<Node>| operators.iter().any(|listed| Arc::ptr_eq(listed, node));
+        !light_client.directory.list_operators().iter().all(was_listed)
+    };
     for ((_, sender), volumes) in batch.into_iter().zip(volumes_by_file) {
-        let _ = sender.send(Ok(FileVolumes { volumes: merge_locations(volumes), error: error.clone() }));
+        let _ = sender.send(Ok(FileVolumes {
+            volumes: merge_locations(volumes),
+            error: error.clone(),
+            is_directory_outdated,
+        }));
     }
 }
 

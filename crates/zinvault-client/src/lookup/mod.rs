@@ -83,6 +83,14 @@ impl Lookup {
         self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await
     }
 
+    async fn find_volumes(&self, file_id: FileId, min_height: Height) -> FileVolumes {
+        let mut result = self.index_batcher.run_query((file_id, min_height)).await;
+        if result.as_ref().is_ok_and(|found| found.is_directory_outdated) {
+            result = self.index_batcher.run_query((file_id, min_height)).await;
+        }
+        result.unwrap_or_else(|error| FileVolumes { error: Some(error), ..FileVolumes::default() })
+    }
+
     async fn search_final_deals(
         &self,
         file_id: FileId,
@@ -90,8 +98,7 @@ impl Lookup {
         max_saved_count: usize,
         min_height: Height,
     ) -> DealSearch {
-        let FileVolumes { volumes, error } = (self.index_batcher.run_query((file_id, min_height)).await)
-            .unwrap_or_else(|error| FileVolumes { volumes: Vec::new(), error: Some(error) });
+        let FileVolumes { volumes, error, .. } = Box::pin(self.find_volumes(file_id, min_height)).await;
         let mut search = DealSearch { index_error: error, ..DealSearch::default() };
         let mut results = futures::stream::iter(volumes)
             .map(|location| self.find_deals_in_volume(file_id, account_id, location, min_height))

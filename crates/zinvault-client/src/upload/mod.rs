@@ -149,10 +149,25 @@ impl Driver<'_> {
         let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id);
         let (search, ()) = tokio::join!(search, client.sender.refresh_order());
         let [index_error, holder_error] = [search.index_error, search.holder_error].map(|it| Some(it?.to_string()));
-        let result = LookupResult { deals: self.store_deals(search.deals), index_error, holder_error };
+        let mut deals = self.store_deals(search.deals);
+        self.mark_unreadable_deals(&mut deals).await;
+        let result = LookupResult { deals, index_error, holder_error };
         let step = self.upload.handle_lookup(&mut client.sender.lock_context(), result);
         self.permit.take_if(|_| !matches!(step, Step::Send { .. }));
         step
+    }
+
+    /// Any node can prove a deal, so one that this upload has not sent counts as saved only if the file is readable.
+    async fn mark_unreadable_deals(&self, deals: &mut [KnownDeal]) {
+        let UploadRequest { account, digest, min_sequence, .. } = self.request;
+        let is_reusable = |deal: &KnownDeal| deal.status == DealStatus::Saved && deal.sequence >= *min_sequence;
+        if !self.has_checked_funds
+            && *min_sequence != STANDALONE_ENTRY_SEQUENCE
+            && deals.iter().any(is_reusable)
+            && !self.client.is_file_readable(digest.file_id, Some(account.clone())).await
+        {
+            deals.iter_mut().filter(|deal| is_reusable(deal)).for_each(|deal| deal.status = DealStatus::Unreadable);
+        }
     }
 
     async fn send_deal(&mut self, deal_id: DealId) -> Step {

@@ -5,6 +5,7 @@ mod orders;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::Serialize;
 use zinvault_ledger::batch::Batch;
@@ -36,6 +37,13 @@ pub struct OrderDocument {
 impl From<&RecordedOrder> for OrderDocument {
     fn from(RecordedOrder { order, height, timestamp_ms }: &RecordedOrder) -> Self {
         Self { order: order.clone(), height: *height, recorded_at: format_timestamp(*timestamp_ms) }
+    }
+}
+
+impl OrderDocument {
+    /// Builds the error for a read that this order forbids.
+    pub(crate) fn build_read_error(&self) -> ClientError {
+        ClientError::Refused(WireError::new(ErrorCode::Withheld, format!("file {} is {self}", self.order.file_id)))
     }
 }
 
@@ -133,15 +141,32 @@ impl Client {
 
     /// Fails if every deal for the file is withheld, and none belongs to `reader_id`.
     ///
-    /// It succeeds if the ledger does not answer within a time unit, since one holder alone must suffice for a read.
+    /// If the ledger does not answer within a time unit, the last proven orders apply, since one holder alone must
+    /// suffice for a read.
     pub async fn check_read_access(&self, file_id: FileId, reader_id: Option<AccountId>) -> Result<(), ClientError> {
         let status = tokio::time::timeout(self.network().time_unit(), self.get_order_status(file_id, None)).await;
         match status {
             Ok(Ok(status)) if status.has_withheld_deals => {
                 Box::pin(self.find_readable_deal(file_id, reader_id, &status)).await
             }
-            _ => Ok(()),
+            Ok(Ok(_)) => Ok(()),
+            _ => self.check_known_orders(file_id, reader_id).boxed().await,
         }
+    }
+
+    /// Fails if the file had withheld deals when the ledger last answered, unless the catalog of `reader_id` lists it.
+    async fn check_known_orders(&self, file_id: FileId, reader_id: Option<AccountId>) -> Result<(), ClientError> {
+        let status = self.state.orders.get_known_status(&OrderScope { file_id, account_id: None });
+        if !status.is_some_and(|status| status.has_withheld_deals) {
+            return Ok(());
+        }
+        if let Some(catalog) = reader_id.and_then(|id| self.catalogs.find_catalog(&id))
+            && let Ok(Some(_)) =
+                tokio::time::timeout(self.network().time_unit(), catalog.get_local_view().find_file(&file_id)).await
+        {
+            return Ok(());
+        }
+        Err(ClientError::Unavailable(format!("file {file_id} was withheld, and no node proves its current orders")))
     }
 
     async fn find_readable_deal(
@@ -150,12 +175,9 @@ impl Client {
         reader_id: Option<AccountId>,
         treasury_status: &OrderStatus,
     ) -> Result<(), ClientError> {
-        let build_error = |order: OrderDocument| {
-            ClientError::Refused(WireError::new(ErrorCode::Withheld, format!("file {file_id} is {order}")))
-        };
         let mut active_order = treasury_status.find_active_order().map(OrderDocument::from);
         if let Some(order) = active_order.take_if(|_| reader_id.is_none()) {
-            return Err(build_error(order));
+            return Err(order.build_read_error());
         }
         let mut search = self.lookup.search_volumes(file_id, None, usize::MAX).await;
         let deals = search.deals.iter().filter(|deal| !matches!(deal.state, DealState::Voided));
@@ -166,8 +188,10 @@ impl Client {
             readable_ids.extend(order.is_none().then_some(account_id));
             active_order = active_order.or(order);
         }
-        // Nobody withholds a deal of its own, or no holder of such a deal answers.
-        let Some(active_order) = active_order else { return Ok(()) };
+        if active_order.is_none() && search.index_error.is_none() && search.holder_error.is_none() {
+            // No author of an order has a deal.
+            return Ok(());
+        }
         for account_id in readable_ids {
             // A holder can invent a deal, but not its receipt.
             match self.find_receipt(file_id, Some(account_id)).await {
@@ -176,9 +200,9 @@ impl Client {
                 Err(error) => search.holder_error = Some(error),
             }
         }
-        match search.into_error(file_id) {
-            ClientError::NotFound { .. } => Err(build_error(active_order)),
-            error => Err(error),
+        match (search.into_error(file_id), active_order) {
+            (ClientError::NotFound { .. }, Some(order)) => Err(order.build_read_error()),
+            (error, _) => Err(error),
         }
     }
 

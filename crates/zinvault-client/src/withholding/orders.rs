@@ -1,8 +1,11 @@
 //! Reads orders from the state of a recent final block.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+use zinvault_ledger::ids::Height;
 use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{OrderScope, OrderStatus};
 
@@ -21,12 +24,18 @@ struct OrderSource {
     light_client: Arc<LightClient>,
     /// No block below this height has an order.
     min_order_height: AtomicU64,
+    /// The newest proven status, with its height, of each scope whose file this process has seen withheld.
+    known_statuses: Mutex<BTreeMap<OrderScope, (Height, OrderStatus)>>,
 }
 
 impl OrderReader {
     /// Spawns the batching task.
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
-        let source = Arc::new(OrderSource { light_client: light_client.clone(), min_order_height: 0.into() });
+        let source = Arc::new(OrderSource {
+            light_client: light_client.clone(),
+            min_order_height: 0.into(),
+            known_statuses: Mutex::default(),
+        });
         let shared_source = source.clone();
         let batcher = Batcher::spawn(move |batch| {
             let (source, scopes) = (shared_source.clone(), list_distinct_keys(&batch));
@@ -39,6 +48,11 @@ impl OrderReader {
         self.batcher.run_query(scope).await
     }
 
+    /// Returns the last proven status of `scope`, if its file has ever been seen withheld.
+    pub fn get_known_status(&self, scope: &OrderScope) -> Option<OrderStatus> {
+        self.source.known_statuses.lock().get(scope).map(|(_, status)| status.clone())
+    }
+
     /// Returns false if the ledger had no order at all as of the checkpoint, which may be one time unit old.
     pub fn may_have_orders(&self) -> bool {
         self.source.light_client.get_finalized_height() >= self.source.min_order_height.load(Ordering::Relaxed)
@@ -46,6 +60,17 @@ impl OrderReader {
 }
 
 impl OrderSource {
+    /// Records `status`, which is proven at `height`, and returns the newest known status of `scope`.
+    fn merge_status(&self, scope: OrderScope, height: Height, status: OrderStatus) -> OrderStatus {
+        let mut known_statuses = self.known_statuses.lock();
+        match known_statuses.get(&scope) {
+            Some((known_height, known_status)) if *known_height > height => return known_status.clone(),
+            None if !status.has_withheld_deals => {}
+            _ => drop(known_statuses.insert(scope, (height, status.clone()))),
+        }
+        status
+    }
+
     async fn fetch_statuses(&self, scopes: &[OrderScope]) -> Result<Vec<OrderStatus>, ClientError> {
         let light_client = &self.light_client;
         let known_block = light_client.get_recent_final_block().await;
@@ -70,7 +95,7 @@ impl OrderSource {
             if proof.is_none_or(|proof| !proof.has_orders()) {
                 self.min_order_height.fetch_max(header.height + 1, Ordering::Relaxed);
             }
-            Ok(statuses)
+            Ok(scopes.iter().zip(statuses).map(|(scope, it)| self.merge_status(*scope, header.height, it)).collect())
         };
         light_client.hedge_across_nodes(call_node).get_first_response("the withholding orders").await
     }

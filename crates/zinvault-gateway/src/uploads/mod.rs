@@ -197,6 +197,9 @@ impl Uploads {
         listing: Listing,
     ) -> Result<Arc<Upload>, WireError> {
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
+        if let Some(upload) = &earlier_upload {
+            upload.probe_copies(&self.client, &account.key).await;
+        }
         match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
             Some(_) if listing.has_path() => {}
             Some(upload) => return Ok(upload),

@@ -3,13 +3,14 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 use zinvault_client::archive::term::has_most_of_term_left;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
-use zinvault_client::{Progress, ProgressObserver, Stage, StageDurations, StageTimer};
+use zinvault_client::{AccountKey, Client, Progress, ProgressObserver, Stage, StageDurations, StageTimer};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use crate::admission::Reservation;
@@ -28,6 +29,8 @@ pub(crate) struct Upload {
     pub result: SetOnce<Result<Receipt, WireError>>,
     /// Each further request for these bytes has a receiver until the network has its name.
     pub pending_names: watch::Sender<()>,
+    /// Set if the last [`Self::probe_copies`] could not read the whole file.
+    is_unreadable: AtomicBool,
     progress: Mutex<Progress>,
     stage_timer: Mutex<StageTimer>,
     /// Held until three holders have acknowledged the bytes.
@@ -51,6 +54,7 @@ impl Upload {
             size,
             result: SetOnce::new(),
             pending_names: watch::Sender::new(()),
+            is_unreadable: AtomicBool::new(false),
             progress: Mutex::default(),
             stage_timer: Mutex::new(stage_timer),
             unsent_reservation,
@@ -67,9 +71,19 @@ impl Upload {
         self.stage_timer.lock().get_durations()
     }
 
-    /// Returns whether the upload is pending or has a receipt with most of its term left at `now_ms`.
+    /// Tests whether a saved file is still readable, which its receipt does not show.
+    pub async fn probe_copies(&self, client: &Client, account: &Arc<AccountKey>) {
+        if let Some(Ok(_)) = self.result.get() {
+            let is_readable = client.is_file_readable(self.file_id, Some(account.clone())).await;
+            self.is_unreadable.store(!is_readable, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether the upload is pending, or is readable and has a receipt with most of its term left at `now_ms`.
     pub fn is_live(&self, now_ms: u64) -> bool {
-        let is_reusable = |receipt: &Receipt| has_most_of_term_left(receipt.entry(), now_ms);
+        let is_reusable = |receipt: &Receipt| {
+            has_most_of_term_left(receipt.entry(), now_ms) && !self.is_unreadable.load(Ordering::Relaxed)
+        };
         self.result.get().is_none_or(|result| result.as_ref().is_ok_and(is_reusable))
     }
 }

@@ -8,6 +8,7 @@ mod disk_faults;
 mod environment;
 mod expiry;
 mod file_index;
+mod file_status;
 mod flooding_peer;
 mod founders;
 mod harness;

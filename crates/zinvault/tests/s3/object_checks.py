@@ -100,6 +100,10 @@ def check_withheld_object_is_served_to_its_account_only(fixture):
     for version in ["s3", "s3v4"]:
         url = fixture.create_client(signature_version=version).generate_presigned_url("get_object", target)
         assert send_request(url)[0] == 451
+        for headers in [{"If-None-Match": "*"}, {"If-Match": '"other"'}, {"Range": "bytes=99-"}]:
+            assert send_request(url, headers=headers)[0] == 451, headers
+        url = fixture.create_client(signature_version=version).generate_presigned_url("head_object", target)
+        assert send_request(url, "HEAD")[0] == 451
 
 
 def send_chunked_body(fixture, body):

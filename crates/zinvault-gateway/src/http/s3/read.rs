@@ -6,6 +6,7 @@ use axum::http::{HeaderMap, StatusCode};
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use zinvault_client::catalog::Entry;
+use zinvault_client::wire::WireError;
 
 use super::checksums::CHECKSUM_PREFIX;
 use super::conditions::evaluate_read_conditions;
@@ -74,10 +75,24 @@ impl Session<'_> {
         Ok(s3s::Body::http_body_unsync(body).into())
     }
 
+    /// Fails if `uri` is presigned and the public may not read the object `entry`.
+    async fn check_presigned_access(&self, uri: &axum::http::Uri, entry: &Entry) -> S3Result<()> {
+        if !is_presigned(uri) {
+            return Ok(());
+        }
+        let access = self.backend.services.client.check_read_access(entry.digest.file_id, None).await;
+        access.map_err(|error| to_s3_error(WireError::from(error)))
+    }
+
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
-        let Selection { range, headers, .. } = select_content(&request, &entry, input.range)?;
+        let selection = select_content(&request, &entry, input.range);
+        // `open_content` checks the access for an answer with a body.
+        if selection.is_err() {
+            self.check_presigned_access(&request.uri, &entry).await?;
+        }
+        let Selection { range, headers, .. } = selection?;
         // `s3s` derives the status from `content_range`.
         let content_range = get_header(&headers, "content-range").map(str::to_owned);
         let body = Some(self.open_content(&entry, range, is_presigned(&request.uri)).await?);
@@ -87,6 +102,7 @@ impl Session<'_> {
     pub async fn head_object(&self, request: S3Request<HeadObjectInput>) -> S3Result<S3Response<HeadObjectOutput>> {
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
+        self.check_presigned_access(&request.uri, &entry).await?;
         let Selection { status, headers, .. } = select_content(&request, &entry, input.range)?;
         Ok(S3Response { headers, ..S3Response::with_status(HeadObjectOutput::default(), status) })
     }

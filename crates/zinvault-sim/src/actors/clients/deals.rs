@@ -124,7 +124,7 @@ impl FinalDeals {
                 DealStatus::Ended => ABSENCE_QUORUM,
                 DealStatus::Pending => 1,
                 // Any node proves a recently saved deal from its blocks.
-                DealStatus::Saved => usize::from(index_count == 0),
+                DealStatus::Saved | DealStatus::Unreadable => usize::from(index_count == 0),
             };
             if deal.list_holders(world).filter(is_synced).count() >= holder_quorum {
                 result.deals.push(KnownDeal { sequence, status: deal.status, expires_at_ms: 0 });

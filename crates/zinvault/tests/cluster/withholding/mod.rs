@@ -105,6 +105,12 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     for _ in 0..20 {
         assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
     }
+    // The gateway remembers the order when only that holder answers.
+    let signal_others =
+        |signal| (0..5).filter(|it| *it != isolated_index).for_each(|it| devnet.signal_node(it, signal));
+    signal_others(rustix::process::Signal::STOP);
+    assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 503);
+    signal_others(rustix::process::Signal::CONT);
     devnet.heal_partition();
     wait_until("the isolated holder answers 451", devnet.get_intervals(60), || {
         call_node(&devnet, isolated_index, &request) == Err(451)
@@ -142,6 +148,15 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
         Vec::from_iter(orders.as_array().unwrap().iter().map(describe_order)),
         ["withhold false order 17", "withhold true order 18", "reinstate false order 17", "reinstate true order 18"]
     );
+}
+
+#[test]
+fn audit_selects_a_deal_that_its_reader_may_read() {
+    let (devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 5000));
+    let (file_id, config) = (compute_file_id(&content), &devnet.cluster.clients[0].config);
+    (0..2).for_each(|client_index| save_file_as(&devnet, client_index, &content));
+    issue_order(&devnet, "withhold", 1, &file_id);
+    run_command(&[&"audit", &file_id, &"--config", config]);
 }
 
 /// Has a stranger demand 32 withheld positions of the first holder, and waits until that holder has passed.
