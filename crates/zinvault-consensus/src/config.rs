@@ -92,9 +92,16 @@ pub struct Restart {
     /// The highest block that is certified on any survivor. The lost operators may have finalized it.
     pub base: BlockRef,
     pub lost_operators: Vec<OperatorId>,
+    /// This node has finalized a conflicting chain, so its signing mark is reset at the base even if it is higher.
+    #[serde(default)]
+    pub has_conflicting_mark: bool,
 }
 
 impl Restart {
+    pub fn new(base: BlockRef, lost_operators: Vec<OperatorId>) -> Self {
+        Self { base, lost_operators, has_conflicting_mark: false }
+    }
+
     fn is_beyond_base(&self, block: &BlockRef) -> bool {
         block.height >= self.base.height && *block != self.base
     }

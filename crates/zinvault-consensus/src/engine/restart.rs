@@ -55,11 +55,14 @@ impl<B: Backend> Chain<B> {
 impl SigningMark {
     /// Forgets the signatures made before the restart that gave `state`, unless that is done already, and returns
     /// whether it did. Votes sign the hash of their set, so the old ones contradict no new one.
-    pub(super) fn reset_for_restart(&mut self, state: &State) -> bool {
+    pub(super) fn reset_for_restart(&mut self, config: &EngineConfig, state: &State) -> bool {
         let restart_voters_hash = state.child_voters().compute_hash();
-        let is_new = self.restart_voters_hash != restart_voters_hash && self.finalized_height <= state.height();
+        let is_conflicting =
+            config.restarts.iter().any(|it| it.has_conflicting_mark && it.base.hash == state.tip_hash());
+        let is_new = self.restart_voters_hash != restart_voters_hash
+            && (is_conflicting || self.finalized_height <= state.height());
         if is_new {
-            let Self { sequence, finalized_height, .. } = *self;
+            let (sequence, finalized_height) = (self.sequence, self.finalized_height.min(state.height()));
             *self = Self { sequence, finalized_height, restart_voters_hash, ..Self::default() };
         }
         is_new
@@ -72,13 +75,16 @@ impl<B: Backend> Engine<B> {
         match self.chain.apply_restart() {
             Ok(false) => {}
             Ok(true) => {
-                self.mark.reset_for_restart(self.chain.tree.root().state());
+                let is_reset = self.mark.reset_for_restart(&self.chain.config, self.chain.tree.root().state());
                 let vote_mark = (!self.finality.is_abstaining()).then(|| self.mark.vote.clone());
                 self.finality = self.chain.start_finality(None, Vec::new(), vote_mark, None);
                 self.stored_rounds = None;
                 self.pending_blocks.clear();
                 self.invalid_hashes.clear();
                 self.production = None;
+                if is_reset && !self.finality.is_abstaining() {
+                    self.persist_mark();
+                }
             }
             Err(error) => {
                 tracing::error!(%error, height = self.finalized_height(), "the configured restart is invalid")

@@ -114,7 +114,7 @@ impl<B: Backend> Engine<B> {
             queue_delay: Default::default(),
         };
         let is_restarted = chain.apply_restart()?;
-        let has_new_voters = is_restarted && mark.reset_for_restart(chain.tree.root().state());
+        let has_new_voters = is_restarted && mark.reset_for_restart(&chain.config, chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
         chain.restore_blocks(unfinalized_blocks, &mut mark);
         let certificate =

@@ -24,7 +24,7 @@ fn survivors_continue_from_the_last_final_block_and_old_proofs_stay_valid() {
     let old_proof = network.get_view(4).finality_proof.clone().unwrap();
     let base = old_proof.certificate.target;
 
-    let restart = Restart { base, lost_operators: (0..3).map(derive_operator_id).collect() };
+    let restart = Restart::new(base, (0..3).map(derive_operator_id).collect());
     network.nodes.iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
     for index in SURVIVORS.rev() {
         network.start_nodes([index]);
@@ -56,15 +56,38 @@ fn base_below_the_last_final_block_is_refused() {
     network.wait_until_final(ALL_NODES, 1);
     let base = network.get_view(3).finalized.block;
     network.wait_until_final(ALL_NODES, base.height + 1);
-    network.nodes[3].config.restarts.push(Restart { base, lost_operators: vec![derive_operator_id(0)] });
+    network.nodes[3].config.restarts.push(Restart::new(base, vec![derive_operator_id(0)]));
     assert!(matches!(network.restore_engine(3), Err(RestoreError::WrongRestartBase { .. })));
+}
+
+/// Like voters of a conflicting chain, most survivors have marks far above the base, and have moved their chains aside.
+#[test]
+fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.partition_at(OBSERVER);
+    network.wait_until_final(0..OBSERVER, 30);
+    let base = network.get_view(OBSERVER).get_certified_block();
+    network.stop_nodes(ALL_NODES);
+    network.partition_at(0);
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        let restart = Restart::new(base, vec![derive_operator_id(0)]);
+        node.config.restarts.push(Restart { has_conflicting_mark: index != OBSERVER, ..restart });
+        if index != OBSERVER {
+            node.store = MemoryStore::default();
+        }
+    }
+    for height in [base.height + 1, base.height + 10] {
+        network.start_nodes(1..ALL_NODES.end);
+        network.wait_until_final(1..ALL_NODES.end, height);
+    }
 }
 
 /// Configures the survivors to restart from their highest certified block, and returns that block's height.
 fn configure_restart(network: &mut Network) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
     let base = running.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
-    let restart = Restart { base, lost_operators: (0..3).map(derive_operator_id).collect() };
+    let restart = Restart::new(base, (0..3).map(derive_operator_id).collect());
     network.nodes[SURVIVORS].iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
     base.height
 }
@@ -147,7 +170,7 @@ fn lock_quorums_after_a_restart_have_every_online_survivor() {
     network.wait_until_final(ALL_NODES, 2);
     let base = ALL_NODES.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
     network.stop_nodes(ALL_NODES);
-    let restart = Restart { base, lost_operators: vec![derive_operator_id(0)] };
+    let restart = Restart::new(base, vec![derive_operator_id(0)]);
     network.nodes.iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
     network.start_nodes(1..ALL_NODES.end);
     for (height, expected_count) in [(base.height + 3, 6), (base.height + 7, 5)] {
@@ -169,7 +192,7 @@ fn lost_operator_among_much_later_voters_does_not_mark_the_dropped_chain() {
     let view = network.get_view(0);
     let (state, proof) = (&view.finalized.state, view.finality_proof.as_ref().unwrap());
     let last_id = state.list_operators().max_by_key(|operator| operator.registration_index).unwrap().id;
-    let restart = Restart { base: base.block, lost_operators: vec![last_id] };
+    let restart = Restart::new(base.block, vec![last_id]);
     let mut genesis = network.chain.genesis.clone();
     assert!(restart.is_state_dropped(&genesis, state));
     // An operator that registers again has a `registration_index` above those of the founders.
