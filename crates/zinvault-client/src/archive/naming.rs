@@ -12,10 +12,10 @@ use zinvault_ledger::deal::DealEntry;
 use super::scan::{Root, Scan};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 use crate::FileDigest;
-use crate::catalog::{Attributes, Change, Entry, Naming, Origin, View, Write, compute_next_time};
+use crate::catalog::{Attributes, Catalog, Change, Entry, Naming, Origin, View, Write, compute_next_time};
 
 /// What storing a tree under some name would do to the current entries.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Overlap {
     /// The name is not in the catalog.
     UnusedName,
@@ -43,28 +43,40 @@ fn get_base_name(path: &Path) -> OsString {
 
 /// Names each of `paths` by its last component. It adds a suffix such as `~2` if an earlier one of `paths` has that
 /// name, or if the name would hide files that came from another local path.
-pub(super) async fn select_roots(scan: &Scan, paths: &[PathBuf], view: &View) -> Result<Vec<Root>, ArchiveError> {
+///
+/// If the catalog is incomplete, it fails for a path whose files are not known to have a name already.
+pub(super) async fn select_roots(
+    scan: &Scan,
+    paths: &[PathBuf],
+    catalog: &Catalog,
+    view: &View,
+) -> Result<Vec<Root>, ArchiveError> {
     let (mut roots, mut used_names) = (Vec::new(), BTreeSet::new());
     for path in paths {
-        let (base_name, origin, mut selected_root) = (get_base_name(path).into_vec(), compute_origin(path), None);
+        let (base_root, mut candidate) = (build_root(path, None)?, None);
         for copy_number in 1.. {
             let suffix = if copy_number == 1 { String::new() } else { format!("~{copy_number}") };
-            let name = ArchivePath::new([&base_name, suffix.as_bytes()].concat()).with_path("store", path)?;
-            if used_names.contains(&name) {
+            let name = ArchivePath::new([base_root.name.as_bytes(), suffix.as_bytes()].concat());
+            let root = Root { name: name.with_path("store", path)?, ..base_root.clone() };
+            if used_names.contains(&root.name) {
                 continue;
             }
-            let root = Root { path: path.clone(), name, origin };
             match find_overlap(scan, &root, view).await {
                 Overlap::Conflict => {}
-                Overlap::None => selected_root = selected_root.or(Some(root)),
+                Overlap::None => candidate = candidate.or(Some(root)),
                 overlap => {
-                    let root = selected_root.filter(|_| overlap == Overlap::UnusedName).unwrap_or(root);
-                    if root.name.as_bytes() != base_name {
+                    let is_established = overlap == Overlap::OwnEntries;
+                    if let (false, Err(cause)) = (is_established, view.check_complete()) {
+                        return Err(ArchiveError::UnverifiedName { path: path.clone(), cause });
+                    }
+                    let root = candidate.filter(|_| !is_established).unwrap_or(root);
+                    if root.name != base_root.name {
                         let name = root.name.as_path();
                         tracing::warn!("listing {path:?} as {name:?}, since other files have its name; see --as");
                     }
                     used_names.insert(root.name.clone());
-                    roots.push(root);
+                    let claim = catalog.claim_name(root.name.as_bytes(), root.origin, is_established);
+                    roots.push(Root { claim: Some(claim), ..root });
                     break;
                 }
             }
@@ -73,27 +85,64 @@ pub(super) async fn select_roots(scan: &Scan, paths: &[PathBuf], view: &View) ->
     Ok(roots)
 }
 
+/// Gives `path` the `name`, or else its last component, regardless of the catalog.
+pub(super) fn build_root(path: &Path, name: Option<ArchivePath>) -> Result<Root, ArchiveError> {
+    let name = name.map_or_else(|| ArchivePath::new(get_base_name(path).into_vec()), Ok).with_path("store", path)?;
+    Ok(Root { path: path.to_owned(), name, origin: compute_origin(path), claim: None })
+}
+
+/// A manifest does not record its local path. Its entries count as those of `root` if most of those that `root`
+/// overlaps have equal content.
 async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
     let name = root.name.as_bytes();
-    if view.find_entry(name).await.is_none() && view.list_entries(&[name, b"/"].concat()).read_entry().await.is_none() {
+    if view.find_entry(name).await.is_none() && !is_directory(view, name).await {
         return Overlap::UnusedName;
     }
     let (mut files, mut overlap) = (Arc::new(scan.with_roots(vec![root.clone()])).list_files(), Overlap::None);
+    let (mut equal_count, mut different_count) = (0, 0);
     while let Some(file) = files.next().await {
         let Ok(archive_path) = file.archive_path else { continue };
-        match view.find_entry(archive_path.as_bytes()).await {
-            Some(entry) if entry.attributes.origin == root.origin => overlap = Overlap::OwnEntries,
-            Some(Entry { digest, attributes: Attributes { origin: Origin::LocalPath(_), .. }, .. }) => {
+        let hidden_entries = match view.find_entry(archive_path.as_bytes()).await {
+            None => list_contradicted_entries(view, archive_path.as_bytes()).await,
+            Some(entry) if [root.origin, Origin::Upload].contains(&entry.attributes.origin) => vec![entry],
+            Some(entry @ Entry { digest, .. }) => {
                 let is_equal =
                     move || file.size == digest.size && FileDigest::from_file(&file.path).ok() == Some(digest);
-                if !run_blocking(is_equal).await {
-                    return Overlap::Conflict;
+                if run_blocking(is_equal).await {
+                    equal_count += u64::from(entry.attributes.origin == Origin::Manifest);
+                    continue;
                 }
+                vec![entry]
             }
-            _ => {}
+        };
+        for entry in hidden_entries {
+            match entry.attributes.origin {
+                origin if origin == root.origin => overlap = Overlap::OwnEntries,
+                Origin::LocalPath(_) => return Overlap::Conflict,
+                Origin::Manifest => different_count += 1,
+                Origin::Upload => {}
+            }
         }
     }
-    overlap
+    if different_count >= equal_count.max(1) { Overlap::Conflict } else { overlap }
+}
+
+/// Returns whether `view` has entries below `path`.
+pub(super) async fn is_directory(view: &View, path: &[u8]) -> bool {
+    view.list_entries(&[path, b"/"].concat()).read_entry().await.is_some()
+}
+
+/// Lists the entries that a file at `path` contradicts: files in place of its directories, and files below it.
+async fn list_contradicted_entries(view: &View, path: &[u8]) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    for end in memchr::memchr_iter(b'/', path).collect::<Vec<_>>() {
+        entries.extend(view.find_entry(&path[..end]).await);
+    }
+    let mut descendants = view.list_entries(&[path, b"/"].concat());
+    while let Some(entry) = descendants.read_entry().await {
+        entries.push(entry);
+    }
+    entries
 }
 
 /// Builds the change that lists `deal` at `path`, with the deletions of [`build_local_write`].
@@ -101,35 +150,34 @@ pub(super) async fn describe_local_file(
     view: &View,
     deal: &DealEntry,
     path: Option<&ArchivePath>,
-    origin: Origin,
+    root: &Root,
 ) -> Change {
-    let Write { naming, mut change, .. } = build_local_write(view, path, origin).await;
+    let Write { naming, mut change, .. } = build_local_write(view, path, root).await;
     change.append(view.describe_upload(deal, naming.unwrap_or_default()).await);
     change
 }
 
-/// Builds the write that lists a file at `path`. It deletes the names that the tree's new shape contradicts: a file
-/// where a directory is now, and the files of a directory where a file is now.
-pub(super) async fn build_local_write(view: &View, path: Option<&ArchivePath>, origin: Origin) -> Write {
-    let (path, attributes) = (path.map(ArchivePath::as_bytes), Attributes { origin, ..Attributes::default() });
+/// Builds the write that lists a file at `path`. It deletes the names of `root` that the tree's new shape contradicts.
+///
+/// The first write under a claimed name has a guard, since another local path may take that name at the same time.
+pub(super) async fn build_local_write(view: &View, path: Option<&ArchivePath>, root: &Root) -> Write {
+    let attributes = Attributes { origin: root.origin, ..Attributes::default() };
+    let (path, is_own) = (path.map(ArchivePath::as_bytes), |entry: &Entry| entry.attributes.origin == root.origin);
     let mut write = Write::from(Naming { path: path.map(Vec::from), attributes });
     let Some(path) = path else { return write };
-    let mut remove_own_entry = |entry: Entry| {
-        if [origin, Origin::Manifest].contains(&entry.attributes.origin) {
-            write.change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
-        }
-    };
-    for end in memchr::memchr_iter(b'/', path).collect::<Vec<_>>() {
-        view.find_entry(&path[..end]).await.map(&mut remove_own_entry);
+    for entry in list_contradicted_entries(view, path).await.into_iter().filter(is_own) {
+        write.change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
     }
-    let mut descendants = view.list_entries(&[path, b"/"].concat());
-    while let Some(entry) = descendants.read_entry().await {
-        remove_own_entry(entry);
+    if root.claim.is_some() {
+        let (entry, guard) = view.find_guarded_entry(path).await;
+        write.guard = entry.filter(is_own).is_none().then_some(guard);
     }
     write
 }
 
-/// Returns whether `write` would change nothing in `view`.
+/// Returns whether `write` would change nothing in `view`, and no unsaved entry can change that.
 pub(super) async fn is_listed(view: &View, write: &Write, deal: &DealEntry) -> bool {
-    write.change.is_empty() && view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
+    write.change.is_empty()
+        && !view.has_unsaved_entries()
+        && view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
 }

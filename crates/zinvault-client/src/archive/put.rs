@@ -3,21 +3,23 @@
 //! Run again, it skips the files that have a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use zinvault_ledger::deal::DealEntry;
 
-use super::naming::{build_local_write, compute_origin, describe_local_file, is_listed, select_roots};
+use super::naming::{build_local_write, build_root, describe_local_file, is_directory, is_listed, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
-use crate::catalog::{Catalog, Change, Entry, Origin, PendingWrite, Repetition, View, Write, compute_next_time};
+use crate::catalog::{Catalog, Change, Entry, PendingWrite, Repetition, View, Write, compute_next_time};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{Content, UploadRequest};
 
@@ -77,9 +79,12 @@ struct Run {
     options: PutOptions,
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
+    /// The paths that have been reported as failed.
+    failed_paths: Mutex<HashSet<PathBuf>>,
+    /// Set once every file has been reported. Later passes list files under other names, and report new failures only.
+    is_repeating: AtomicBool,
     replaced_count: AtomicU64,
     listing_permits: Semaphore,
-    end_signal: SetOnce<()>,
 }
 
 impl Archive {
@@ -96,8 +101,8 @@ impl Archive {
         zinvault_fs::create_directory(self.receipts.directory()).with_path("create", self.receipts.directory())?;
         let catalog = self.catalog()?;
         apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
-        let (scan, totals) = self.prepare_scan(paths, options).await?;
-        let uses_log = self.uses_log(paths);
+        let (mut scan, totals) = self.prepare_scan(paths, options).await?;
+        let uses_log = self.uses_log(&scan).await?;
         self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
         progress.0.lock().file_count = totals.file_count;
         let run = Arc::new(Run {
@@ -109,12 +114,24 @@ impl Archive {
             report_file: Box::new(report_file),
             replaced_count: AtomicU64::new(0),
             listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
-            end_signal: SetOnce::new(),
+            failed_paths: Mutex::default(),
+            is_repeating: false.into(),
         });
-        tokio::join!(run.store_files(scan), run.publish_full_batches());
+        loop {
+            let end_signal = SetOnce::new();
+            tokio::join!(run.store_files(scan.clone(), &end_signal), run.publish_full_batches(&end_signal));
+            progress.0.lock().is_publishing_catalog = true;
+            self.publish_catalog(options.timeout).await?;
 
-        progress.0.lock().is_publishing_catalog = true;
-        self.publish_catalog(options.timeout).await?;
+            let revoked_roots = scan.roots.iter().filter(|root| root.claim.as_ref().is_some_and(|it| it.is_revoked()));
+            let unlisted_paths = Vec::from_iter(revoked_roots.map(|root| root.path.clone()));
+            if unlisted_paths.is_empty() {
+                break;
+            }
+            run.is_repeating.store(true, Ordering::Relaxed);
+            let result = self.prepare_scan(&unlisted_paths, options).await;
+            (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
+        }
         if uses_log && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await {
             tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
         }
@@ -123,10 +140,14 @@ impl Archive {
     }
 
     /// Call it after [`Archive::prepare_scan`], which reads the network's version.
-    pub(super) fn uses_log(&self, paths: &[PathBuf]) -> bool {
-        self.client.network().has_catalog_log()
-            && paths.len() <= MAX_LOGGED_FILES
-            && !paths.iter().any(|it| it.is_dir())
+    pub(super) async fn uses_log(&self, scan: &Scan) -> Result<bool, ArchiveError> {
+        let view = self.catalog()?.get_local_view();
+        let mut uses_log = self.client.network().has_catalog_log() && scan.roots.len() <= MAX_LOGGED_FILES;
+        for root in &scan.roots {
+            // The deletions of a directory that a file replaces may not fit into an entry.
+            uses_log = uses_log && !root.path.is_dir() && !is_directory(&view, root.name.as_bytes()).await;
+        }
+        Ok(uses_log)
     }
 
     pub(super) async fn prepare_scan(
@@ -137,10 +158,8 @@ impl Archive {
         let excluded_paths = [&options.excluded_paths[..], &[self.receipts.directory().to_owned()]].concat();
         let (scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
         let roots = match &options.root_name {
-            None => select_roots(&scan, paths, &view).await?,
-            Some(name) => (paths.iter())
-                .map(|path| Root { path: path.clone(), name: name.clone(), origin: compute_origin(path) })
-                .collect(),
+            None if options.store_manifest => select_roots(&scan, paths, &*self.catalog()?, &view).await?,
+            name => paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
         let scan = Arc::new(scan.with_roots(roots));
         let totals = scan.clone().compute_totals().await;
@@ -168,7 +187,7 @@ pub(super) fn scale_timeout(timeout: Duration, size: u64) -> Duration {
 struct PendingFile {
     path: PathBuf,
     is_root: bool,
-    origin: Origin,
+    root: Arc<Root>,
     content: ScannedContent,
 }
 
@@ -182,15 +201,15 @@ async fn check_unchanged(file: &PendingFile) -> Result<(), ArchiveError> {
 }
 
 impl Run {
-    async fn store_files(self: &Arc<Self>, scan: Arc<Scan>) {
+    async fn store_files(self: &Arc<Self>, scan: Arc<Scan>, end_signal: &SetOnce<()>) {
         let (mut tasks, unsent_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSENT_FILES)));
         let mut files = scan.hash_files(self.archive.receipts.clone());
-        while let Some(ScannedFile { path, is_root, origin, content }) = files.next().await
+        while let Some(ScannedFile { path, is_root, root, content }) = files.next().await
             && let Ok(permit) = unsent_permits.clone().acquire_owned().await
         {
             match content {
                 Ok(content) => {
-                    let file = Box::new(PendingFile { path, is_root, origin, content });
+                    let file = Box::new(PendingFile { path, is_root, root, content });
                     tasks.spawn(self.clone().store_file(file, FileProgress::new(&self.progress, permit)));
                 }
                 Err(error) => self.report_result(path, Err(error)),
@@ -201,12 +220,12 @@ impl Run {
             }
         }
         tasks.join_all().await;
-        let _ = self.end_signal.set(());
+        let _ = end_signal.set(());
     }
 
     /// Bounds the catalog records in memory. A failure recurs in the last publication, which reports it.
-    async fn publish_full_batches(&self) {
-        while tokio::time::timeout(Duration::from_secs(1), self.end_signal.wait()).await.is_err() {
+    async fn publish_full_batches(&self, end_signal: &SetOnce<()>) {
+        while tokio::time::timeout(Duration::from_secs(1), end_signal.wait()).await.is_err() {
             if self.catalog.count_unpublished_records() > MAX_UNPUBLISHED_RECORDS
                 && self.archive.publish_catalog(self.options.timeout).await.is_err()
             {
@@ -216,8 +235,14 @@ impl Run {
     }
 
     fn report_result(&self, path: PathBuf, result: Result<StoredFile, ArchiveError>) {
+        let is_repeating = self.is_repeating.load(Ordering::Relaxed);
+        let is_new_failure = result.is_err() && self.failed_paths.lock().insert(path.clone());
+        if is_repeating && !is_new_failure {
+            return;
+        }
         {
             let counts = &mut *self.progress.0.lock();
+            counts.saved_count = counts.saved_count.saturating_sub(is_repeating.into());
             *(if result.is_ok() { &mut counts.saved_count } else { &mut counts.failed_count }) += 1;
         }
         (self.report_file)(FileReport { path, result });
@@ -242,11 +267,16 @@ impl Run {
     ) -> Result<StoredFile, ArchiveError> {
         let (view, timeout) = (self.catalog.get_local_view(), self.options.timeout);
         let old_entry = self.find_entry(&view, file).await;
-        let write = self.catalog.begin_write(build_local_write(&view, self.get_archive_path(file), file.origin).await);
+        let write = self.catalog.begin_write(build_local_write(&view, self.get_archive_path(file), &file.root).await);
         let receipt = self.obtain_receipt(file, progress, Some(&write)).await?;
         let (deal, unchanged_result) = (receipt.entry(), check_unchanged(file).await);
         if receipt.catalog_entry_id().is_some() || !is_listed(&view, &write.as_stamped().write, deal).await {
-            apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Skip)).await?;
+            let is_applied =
+                apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Skip)).await?;
+            if let Some(claim) = file.root.claim.as_ref().filter(|_| !is_applied) {
+                claim.mark_revoked();
+                return self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await;
+            }
         }
         if let Some(path) = self.get_archive_path(file).filter(|_| unchanged_result.is_err()) {
             apply_timeout(timeout, self.revert_name(old_entry.clone(), path.as_bytes(), deal)).await?;
@@ -327,7 +357,7 @@ impl Run {
     async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {
         let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
         self.count_replacement(self.find_entry(&view, file).await, deal);
-        Ok(self.catalog.apply_change(describe_local_file(&view, deal, path, file.origin).await).await?)
+        Ok(self.catalog.apply_change(describe_local_file(&view, deal, path, &file.root).await).await?)
     }
 }
 

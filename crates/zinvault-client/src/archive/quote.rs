@@ -49,7 +49,9 @@ impl Archive {
         options: &PutOptions,
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
-        self.quote_scan(self.prepare_scan(paths, options).await?.0, options, self.uses_log(paths), report_failure).await
+        let (scan, _) = self.prepare_scan(paths, options).await?;
+        let uses_log = self.uses_log(&scan).await?;
+        self.quote_scan(scan, options, uses_log, report_failure).await
     }
 
     async fn quote_scan(
@@ -69,7 +71,7 @@ impl Archive {
                 quote.file_count += 1;
                 match file.content {
                     Ok(content) => lookups.push(async move {
-                        self.find_live_deal(&content).await.map(|deal| (deal, content, file.origin))
+                        self.find_live_deal(&content).await.map(|deal| (deal, content, file.root))
                     }),
                     Err(error) => {
                         quote.failed_count += 1;
@@ -78,7 +80,7 @@ impl Archive {
                 }
             }
             let mut results = futures::stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_QUOTES);
-            while let Some((live_deal, content, origin)) = results.try_next().await? {
+            while let Some((live_deal, content, root)) = results.try_next().await? {
                 let deal = live_deal.unwrap_or_else(|| self.predict_deal(&content.digest));
                 let is_new_file = live_deal.is_none() && new_file_ids.insert(deal.file_id);
                 if is_new_file {
@@ -88,8 +90,8 @@ impl Archive {
                 }
                 let path = options.store_manifest.then_some(&content.archive_path);
                 if !uses_log {
-                    draft.add_change(describe_local_file(&view, &deal, path, origin).await);
-                } else if let write = build_local_write(&view, path, origin).await
+                    draft.add_change(describe_local_file(&view, &deal, path, &root).await);
+                } else if let write = build_local_write(&view, path, &root).await
                     && !is_listed(&view, &write, &deal).await
                 {
                     quote.manifest_price += self.client.quote_write(&catalog, &write, is_new_file)?;

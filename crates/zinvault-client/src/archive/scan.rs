@@ -13,7 +13,7 @@ use zinvault_ledger::ids::Credits;
 
 use super::stable_file::{FileVersion, hash_stable_file};
 use super::{ArchiveError, ArchivePath, IoContext, ReceiptStore, run_blocking};
-use crate::catalog::Origin;
+use crate::catalog::{NameClaim, Origin};
 use crate::receipt::Receipt;
 use crate::{FileDigest, Network};
 
@@ -25,7 +25,7 @@ pub(super) struct ScannedFile {
     pub path: PathBuf,
     /// Set if the file itself was given, and not a directory above it.
     pub is_root: bool,
-    pub origin: Origin,
+    pub root: Arc<Root>,
     pub content: Result<ScannedContent, ArchiveError>,
 }
 
@@ -42,7 +42,7 @@ pub(super) struct WalkedFile {
     pub size: u64,
     pub archive_path: io::Result<ArchivePath>,
     is_root: bool,
-    origin: Origin,
+    root: Arc<Root>,
 }
 
 /// A given path with its name in the catalog.
@@ -51,10 +51,12 @@ pub(super) struct Root {
     pub path: PathBuf,
     pub name: ArchivePath,
     pub origin: Origin,
+    /// `None` if the user has chosen the name.
+    pub claim: Option<Arc<NameClaim>>,
 }
 
 pub(super) struct Scan {
-    roots: Vec<Root>,
+    pub roots: Vec<Arc<Root>>,
     /// Device and inode numbers.
     excluded_files: Vec<(u64, u64)>,
     network: Network,
@@ -82,6 +84,7 @@ impl Scan {
     }
 
     pub fn with_roots(&self, roots: Vec<Root>) -> Self {
+        let roots = roots.into_iter().map(Arc::new).collect();
         Self { roots, excluded_files: self.excluded_files.clone(), network: self.network.clone() }
     }
 
@@ -128,13 +131,7 @@ impl Scan {
                     }
                 };
                 let size = result.as_ref().map_or(0, |(_, size)| *size);
-                Some(WalkedFile {
-                    path,
-                    size,
-                    archive_path: result.map(|(path, _)| path),
-                    is_root,
-                    origin: root.origin,
-                })
+                Some(WalkedFile { path, size, archive_path: result.map(|(path, _)| path), is_root, root: root.clone() })
             })
         })
     }
@@ -156,7 +153,7 @@ impl Scan {
 }
 
 fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
-    let WalkedFile { path, archive_path, is_root, origin, .. } = file;
+    let WalkedFile { path, archive_path, is_root, root, .. } = file;
     let scan_content = || {
         let archive_path = archive_path.with_path("store", &path)?;
         let (digest, version) = hash_stable_file(&path).with_path("store", &path)?;
@@ -164,5 +161,5 @@ fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
         receipts.check_receipt_path(&digest.file_id)?;
         Ok(ScannedContent { archive_path, digest, version, local_receipt })
     };
-    ScannedFile { content: scan_content(), path, is_root, origin }
+    ScannedFile { content: scan_content(), path, is_root, root }
 }

@@ -41,8 +41,11 @@ fn summarize_records(table: &Table, head: &mut Head) -> Rank {
     max_rank
 }
 
-/// Builds the record by which a batch with provisional times is recognized once it is published.
-fn build_batch_marker(table: &Table) -> Option<Record> {
+/// Finds or builds the record by which a batch with provisional times is recognized once it is published.
+pub(super) fn get_batch_marker(table: &Table) -> Option<Record> {
+    if let Some(marker) = table.list_records_below(vec![WRITE_SECTION]).find(|(_, value)| value.is_empty()) {
+        return Some(marker);
+    }
     let mut hasher = blake3::Hasher::new();
     for record in table.list_records().filter(|(_, value)| split_time(value).0 >= PROVISIONAL_TIME_FLAG) {
         hasher.update(&zinvault_ledger::codec::encode(&record));
@@ -55,7 +58,7 @@ impl Catalog {
     /// Only a whole batch counts as published, because a renewal repeats published records on purpose.
     pub(super) async fn is_published(&self, snapshot: &Snapshot, table: &Table) -> bool {
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), Vec::new());
-        if let Some((key, _)) = build_batch_marker(table) {
+        if let Some((key, _)) = get_batch_marker(table) {
             return sources.get_value(key.to_vec()).await.is_some();
         }
         for (key, value) in table.list_records() {
@@ -65,17 +68,6 @@ impl Catalog {
             }
         }
         true
-    }
-
-    async fn has_newer_change(&self, snapshot: &Snapshot, table: &Table) -> bool {
-        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), vec![snapshot.log.records.clone()]);
-        for (key, value) in table.list_records() {
-            let own_time_ms = split_time(&value).0 & !PROVISIONAL_TIME_FLAG;
-            if sources.get_value(key.to_vec()).await.is_some_and(|value| split_time(&value).0 > own_time_ms) {
-                return true;
-            }
-        }
-        !snapshot.is_complete() || sources.first_error.get().is_some()
     }
 
     /// Returns the records that a commit on `snapshot` adds for `batch` and `writes`.
@@ -88,10 +80,10 @@ impl Catalog {
         batch: &Batch,
         writes: &[Arc<QueuedWrite>],
     ) -> Result<Batch, ClientError> {
-        batch.table.insert_records(build_batch_marker(&batch.table));
+        batch.table.insert_records(get_batch_marker(&batch.table));
         if snapshot.has_log {
-            // Unless it would replace a newer change, an adopted batch gets the same head again, which is paid for.
-            let is_adopted = batch.is_adopted && self.has_newer_change(snapshot, &batch.table).await;
+            // A late batch overtakes no unsaved entry. Without one, the batch gets the head that is paid for again.
+            let is_adopted = batch.is_adopted && snapshot.ledger_log.unsaved_count > 0;
             return Ok(Batch { table: batch.table.clone(), is_adopted, ..*batch });
         }
         let order = RunOrder { max_height: u64::MAX, ..RunOrder::default() };

@@ -3,6 +3,7 @@
 //! The ledger holds one pointer for each account, which names the catalog's head, and a log of the entries that the
 //! head has not absorbed. `docs/catalog.md` has the design.
 
+mod adoption;
 mod commit_content;
 mod compaction;
 mod condition;
@@ -13,6 +14,7 @@ mod manifest;
 mod manifest_terms;
 #[doc(hidden)]
 pub mod memory_store;
+mod name_claim;
 mod outbox;
 mod publish;
 mod records;
@@ -42,6 +44,7 @@ use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 pub use condition::{Condition, EtagSet};
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
 use manifest_terms::TermCache;
+pub(crate) use name_claim::NameClaim;
 use outbox::Outbox;
 pub use publish::Draft;
 pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
@@ -83,6 +86,7 @@ pub struct Catalog {
     series: Arc<Mutex<series::SeriesTable>>,
     /// The writes that wait for a commit, on a network without catalog logs.
     queued_writes: Mutex<Vec<Weak<writer::QueuedWrite>>>,
+    name_claims: Mutex<Vec<Weak<NameClaim>>>,
     /// The state of this block has every write that this process has acknowledged.
     min_height: AtomicU64,
     compaction: compaction::Trigger,
@@ -117,6 +121,7 @@ impl Catalog {
             entry_cache: Default::default(),
             series: Default::default(),
             queued_writes: Default::default(),
+            name_claims: Default::default(),
             min_height: Default::default(),
             _temporary_directory: temporary_directory,
         })
@@ -135,7 +140,11 @@ impl Catalog {
     /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
     /// in memory only after an error.
     pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
-        if change.0.is_empty() { Ok(()) } else { self.outbox.append_records(change.0).await }
+        if change.0.is_empty() {
+            return Ok(());
+        }
+        let guard_records = self.build_guard_records(&change.0).await;
+        self.outbox.append_records(change.0, guard_records).await
     }
 
     /// Returns the catalog with every change that any process has acknowledged before the call.
@@ -220,6 +229,8 @@ impl Catalog {
             if has_log {
                 self.apply_log(&mut snapshot, account).await;
             }
+            // A view reports the same error if it reads the affected keys.
+            drop(self.resolve_adopted_records(&snapshot).await);
             *self.snapshot.lock() = Arc::new(Snapshot { height, has_log, ..snapshot });
         }
         last_refresh.insert((start_time, result.map(drop))).1.clone()

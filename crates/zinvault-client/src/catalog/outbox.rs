@@ -16,13 +16,17 @@ use zinvault_fs::append_log::{LogWriter, scan_log};
 use zinvault_fs::{OWNER_ONLY_MODE, commit_file, create_temporary_file, list_own_files, lock_path};
 use zinvault_ledger::{Hash, codec};
 
-use super::tree::{PROVISIONAL_TIME_FLAG, Record, Table, replace_time};
+use super::adoption::AdoptedRecords;
+use super::commit_content::get_batch_marker;
+use super::records::RENEWAL_SECTION;
+use super::tree::{PROVISIONAL_TIME_FLAG, Record, Table, replace_time, split_time};
 use crate::{ClientError, run_blocking};
 
 const LOG_SUFFIX: &str = ".outbox";
 const FROZEN_MODE: u32 = 0o400;
 
-type Append = (Vec<Record>, oneshot::Sender<Result<(), ClientError>>);
+/// A change with its guard records, and the receiver of the result.
+type Append = ([Vec<Record>; 2], oneshot::Sender<Result<(), ClientError>>);
 
 struct LockedLog {
     path: PathBuf,
@@ -43,7 +47,7 @@ struct Logs {
 }
 
 impl Logs {
-    fn adopt_logs(&mut self, tables: &Tables) -> io::Result<()> {
+    fn adopt_logs(&mut self, tables: &Tables, adopted: &mut AdoptedRecords) -> io::Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
         for (_, path) in list_own_files(directory, |name| name.strip_suffix(LOG_SUFFIX)?.parse::<Hash>().ok())? {
             let file = match lock_path(&path) {
@@ -52,15 +56,21 @@ impl Logs {
             };
             let scan = scan_log(&path, &file)?;
             scan.integrity.log_fault(&path);
-            // Newer changes may have been published since, so the records keep the times of their writer's clock.
-            let (table, logs, time_mask) = match file.metadata()?.permissions().readonly() {
+            let changes = scan.records.iter().map(|record| codec::decode::<Vec<Record>>(&record.payload, usize::MAX));
+            let changes = changes.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+            // The rules of one commit have no order, so an adopted rule must not share a commit with a later one.
+            let is_new_rule = |(key, value): &Record| {
+                key.starts_with(&[RENEWAL_SECTION]) && split_time(value).0 >= PROVISIONAL_TIME_FLAG
+            };
+            let is_frozen = file.metadata()?.permissions().readonly() || changes.iter().flatten().any(is_new_rule);
+            // Records that join this process's batch keep their writer's times, so that they precede its changes.
+            let (table, logs, time_mask) = match is_frozen {
                 true => (&tables.frozen, &mut self.frozen, u64::MAX),
                 false => (&tables.active, &mut self.closed, !PROVISIONAL_TIME_FLAG),
             };
-            for record in scan.records {
-                let records = codec::decode::<Vec<Record>>(&record.payload, usize::MAX);
+            for records in changes {
                 let convert_record = |(key, value)| (key, replace_time(&value, |time_ms| time_ms & time_mask));
-                table.insert_records(records.map_err(io::Error::other)?.into_iter().map(convert_record));
+                table.insert_records(adopted.add_change(records).into_iter().map(convert_record));
             }
             logs.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records() });
         }
@@ -118,16 +128,27 @@ pub(super) struct Outbox {
     tables: Mutex<Tables>,
     /// The changes that wait for the next group commit.
     queue: Mutex<Vec<Append>>,
+    /// The records of the active table that no log has yet.
+    unlogged_records: Mutex<Vec<Record>>,
     logs: Arc<tokio::sync::Mutex<Logs>>,
+    pub adopted: Mutex<AdoptedRecords>,
 }
 
 impl Outbox {
     /// Adopts the abandoned logs in `directory`. Blocks the thread.
     pub fn open(directory: Option<PathBuf>) -> Result<Arc<Self>, ClientError> {
         let (mut logs, mut tables) = (Logs { directory, ..Logs::default() }, Tables::default());
-        logs.adopt_logs(&tables).map_err(|cause| logs.build_error(cause))?;
+        let mut adopted = AdoptedRecords::default();
+        logs.adopt_logs(&tables, &mut adopted).map_err(|cause| logs.build_error(cause))?;
         tables.is_frozen_adopted = !tables.frozen.is_empty();
-        Ok(Arc::new(Self { tables: tables.into(), logs: Arc::new(logs.into()), ..Self::default() }))
+        // The marker must identify the batch as its writer froze it, before any record is superseded.
+        tables.frozen.insert_records(get_batch_marker(&tables.frozen));
+        Ok(Arc::new(Self {
+            tables: tables.into(),
+            adopted: adopted.into(),
+            logs: Arc::new(logs.into()),
+            ..Self::default()
+        }))
     }
 
     pub fn list_tables(&self) -> Vec<Arc<Table>> {
@@ -143,15 +164,21 @@ impl Outbox {
         self.tables.lock().is_frozen_adopted
     }
 
-    /// Adds `records` in memory only.
-    pub fn insert_records(&self, records: impl IntoIterator<Item = Record>) {
+    /// Adds `records` in memory only, until their publication starts.
+    pub fn insert_records(&self, records: Vec<Record>) {
+        let mut unlogged_records = self.unlogged_records.lock();
+        unlogged_records.extend_from_slice(&records);
         self.tables.lock().active.insert_records(records);
     }
 
     /// Adds `records` durably. After an error they are in memory only.
-    pub async fn append_records(self: &Arc<Self>, records: Vec<Record>) -> Result<(), ClientError> {
+    pub async fn append_records(
+        self: &Arc<Self>,
+        records: Vec<Record>,
+        guard_records: Vec<Record>,
+    ) -> Result<(), ClientError> {
         let (sender, mut receiver) = oneshot::channel();
-        self.queue.lock().push((records, sender));
+        self.queue.lock().push(([records, guard_records], sender));
         let mut logs = tokio::select! {
             biased;
             result = &mut receiver => return result.expect("the writer answers every append"),
@@ -160,26 +187,42 @@ impl Outbox {
         let outbox = self.clone();
         run_blocking(move || {
             let (changes, senders): (Vec<_>, Vec<_>) = std::mem::take(&mut *outbox.queue.lock()).into_iter().unzip();
-            let result = logs.append_changes(&changes).map_err(|cause| logs.build_error(cause));
-            outbox.insert_records(changes.into_iter().flatten());
+            let logged_changes = Vec::from_iter(changes.iter().map(|parts| parts.concat()));
+            let result = logs.append_changes(&logged_changes).map_err(|cause| logs.build_error(cause));
+            outbox.tables.lock().active.insert_records(changes.into_iter().flat_map(|[records, _]| records));
             senders.into_iter().for_each(|sender| drop(sender.send(result.clone())));
         })
         .await;
         receiver.await.expect("the writer answers every append")
     }
 
+    /// Writes `changes` to a new log without a lock, which the next process adopts.
+    pub async fn postpone_changes(&self, changes: Vec<Vec<Record>>) -> Result<(), ClientError> {
+        let mut logs = Logs { directory: self.logs.lock().await.directory.clone(), ..Logs::default() };
+        run_blocking(move || logs.append_changes(&changes).map_err(|cause| logs.build_error(cause))).await
+    }
+
     /// Returns the unfinished batch, or else all records. One caller at a time may use this and `remove_batch`.
     pub async fn freeze_batch(&self) -> Batch {
         let logs = &mut *self.logs.lock().await;
-        let (table, is_resumed) = {
-            let mut tables = self.tables.lock();
+        let (table, unlogged_records) = {
+            let (mut unlogged_records, mut tables) = (self.unlogged_records.lock(), self.tables.lock());
             let is_resumed = !tables.frozen.is_empty();
             if !is_resumed {
                 tables.frozen = std::mem::take(&mut tables.active);
-                logs.frozen.extend(logs.closed.drain(..).chain(logs.active.take().map(|(log, _)| log)));
             }
-            (tables.frozen.clone(), is_resumed)
+            (tables.frozen.clone(), (!is_resumed).then(|| std::mem::take(&mut *unlogged_records)))
         };
+        let is_resumed = unlogged_records.is_none();
+        if let Some(records) = unlogged_records {
+            // This rare append blocks the thread, since an await could leave the table frozen without its logs.
+            if !records.is_empty()
+                && let Err(error) = logs.append_changes(&[records])
+            {
+                tracing::warn!(%error, "cannot log catalog changes");
+            }
+            logs.frozen.extend(logs.closed.drain(..).chain(logs.active.take().map(|(log, _)| log)));
+        }
         // Without the mark, a crash at worst publishes the records twice.
         logs.frozen.iter().for_each(|log| drop(log.file.set_permissions(Permissions::from_mode(FROZEN_MODE))));
         Batch { table, is_resumed, is_adopted: self.has_adopted_batch() }
@@ -190,6 +233,8 @@ impl Outbox {
         let mut logs = self.logs.lock().await;
         self.tables.lock().frozen = Arc::default();
         self.tables.lock().is_frozen_adopted = false;
+        let active_table = self.tables.lock().active.clone();
+        self.adopted.lock().retain_records_in(&active_table);
         let frozen_logs = std::mem::take(&mut logs.frozen);
         let remove_log = |LockedLog { path, is_damaged, .. }: &LockedLog| {
             if *is_damaged { zinvault_fs::set_damaged_file_aside(path) } else { std::fs::remove_file(path) }

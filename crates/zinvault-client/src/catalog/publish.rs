@@ -117,7 +117,8 @@ impl Catalog {
     ) -> Result<Batch, ClientError> {
         let batch = self.outbox.freeze_batch().await;
         let new_keyring = if let Purpose::Rotation(keyring) = purpose { Some(keyring) } else { None };
-        let mut is_published = batch.table.is_empty();
+        let has_records = !batch.table.is_empty();
+        let mut is_published = !has_records;
         loop {
             let is_queued = |write: &Weak<QueuedWrite>| write.upgrade().is_some_and(|it| it.is_applied.get().is_none());
             self.queued_writes.lock().retain(is_queued);
@@ -136,13 +137,27 @@ impl Catalog {
             if is_done && (is_published && writes.is_empty() || new_keyring.is_some()) {
                 break;
             }
-            if matches!(purpose, Purpose::Compaction(_)) {
+            // Without a log, a head has no room for the old key's secret, so it must include every earlier head.
+            if matches!(purpose, Purpose::Compaction(_)) || new_keyring.is_some() && !snapshot.has_log {
                 snapshot.error.clone().or(snapshot.log.error.clone()).map_or(Ok(()), Err)?;
             }
             let unpublished = if is_published { &Batch::default() } else { &batch };
+            if !is_published {
+                self.check_adopted_records(&snapshot, &batch.table).await?;
+                self.check_name_claims(&snapshot, &batch.table).await?;
+            }
+            let adopted_count = self.outbox.adopted.lock().count_records();
             let prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;
             let next_secret = new_keyring.map_or(self.secret, Secret::from);
             let head_id = self.store_commit(&snapshot, &prepared, next_secret, paid_prices).await?;
+            if adopted_count > 0 {
+                // An entry that was saved while the files were being stored may supersede an adopted change.
+                let current_snapshot = self.refresh_snapshot().await?;
+                self.check_adopted_records(&current_snapshot, &batch.table).await?;
+                if self.outbox.adopted.lock().count_records() < adopted_count {
+                    continue;
+                }
+            }
             if !self.replace_head(&snapshot, head_id, new_keyring).await? {
                 tracing::debug!("another writer has changed the catalog; building on its head");
                 continue;
@@ -159,7 +174,7 @@ impl Catalog {
                 _ => break,
             }
         }
-        if is_published && !batch.table.is_empty() {
+        if is_published && has_records {
             // Views must not lack the batch between the outbox and the snapshot.
             self.refresh_snapshot().await?;
             self.outbox.remove_batch().await;

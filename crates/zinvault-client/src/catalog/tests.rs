@@ -1,5 +1,6 @@
 //! Catalogs of several processes over one store in memory.
 
+mod adoption;
 mod history;
 mod log;
 

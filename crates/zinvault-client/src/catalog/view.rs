@@ -145,6 +145,11 @@ impl View {
         self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
     }
 
+    /// Returns whether the ledger has recorded a catalog entry that is not saved yet.
+    pub(crate) fn has_unsaved_entries(&self) -> bool {
+        self.snapshot.ledger_log.unsaved_count > 0
+    }
+
     /// Fails if the account had a catalog, and the network has dropped all of it.
     pub fn check_unexpired(&self) -> Result<(), ClientError> {
         let Snapshot { head_id, ledger_log, file_ids, log, .. } = &*self.snapshot;
@@ -238,10 +243,13 @@ impl View {
         change
     }
 
-    /// Returns whether the catalog lists `deal` under `naming` now.
+    /// Returns whether the catalog is known to list `deal` under `naming` now. An unreadable change may have replaced it.
     pub async fn has_upload(&self, deal: &DealEntry, naming: &Naming) -> bool {
         match &naming.path {
-            Some(path) => self.find_entry(path).await.is_some_and(|it| is_unchanged(&it, deal, &naming.attributes)),
+            Some(path) => {
+                self.find_entry(path).await.is_some_and(|it| is_unchanged(&it, deal, &naming.attributes))
+                    && self.check_complete().is_ok()
+            }
             None => self.has_deal(deal).await,
         }
     }

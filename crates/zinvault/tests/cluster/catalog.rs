@@ -148,3 +148,31 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     assert!(history["deal"]["recorded_at"] == first_receipt["recorded_at"] && history["deals"][2].is_object());
     assert_ne!(history["volume_id"], first_receipt["volume_id"]);
 }
+
+#[test]
+fn concurrent_puts_of_one_name_hide_no_file() {
+    let devnet = &Devnet::start("--operators 4");
+    let roots = ["north/records", "south/records", "north/index.txt", "south/index.txt"];
+    let paths = ["north/records/deed", "south/records/deed", roots[2], roots[3]];
+    paths.iter().for_each(|path| write_file(&devnet.get_path(path), path.as_bytes()));
+    std::thread::scope(|scope| {
+        for root in roots {
+            scope.spawn(move || assert_eq!(run_as_first_client(devnet, &format!("put {root}")).len(), 1));
+        }
+    });
+    let rows = run_as_first_client(devnet, "ls");
+    assert_eq!(list_field(&rows, "path"), ["index.txt", "index.txt~2", "records/deed", "records~2/deed"]);
+    let file_ids = list_field(&rows, "file_id");
+    assert!(paths.iter().all(|path| file_ids.contains(&compute_file_id(path.as_bytes()))), "{rows:?}");
+}
+
+#[test]
+fn file_replaces_a_directory_whose_deletions_exceed_an_entry() {
+    let devnet = Devnet::start("--operators 4");
+    (0..400).for_each(|index| write_file(&devnet.get_path(&format!("scans/{index:0100}")), b"page"));
+    run_as_first_client(&devnet, "put scans");
+    std::fs::remove_dir_all(devnet.get_path("scans")).unwrap();
+    write_file(&devnet.get_path("scans"), b"archive");
+    run_as_first_client(&devnet, "put scans");
+    assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "path"), ["scans"]);
+}

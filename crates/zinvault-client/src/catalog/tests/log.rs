@@ -8,13 +8,13 @@ use super::super::compaction::COMPACTION_THRESHOLD;
 use super::super::publish::Purpose;
 use super::*;
 
-const HOUR_MS: u64 = 3_600_000;
+pub(super) const HOUR_MS: u64 = 3_600_000;
 
 fn build_write(path: &str) -> Write {
     Naming { path: Some(path.into()), ..Naming::default() }.into()
 }
 
-async fn write_file(catalog: &Catalog, path: &str, number: u64) {
+pub(super) async fn write_file(catalog: &Catalog, path: &str, number: u64) {
     assert!(catalog.apply_write(&catalog.begin_write(build_write(path)), Some(make_deal(number))).await.unwrap());
 }
 
@@ -24,14 +24,14 @@ async fn begin_guarded_write(catalog: &Catalog, path: &str) -> PendingWrite {
 }
 
 /// Adds a change at `time_ms` to the next commit.
-async fn add_timed_file(catalog: &Catalog, path: &str, number: u64, time_ms: u64) {
+pub(super) async fn add_timed_file(catalog: &Catalog, path: &str, number: u64, time_ms: u64) {
     let mut change = Change::default();
     change.set_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
     catalog.apply_change(change).await.unwrap();
 }
 
 impl Fixture {
-    fn with_log(has_log: bool) -> Self {
+    pub(super) fn with_log(has_log: bool) -> Self {
         let fixture = Self::new();
         fixture.store.0.lock().lacks_log = !has_log;
         fixture
@@ -41,14 +41,14 @@ impl Fixture {
         self.store.0.lock().account.clone().unwrap()
     }
 
-    async fn compact_log(&self) {
+    pub(super) async fn compact_log(&self) {
         let purpose = Purpose::Compaction(self.get_account().catalog_log.start_position);
         self.open_catalog().publish_batch(purpose).await.unwrap();
         assert_eq!(self.get_account().catalog_log.locations, []);
     }
 
     /// Checks the listing before and after a compaction.
-    async fn assert_listing(&self, expected: &str) {
+    pub(super) async fn assert_listing(&self, expected: &str) {
         assert_eq!(self.describe_catalog().await, expected);
         self.compact_log().await;
         assert_eq!(self.describe_catalog().await, expected, "after a compaction");

@@ -1,0 +1,172 @@
+//! Keeps the changes of a killed process from replacing later ones.
+//!
+//! Each name, bucket and renewal rule in an outbox log has a *guard record*: the published time that its writer saw.
+//! The adopting process compares that time with the catalog after every refresh, so no writer's clock decides.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
+use super::snapshot::Snapshot;
+use super::tree::{PROVISIONAL_TIME_FLAG, Record, Sources, Table, replace_time, split_time};
+use super::{Catalog, Change, Entry};
+use crate::ClientError;
+
+/// Precedes the guarded key. Guard records exist in outbox logs only.
+const GUARD_SECTION: u8 = b'G';
+
+/// A record of an earlier process that replaces the value of its key.
+#[derive(Clone)]
+struct GuardedRecord {
+    record: Record,
+    /// Zero in a log without guard records, whose records thus replace no value.
+    observed_time_ms: u64,
+}
+
+/// The adopted records that no later change is known to conflict with.
+#[derive(Default)]
+pub(super) struct AdoptedRecords {
+    guarded_records: Vec<GuardedRecord>,
+    /// Set once a complete view has included them. Its user may have skipped an equal write.
+    were_verified: bool,
+}
+
+fn needs_guard((key, value): &Record) -> bool {
+    split_time(value).0 >= PROVISIONAL_TIME_FLAG
+        && matches!(key[..], [BUCKET_SECTION | NAME_SECTION | RENEWAL_SECTION, ..])
+}
+
+fn get_writer_time(value: &[u8]) -> u64 {
+    split_time(value).0 & !PROVISIONAL_TIME_FLAG
+}
+
+fn build_guard_record(key: &[u8], observed_time_ms: u64) -> Record {
+    (build_key(GUARD_SECTION, key).into(), Bytes::copy_from_slice(&observed_time_ms.to_be_bytes()))
+}
+
+/// Lists the times of the values that a record at `key` overrides. Renewal rules override each other across keys.
+async fn list_overridden_times(sources: &Sources, key: &[u8]) -> Vec<u64> {
+    if key[0] != RENEWAL_SECTION {
+        return Vec::from_iter(sources.get_value(key.to_vec()).await.map(|value| split_time(&value).0));
+    }
+    let (mut cursor, mut times) = (sources.open_cursor(vec![RENEWAL_SECTION]), Vec::new());
+    while let Some((_, value)) = cursor.read_record().await {
+        times.push(split_time(&value).0);
+    }
+    times
+}
+
+/// Builds the record of the version or the deletion that accompanies a name's record.
+fn build_history_record((key, value): &Record) -> Option<Record> {
+    let (path, time_ms, mut change) = (key.strip_prefix(&[NAME_SECTION])?, split_time(value).0, Change::default());
+    match Entry::decode(path, value) {
+        Some(Entry { digest, .. }) => change.add_version(digest.file_id, digest.size, path, time_ms),
+        None => change.remove_entry(path, time_ms),
+    }
+    change.0.pop()
+}
+
+/// Removes `record` and its history record from `table`, and returns those that it had.
+pub(super) fn remove_change(table: &Table, record: &Record) -> Vec<Record> {
+    let remove_record =
+        |(key, value): &Record| table.remove_record_if(key, |it| get_writer_time(it) == get_writer_time(value));
+    [record.clone()].into_iter().chain(build_history_record(record)).filter(remove_record).collect()
+}
+
+impl GuardedRecord {
+    /// Orders the change in `table` just before the conflicting one at `conflict_time_ms`. A deletion is dropped.
+    fn supersede_in(&self, table: &Table, conflict_time_ms: u64) {
+        let (key, value) = &self.record;
+        let is_deletion = key[0] == NAME_SECTION && Entry::decode(&key[1..], value).is_none();
+        let records = remove_change(table, &self.record).into_iter();
+        let records = records.filter(|(key, _)| !is_deletion && key[0] != NAME_SECTION);
+        table.insert_records(records.map(|(key, value)| (key, replace_time(&value, |_| conflict_time_ms - 1))));
+    }
+
+    fn is_in(&self, table: &Table) -> bool {
+        let (key, value) = build_history_record(&self.record).unwrap_or_else(|| self.record.clone());
+        table.find_first_record(&key).is_some_and(|it| it.0 == key && get_writer_time(&it.1) == get_writer_time(&value))
+    }
+}
+
+impl AdoptedRecords {
+    /// Registers one change of an outbox log, and returns it without its guard records.
+    pub fn add_change(&mut self, mut records: Vec<Record>) -> Vec<Record> {
+        let guards = records.extract_if(.., |(key, _)| key.starts_with(&[GUARD_SECTION]));
+        let times = HashMap::<_, _>::from_iter(guards.map(|(key, value)| (key.slice(1..), split_time(&value).0)));
+        for record in records.iter().filter(|record| needs_guard(record)) {
+            let observed_time_ms = times.get(&record.0).copied().unwrap_or(0);
+            self.guarded_records.push(GuardedRecord { record: record.clone(), observed_time_ms });
+        }
+        records
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.guarded_records.len()
+    }
+
+    /// Forgets the records that `table` lacks.
+    pub fn retain_records_in(&mut self, table: &Table) {
+        self.guarded_records.retain(|guarded| guarded.is_in(table));
+    }
+}
+
+impl Catalog {
+    /// Builds the guard records for `records` from the last known state. An unreadable value makes a guard stricter.
+    pub(super) async fn build_guard_records(&self, records: &[Record]) -> Vec<Record> {
+        let (sources, mut guards) = (self.build_view(self.snapshot.lock().clone(), Vec::new()).sources, Vec::new());
+        for record in records {
+            if needs_guard(record) {
+                let times = list_overridden_times(&sources, &record.0).await;
+                guards.push(build_guard_record(&record.0, times.into_iter().max().unwrap_or(0)));
+            }
+        }
+        guards
+    }
+
+    /// Supersedes the adopted changes that conflict with `snapshot`. It fails if a conflict may be unreadable.
+    pub(super) async fn resolve_adopted_records(&self, snapshot: &Snapshot) -> Result<(), ClientError> {
+        let guarded_records = self.outbox.adopted.lock().guarded_records.clone();
+        if guarded_records.is_empty() {
+            return Ok(());
+        }
+        let (view, mut conflict_times) = (self.build_view(Arc::new(snapshot.clone()), Vec::new()), HashMap::new());
+        for GuardedRecord { record, observed_time_ms } in guarded_records {
+            let times = list_overridden_times(&view.sources, &record.0).await.into_iter();
+            conflict_times.extend(times.filter(|&time_ms| time_ms > observed_time_ms).min().map(|it| (record, it)));
+        }
+        let (tables, result) = (self.outbox.list_tables(), view.check_complete());
+        let mut adopted = self.outbox.adopted.lock();
+        for guarded in adopted.guarded_records.extract_if(.., |guarded| conflict_times.contains_key(&guarded.record)) {
+            tables.iter().for_each(|table| guarded.supersede_in(table, conflict_times[&guarded.record]));
+        }
+        adopted.were_verified |= result.is_ok();
+        result
+    }
+
+    /// Makes the adopted changes in `table` safe to commit on `snapshot`. If their conflicts are unknown, they move to
+    /// a log for a later process.
+    pub(super) async fn check_adopted_records(&self, snapshot: &Snapshot, table: &Table) -> Result<(), ClientError> {
+        let Err(error) = self.resolve_adopted_records(snapshot).await else { return Ok(()) };
+        let mut changes = Vec::new();
+        {
+            let mut adopted = self.outbox.adopted.lock();
+            if adopted.were_verified {
+                return Err(error);
+            }
+            for GuardedRecord { record, observed_time_ms } in
+                adopted.guarded_records.extract_if(.., |it| it.is_in(table))
+            {
+                let guard = build_guard_record(&record.0, observed_time_ms);
+                changes.push([remove_change(table, &record), vec![guard]].concat());
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(%error, "postponing {} catalog changes of an interrupted command", changes.len());
+        self.outbox.postpone_changes(changes).await
+    }
+}
