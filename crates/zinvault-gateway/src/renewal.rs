@@ -1,4 +1,6 @@
 //! Watches when the accounts' files expire, and renews them if the configuration says so.
+//!
+//! It always renews a catalog that a paid file would outlive.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -7,14 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use zinvault_client::Client;
 use zinvault_client::archive::term::compute_renewal_window_ms;
 use zinvault_client::archive::{Archive, ArchiveError, Expiries, RenewalOptions};
 use zinvault_client::catalog::Entry;
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_ledger::ids::{AccountId, FileId};
+use zinvault_ledger::ids::AccountId;
 
 use crate::accounts::Accounts;
 
@@ -33,6 +35,7 @@ struct Finding {
     expiring_count: usize,
     first_expiry_ms: Option<u64>,
     expired_count: usize,
+    catalog_expiry_ms: Option<u64>,
     error: Option<String>,
 }
 
@@ -42,6 +45,7 @@ impl Finding {
             expiring_count: self.expiring_count + other.expiring_count,
             first_expiry_ms: self.first_expiry_ms.into_iter().chain(other.first_expiry_ms).min(),
             expired_count: self.expired_count + other.expired_count,
+            catalog_expiry_ms: self.catalog_expiry_ms.into_iter().chain(other.catalog_expiry_ms).min(),
             error: self.error.or_else(|| other.error.clone()),
         }
     }
@@ -52,6 +56,8 @@ impl Finding {
         let parts = [
             self.first_expiry_ms.map(describe_expiring),
             (self.expired_count > 0).then(|| format!("{} files have expired", self.expired_count)),
+            self.catalog_expiry_ms
+                .map(|time_ms| format!("a part of the catalog expires at {}", format_timestamp(time_ms))),
             self.error.clone(),
         ];
         parts.into_iter().flatten().reduce(|text, part| format!("{text}; {part}"))
@@ -62,6 +68,8 @@ pub(crate) struct RenewalService {
     archives: Vec<Archive>,
     is_automatic: bool,
     findings: Mutex<BTreeMap<AccountId, Finding>>,
+    /// The last known `retention_ms`. A lower one makes the next checks due sooner.
+    term_ms: watch::Sender<u64>,
     scan_permits: Semaphore,
     /// One account renews at a time, since each run has its own bound on temporary files.
     renewal_lock: tokio::sync::Mutex<()>,
@@ -76,6 +84,7 @@ impl RenewalService {
             archives: accounts.list_keys().map(open_archive).collect(),
             is_automatic,
             findings: Mutex::default(),
+            term_ms: watch::Sender::new(u64::MAX),
             scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
             renewal_lock: Default::default(),
         }
@@ -111,15 +120,30 @@ impl RenewalService {
 
     /// Checks each account regularly. Never returns.
     pub async fn run_checks(&self) {
-        join_all(self.archives.iter().map(|archive| self.watch_account(archive))).await;
+        tokio::join!(self.watch_term(), join_all(self.archives.iter().map(|archive| self.watch_account(archive))));
         std::future::pending().await
+    }
+
+    async fn watch_term(&self) {
+        let Some(archive) = self.archives.first() else { return };
+        loop {
+            tokio::time::sleep(RETRY_TIME_UNITS * archive.client.network().time_unit()).await;
+            self.refresh_term(archive).await;
+        }
+    }
+
+    async fn refresh_term(&self, archive: &Archive) -> u64 {
+        let term_ms = archive.client.get_recent_parameters().await.retention_ms;
+        self.term_ms.send_if_modified(|known_term_ms| std::mem::replace(known_term_ms, term_ms) != term_ms);
+        term_ms
     }
 
     async fn watch_account(&self, archive: &Archive) {
         let (account_id, time_unit) = (archive.account.id, archive.client.network().time_unit());
         let mut retry_delay = RETRY_TIME_UNITS * time_unit;
         loop {
-            let window_ms = compute_renewal_window_ms(archive.client.get_recent_parameters().await.retention_ms);
+            let term_ms = self.refresh_term(archive).await;
+            let window_ms = compute_renewal_window_ms(term_ms);
             let error = Box::pin(self.check_account(archive, window_ms)).await.err().map(|error| error.to_string());
             let mut delay = Duration::from_millis(window_ms / CHECKS_PER_WINDOW).min(MAX_CHECK_INTERVAL).max(time_unit);
             (delay, retry_delay) = match error {
@@ -130,14 +154,18 @@ impl RenewalService {
             if let Some(warning) = self.get_account_warning(&account_id) {
                 tracing::warn!(%account_id, "{warning}");
             }
-            tokio::time::sleep(delay).await;
+            drop(
+                tokio::time::timeout(delay, self.term_ms.subscribe().wait_for(|&new_term_ms| new_term_ms < term_ms))
+                    .await,
+            );
         }
     }
 
     async fn check_account(&self, archive: &Archive, window_ms: u64) -> Result<(), ArchiveError> {
         let end_ms = get_current_time_ms().saturating_add(window_ms);
-        let (file_ids, completeness) = self.scan_account(archive, end_ms).await?;
-        if !self.is_automatic || file_ids.is_empty() {
+        let (expiries, completeness) = self.scan_account(archive, end_ms).await?;
+        let file_ids = if self.is_automatic { expiries.list_renewable_ids() } else { Vec::new() };
+        if file_ids.is_empty() && !expiries.catalog_terms.is_due() {
             return completeness;
         }
         let _guard = self.renewal_lock.lock().await;
@@ -152,23 +180,25 @@ impl RenewalService {
         last_result.into_inner().and(self.scan_account(archive, end_ms).await?.1)
     }
 
-    /// Updates the account's finding. Returns the files to renew, and an error if the catalog may lack some.
+    /// Updates the account's finding. Returns what expires, and an error if that may be incomplete.
     async fn scan_account(
         &self,
         archive: &Archive,
         end_ms: u64,
-    ) -> Result<(Vec<FileId>, Result<(), ArchiveError>), ArchiveError> {
+    ) -> Result<(Expiries, Result<(), ArchiveError>), ArchiveError> {
         let _permit = self.scan_permits.acquire().await;
         let view = archive.catalog()?.fetch_view().await?;
         let expiries = archive.find_expiries(&view, end_ms).await?;
-        let Expiries { expiring_files, expired_files, failures, .. } = &expiries;
-        let expiry_times = expiring_files.iter().filter(|file| file.is_renewed).map(|file| file.expires_at_ms);
+        let Expiries { expired_files, failures, catalog_terms, .. } = &expiries;
+        let expiry_times = expiries.list_renewable_files().map(|file| file.expires_at_ms);
         let mut findings = self.findings.lock();
         let finding = findings.entry(archive.account.id).or_default();
-        finding.expiring_count = expiry_times.clone().count();
+        finding.expiring_count = expiries.list_renewable_files().count();
         finding.first_expiry_ms = expiry_times.min();
         finding.expired_count = expired_files.len();
+        finding.catalog_expiry_ms = expiries.catalog_expiry_ms;
         let completeness = failures.first().map_or_else(|| view.check_complete(), |(_, error)| Err(error.clone()));
-        Ok((expiries.list_renewable_ids(), completeness.map_err(ArchiveError::from)))
+        let completeness = completeness.and(catalog_terms.error.clone().map_or(Ok(()), Err));
+        Ok((expiries, completeness.map_err(ArchiveError::from)))
     }
 }

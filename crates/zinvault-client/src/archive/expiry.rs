@@ -8,7 +8,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
 use super::{Archive, ArchiveError, MAX_CONCURRENT_LOOKUPS};
-use crate::catalog::{ListedFile, View};
+use crate::catalog::{CatalogTerms, ListedFile, View};
 use crate::time::get_current_time_ms;
 use crate::{ClientError, run_blocking};
 
@@ -35,32 +35,34 @@ pub struct Expiries {
     /// The files whose term could not be found.
     pub failures: Vec<(FileId, ClientError)>,
     /// The files that an upload has given a new term, and whose older paths or first receipt still have the old one.
-    partly_renewed_ids: Vec<FileId>,
+    /// `expires_at_ms` is the end of that old term.
+    pub partly_renewed_files: Vec<OwnedFile>,
+    /// When a part of the catalog expires that a file outlives, unless the renewal of an expiring file comes first.
+    pub catalog_expiry_ms: Option<u64>,
+    pub catalog_terms: CatalogTerms,
 }
 
 impl Expiries {
     /// Lists the files to pass to [`Archive::renew_files`].
     pub fn list_renewable_ids(&self) -> Vec<FileId> {
-        let expiring_ids = self.expiring_files.iter().filter(|file| file.is_renewed).map(|file| file.file_id);
-        self.partly_renewed_ids.iter().copied().chain(expiring_ids).collect()
+        self.list_renewable_files().map(|file| file.file_id).collect()
     }
-}
 
-/// Returns whether the first receipt and each current path of `file` are listed until `expires_at_ms`.
-pub(super) async fn is_listed_until(view: &View, file: &ListedFile, expires_at_ms: u64) -> bool {
-    for version in &file.versions {
-        let entry = view.find_entry(&version.path).await.filter(|entry| entry.digest.file_id == file.file_id);
-        if entry.is_some_and(|entry| entry.expires_at_ms < Some(expires_at_ms)) {
-            return false;
-        }
+    /// Lists the files that lose their content, a path or their first receipt without a renewal.
+    pub fn list_renewable_files(&self) -> impl Iterator<Item = &OwnedFile> {
+        self.partly_renewed_files.iter().chain(&self.expiring_files).filter(|file| file.is_renewed)
     }
-    file.first_receipt.is_some()
 }
 
 impl Archive {
     pub(super) async fn list_receipt_file_ids(&self) -> Result<BTreeSet<FileId>, ArchiveError> {
         let (receipts, network_id) = (self.receipts.clone(), self.client.network().id());
         run_blocking(move || receipts.list_file_ids(network_id)).await
+    }
+
+    pub(super) async fn fetch_catalog_terms(&self, end_ms: u64) -> Result<CatalogTerms, ArchiveError> {
+        let term_ms = self.client.get_recent_parameters().await.retention_ms;
+        Ok(self.catalog()?.fetch_terms(end_ms, term_ms).await)
     }
 
     /// Searches `view` and the receipt directory for the files whose term ends by `end_ms`.
@@ -74,8 +76,12 @@ impl Archive {
             if expires_at_ms <= end_ms {
                 let (path, is_renewed) = (file.get_latest_path().map(Path::to_owned), rules.is_renewed(&file));
                 files.push(OwnedFile { file_id: file.file_id, size: file.size, path, expires_at_ms, is_renewed });
-            } else if has_ending_term(&file, now_ms, end_ms) && !is_listed_until(view, &file, expires_at_ms).await {
-                expiries.partly_renewed_ids.push(file.file_id);
+            } else if let Some(old_expiry_ms) = find_ending_term(&file, now_ms, end_ms)
+                && !view.is_listed_until(&file, expires_at_ms).await
+            {
+                let (file_id, path) = (file.file_id, file.get_latest_path().map(Path::to_owned));
+                let file = OwnedFile { file_id, size: file.size, path, expires_at_ms: old_expiry_ms, is_renewed: true };
+                expiries.partly_renewed_files.push(file);
             }
         }
         let uncertain_files: Vec<_> = files.extract_if(.., |file| file.expires_at_ms <= now_ms).collect();
@@ -84,7 +90,11 @@ impl Archive {
             .buffer_unordered(MAX_CONCURRENT_LOOKUPS);
         while let Some((result, file)) = results.next().await {
             match result.map(|deal| deal.entry) {
-                Ok(deal) if deal.expires_at_ms > end_ms => {}
+                Ok(deal) if deal.expires_at_ms > end_ms => {
+                    // A writer has paid for a renewal, and has not listed it.
+                    let is_unlisted = deal.sequence > 0 && file.expires_at_ms > 0;
+                    expiries.partly_renewed_files.extend(is_unlisted.then_some(OwnedFile { is_renewed: true, ..file }));
+                }
                 Ok(DealEntry { size, expires_at_ms, .. }) => files.push(OwnedFile { size, expires_at_ms, ..file }),
                 Err(ClientError::NotFound { file_id }) if file.path.is_none() && self.receipts.is_foreign(&file_id) => {
                 }
@@ -93,12 +103,15 @@ impl Archive {
             }
         }
         files.sort_by_key(|file| (file.expires_at_ms, file.file_id));
-        Ok(Expiries { expiring_files: files, ..expiries })
+        (expiries.expiring_files, expiries.catalog_terms) = (files, self.fetch_catalog_terms(end_ms).await?);
+        let first_expiry_ms = expiries.list_renewable_files().map(|file| file.expires_at_ms).min();
+        expiries.catalog_expiry_ms = expiries.catalog_terms.find_first_expiry(first_expiry_ms.unwrap_or(u64::MAX));
+        Ok(expiries)
     }
 }
 
-/// Returns whether an earlier term of `file` ends between `now_ms` and `end_ms`, or at a time that is not listed.
-fn has_ending_term(file: &ListedFile, now_ms: u64, end_ms: u64) -> bool {
-    file.deals.iter().any(|deal| (now_ms..=end_ms).contains(&deal.expires_at_ms))
-        || file.deals.iter().all(|deal| deal.sequence > 0)
+/// Finds the end of an earlier term of `file` between `now_ms` and `end_ms`. An unlisted first term may end at `now_ms`.
+fn find_ending_term(file: &ListedFile, now_ms: u64, end_ms: u64) -> Option<u64> {
+    let expiries = file.deals.iter().map(|deal| deal.expires_at_ms).filter(|it| (now_ms..=end_ms).contains(it));
+    expiries.min().or(file.deals.iter().all(|deal| deal.sequence > 0).then_some(now_ms))
 }

@@ -6,11 +6,10 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
 use super::download::download_to_temporary_file;
-use super::expiry::is_listed_until;
 use super::put::{apply_timeout, scale_timeout};
 use super::term::has_most_of_term_left;
 use super::{Archive, ArchiveError};
-use crate::catalog::{Change, Naming, View, compute_next_time, is_at_or_below};
+use crate::catalog::{Change, Naming, View, compute_next_time};
 use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
 use crate::{Content, UploadRequest};
@@ -58,7 +57,7 @@ impl Archive {
     /// Builds a change of the size that [`Archive::renew_file`] would apply.
     pub async fn predict_renewal(&self, renewal: &Renewal) -> Result<Change, ArchiveError> {
         let deal = if renewal.is_due { self.predict_deal(&renewal.last_deal().into()) } else { *renewal.last_deal() };
-        self.describe_last_deal(renewal, &deal).await
+        Ok(describe_last_deal(&self.catalog()?.get_local_view(), renewal, &deal).await)
     }
 
     /// Stores the file for a new term if `renewal` is due. In any case it lists the last deal and returns its receipt.
@@ -67,27 +66,11 @@ impl Archive {
             true => self.renew_deal(renewal.last_deal(), timeout).await?,
             false => renewal.last_receipt.clone(),
         };
-        self.catalog()?.apply_change(self.describe_last_deal(renewal, receipt.entry()).await?).await?;
+        let catalog = self.catalog()?;
+        let view = catalog.get_local_view();
+        catalog.apply_change(describe_last_deal(&view, renewal, receipt.entry()).await).await?;
+        view.check_queried_blocks()?;
         Ok(receipt)
-    }
-
-    async fn describe_last_deal(&self, renewal: &Renewal, deal: &DealEntry) -> Result<Change, ArchiveError> {
-        let view = self.catalog()?.get_local_view();
-        if deal == renewal.first_receipt.entry() {
-            return Ok(Change::default());
-        }
-        let mut change = match view.find_file(&deal.file_id).await {
-            Some(file) if view.has_deal(deal).await && is_listed_until(&view, &file, deal.expires_at_ms).await => {
-                return Ok(Change::default());
-            }
-            Some(_) => view.describe_renewal(deal).await,
-            None => view.describe_upload(deal, Naming::default()).await,
-        };
-        // A listed renewal counts as finished, so it must not lack one of the file's paths.
-        view.check_runs_readable()?;
-        change.add_deal(renewal.first_receipt.entry());
-        change.add_first_receipt(&renewal.first_receipt.to_proofs());
-        Ok(change)
     }
 
     /// Reads the file of `deal` from the network and stores it again. The bytes wait in a temporary file.
@@ -119,7 +102,15 @@ impl Archive {
         let name = file_id.map_or(name.strip_suffix(b"/").unwrap_or(name).to_vec(), |id| id.to_string().into());
         let is_known = match file_id {
             Some(id) => view.find_file(&id).await.is_some() || self.list_receipt_file_ids().await?.contains(&id),
-            None => !name.is_empty() && has_version_at_or_below(view, &name).await,
+            None if name.is_empty() => false,
+            None => {
+                let versions = view.copy_versions(&name).await;
+                let is_known = !versions.is_empty() || view.list_tree(&name).read_entry().await.is_some();
+                if !is_renewed {
+                    change.append(versions);
+                }
+                is_known
+            }
         };
         if !is_known {
             view.check_complete()?;
@@ -131,15 +122,21 @@ impl Archive {
     }
 }
 
-async fn has_version_at_or_below(view: &View, path: &[u8]) -> bool {
-    if view.list_tree(path).read_entry().await.is_some() {
-        return true;
+/// Lists `deal` with all that `view` can read of its file. Paths that it cannot read keep their term, and so stay due.
+async fn describe_last_deal(view: &View, renewal: &Renewal, deal: &DealEntry) -> Change {
+    let first_deal = renewal.first_receipt.entry();
+    if deal == first_deal && deal.sequence == 0 {
+        return Change::default();
     }
-    let mut files = view.list_files();
-    while let Some(file) = files.read_file().await {
-        if file.versions.iter().any(|version| is_at_or_below(&version.path, path)) {
-            return true;
+    let mut change = match view.find_file(&deal.file_id).await {
+        Some(file) if view.has_deal(deal).await && view.is_listed_until(&file, deal.expires_at_ms).await => {
+            return Change::default();
         }
-    }
-    false
+        None if view.check_runs_readable().is_ok() => view.describe_upload(deal, Naming::default()).await,
+        _ => view.describe_renewal(deal).await,
+    };
+    // Of several first receipts the earliest wins, so this hides none in an unreadable part.
+    change.add_deal(first_deal);
+    change.add_first_receipt(&renewal.first_receipt.to_proofs());
+    change
 }

@@ -25,7 +25,11 @@ use crate::{AccountKey, ClientError, FileDigest};
 pub struct MemoryState {
     pub account: Option<Account>,
     pub files: HashMap<FileId, Bytes>,
-    /// The results of `find_deal`.
+    /// The last deal that `write_file` made for each file.
+    pub file_deals: HashMap<FileId, DealEntry>,
+    /// The start and the end of the term of new files and entries. By default they outlast every deal of `build_deal`.
+    pub new_term_ms: Option<(u64, u64)>,
+    /// The results of `find_deal` for other files.
     pub deals: Vec<DealEntry>,
     pub unavailable_ids: HashSet<FileId>,
     /// Set to make `read_account` fail.
@@ -132,10 +136,13 @@ impl CatalogStore for MemoryStore {
         }
         self.0.lock().authenticate_account(account)?.catalog_log.unsaved_count += 1;
         self.wait_for_write().await;
-        let MemoryState { account, entries, height, paid_credits, .. } = &mut *self.0.lock();
+        let MemoryState { account, entries, height, paid_credits, new_term_ms, .. } = &mut *self.0.lock();
         *height += 1;
         let (first_deal_index, log) = (entries.len() as u32, &mut account.as_mut().expect("it was read").catalog_log);
-        let entry = Self::build_entry(first_deal_index, bytes.into(), *height);
+        let mut entry = Self::build_entry(first_deal_index, bytes.into(), *height);
+        if let Some((_, expires_at_ms)) = *new_term_ms {
+            entry.leaves.entry.expires_at_ms = expires_at_ms;
+        }
         *paid_credits += entry.leaves.entry.price;
         entries.push(entry);
         log.unsaved_count -= 1;
@@ -169,7 +176,14 @@ impl CatalogStore for MemoryStore {
         if state.unavailable_ids.contains(&file_id) {
             return Err(ClientError::Unavailable("no holder answers".into()));
         }
-        state.deals.iter().find(|deal| deal.file_id == file_id).copied().ok_or(ClientError::NotFound { file_id })
+        let file_deal = state.file_deals.get(&file_id).filter(|_| state.files.contains_key(&file_id));
+        state
+            .deals
+            .iter()
+            .find(|deal| deal.file_id == file_id)
+            .or(file_deal)
+            .copied()
+            .ok_or(ClientError::NotFound { file_id })
     }
 
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError> {
@@ -182,15 +196,22 @@ impl CatalogStore for MemoryStore {
         Ok(bytes)
     }
 
-    async fn write_file(&self, _: &Arc<AccountKey>, bytes: Bytes) -> Result<(), ClientError> {
-        {
-            let (price, mut state) = (self.compute_price(bytes.len() as u64), self.0.lock());
-            if state.files.insert(blake3::hash(&bytes).into(), bytes).is_none() {
+    async fn write_file(&self, _: &Arc<AccountKey>, bytes: Bytes, sequence: u32) -> Result<DealEntry, ClientError> {
+        let (file_id, size) = (blake3::hash(&bytes).into(), bytes.len() as u64);
+        let deal = {
+            let (price, mut state) = (self.compute_price(size), self.0.lock());
+            let ((recorded_at_ms, expires_at_ms), height) =
+                (state.new_term_ms.unwrap_or((0, 1 << 51)), state.height + 1);
+            let is_stored = state.files.insert(file_id, bytes).is_some();
+            if !is_stored || state.file_deals.get(&file_id).is_none_or(|deal| deal.sequence < sequence) {
                 state.paid_credits += price;
+                let deal = DealEntry { file_id, size, sequence, price, height, ..Self::build_deal(0) };
+                state.file_deals.insert(file_id, DealEntry { recorded_at_ms, expires_at_ms, ..deal });
             }
-        }
+            state.file_deals[&file_id]
+        };
         self.wait_for_write().await;
-        Ok(())
+        Ok(deal)
     }
 
     fn compute_price(&self, size: u64) -> Credits {

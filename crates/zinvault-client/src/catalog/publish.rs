@@ -209,8 +209,9 @@ impl Catalog {
         paid_prices: &Mutex<HashMap<FileId, Credits>>,
     ) -> Result<FileId, ClientError> {
         let ((sender, receiver), earlier_prices) = (mpsc::channel(0), paid_prices.lock().clone());
+        let min_expiry_ms = snapshot.compute_max_expiry(&batch.table);
         let store_file = |(file_id, bytes): (FileId, Bytes)| async move {
-            self.store.write_file(&self.account, bytes.clone()).await?;
+            self.write_commit_file(snapshot, bytes.clone(), min_expiry_ms).await?;
             paid_prices.lock().insert(file_id, self.store.compute_price(bytes.len() as u64));
             self.reader.cache_file(file_id, bytes).await;
             Ok::<_, ClientError>(())

@@ -74,8 +74,13 @@ pub trait CatalogStore: Send + Sync {
     async fn find_deal(&self, account_id: AccountId, file_id: FileId) -> Result<DealEntry, ClientError>;
     /// Reads and verifies a whole file.
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError>;
-    /// Returns once the file has a receipt.
-    async fn write_file(&self, account: &Arc<AccountKey>, bytes: Bytes) -> Result<(), ClientError>;
+    /// Returns a deal for the file, of `min_sequence` or later, once it has a receipt.
+    async fn write_file(
+        &self,
+        account: &Arc<AccountKey>,
+        bytes: Bytes,
+        min_sequence: u32,
+    ) -> Result<DealEntry, ClientError>;
     /// See [`Network::compute_price`].
     fn compute_price(&self, size: u64) -> Credits;
     /// Returns the size of the largest file that can be stored.
@@ -170,8 +175,14 @@ impl CatalogStore for NetworkStore {
         Ok(self.get_client()?.open_file(file_id).await?.read_to_vec().await?.into())
     }
 
-    async fn write_file(&self, account: &Arc<AccountKey>, bytes: Bytes) -> Result<(), ClientError> {
-        self.get_client()?.save_deal(&UploadRequest::from_bytes(account.clone(), bytes)).await.map(drop)
+    async fn write_file(
+        &self,
+        account: &Arc<AccountKey>,
+        bytes: Bytes,
+        min_sequence: u32,
+    ) -> Result<DealEntry, ClientError> {
+        let request = UploadRequest { min_sequence, ..UploadRequest::from_bytes(account.clone(), bytes) };
+        Ok(*self.get_client()?.save_deal(&request).await?.entry())
     }
 
     fn compute_price(&self, size: u64) -> Credits {

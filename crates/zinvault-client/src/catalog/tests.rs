@@ -3,6 +3,7 @@
 mod adoption;
 mod history;
 mod log;
+mod renewal;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,7 +53,7 @@ impl Fixture {
         let account = self.store.read_account(&self.account, 0).await.unwrap().account;
         let bytes = encode_manifest(account.manifest, &Vec::from_iter(files.iter().map(build_entry))).unwrap();
         let manifest = blake3::hash(&bytes).into();
-        self.store.write_file(&self.account, bytes.into()).await.unwrap();
+        self.store.write_file(&self.account, bytes.into(), 0).await.unwrap();
         self.store.submit_action(&self.account, account.nonce, AccountAction::SetManifest { manifest }).await.unwrap();
         manifest
     }
@@ -302,7 +303,7 @@ async fn catalog_that_version_2_wrote_is_listed_and_extended() {
     fixture.store.0.lock().account = Some(account);
     for entry in directory.join("catalog").read_dir().unwrap() {
         let bytes = std::fs::read(entry.unwrap().path()).unwrap();
-        fixture.store.write_file(&fixture.account, bytes.into()).await.unwrap();
+        fixture.store.write_file(&fixture.account, bytes.into(), 0).await.unwrap();
     }
     fixture.publish_file("new", &make_deal(1)).await;
     assert_eq!(fixture.describe_catalog().await, "new=1 tree/filing.txt=10 tree/Übersicht 2.txt=17");

@@ -9,8 +9,8 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::manifest_terms::TermCache;
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, DELETION_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank,
-    build_deal_key, build_key, decode_value,
+    BUCKET_SECTION, CHARGE_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, build_deal_key, build_key,
+    decode_value,
 };
 use super::snapshot::Snapshot;
 use super::tree::{Cursor, PROVISIONAL_TIME_FLAG, Sources};
@@ -258,39 +258,6 @@ impl View {
     pub async fn has_deal(&self, deal: &DealEntry) -> bool {
         let runs = self.sources.runs.iter().filter(|run| run.max_expiry_ms >= deal.expires_at_ms).copied().collect();
         Sources { runs, ..self.sources.clone() }.get_value(build_deal_key(deal)).await.is_some()
-    }
-
-    /// Builds the change that repeats all buckets, deletions and renewal rules, so that they last as long as renewed files.
-    pub async fn copy_settings(&self) -> Change {
-        self.copy_records(&[vec![BUCKET_SECTION], vec![DELETION_SECTION], vec![RENEWAL_SECTION]]).await
-    }
-
-    async fn copy_records(&self, prefixes: &[Vec<u8>]) -> Change {
-        let mut change = Change::default();
-        for prefix in prefixes {
-            let mut cursor = self.sources.open_cursor(prefix.clone());
-            while let Some(record) = cursor.read_record().await {
-                change.0.push(record);
-            }
-        }
-        change
-    }
-
-    /// Builds the change that lists the renewal `deal`.
-    ///
-    /// It repeats the file's records, since the catalog files that hold them expire soon after the old deal.
-    pub async fn describe_renewal(&self, deal: &DealEntry) -> Change {
-        let mut change = self.copy_records(&[build_key(FILE_SECTION, &deal.file_id.0)]).await;
-        change.add_deal(deal);
-        for version in self.find_file(&deal.file_id).await.unwrap_or_default().versions {
-            let key = build_key(NAME_SECTION, &version.path);
-            let Some(value) = self.sources.get_value(key.clone()).await else { continue };
-            match Entry::decode(&version.path, &value).filter(|entry| entry.digest.file_id == deal.file_id) {
-                Some(entry) => change.set_entry(&Entry { expires_at_ms: Some(deal.expires_at_ms), ..entry }),
-                None => change.0.push((key.into(), value)),
-            }
-        }
-        change
     }
 }
 

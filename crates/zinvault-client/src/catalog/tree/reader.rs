@@ -17,8 +17,8 @@ use zinvault_fs::{DEFAULT_MODE, create_temporary_file, list_own_files};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
-use super::Head;
 use super::block::{Block, BlockPointer, decrypt_value};
+use super::{Head, Run};
 use crate::catalog::{CatalogStore, build_read_error};
 use crate::{ClientError, run_blocking};
 
@@ -111,6 +111,16 @@ impl BlockReader {
         if let Err(error) = run_blocking(write_file).await {
             tracing::warn!(%error, directory = ?self.directory, "cannot cache a catalog file");
         }
+    }
+
+    /// Lists the parts of `run` before the one that has its root.
+    pub async fn list_earlier_parts(&self, run: &Run) -> Result<Vec<FileId>, ClientError> {
+        if run.part_count > 1
+            && let Block::Branch(parts) = &*self.read_block(run.root).await?
+        {
+            return Ok(parts.iter().filter_map(|(_, pointer)| pointer.file_id).collect());
+        }
+        Ok(Vec::new())
     }
 
     /// Deletes the cached files that neither `head` nor the files in `other_ids` need.

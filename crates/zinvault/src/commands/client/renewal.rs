@@ -55,15 +55,28 @@ pub async fn list_expiries(arguments: ExpiriesArguments, output: Output) -> Resu
     arguments.archive.warn_of_missing_receipt_directory();
     let operation = arguments.archive.run_with_archive(async |archive, _| {
         let (view, reporter) = (archive.catalog()?.fetch_view().await?, Reporter::new(output));
-        for file in find_expiries(archive, &view, compute_end_time(arguments.within), &reporter).await?.expiring_files {
+        let expiries = find_expiries(archive, &view, compute_end_time(arguments.within), &reporter).await?;
+        if let Some(expires_at) = expiries.catalog_expiry_ms.map(format_timestamp) {
+            let text = format!("{expires_at}  a part of the catalog, which `renew --within` renews");
+            output.print_result(&json!({"catalog": true, "expires_at": expires_at, "renew": true}), text)?;
+        }
+        let partly_renewed_files = expiries.partly_renewed_files.into_iter().map(|file| (file, true));
+        let mut files =
+            Vec::from_iter(partly_renewed_files.chain(expiries.expiring_files.into_iter().map(|file| (file, false))));
+        files.sort_by_key(|(file, _)| file.expires_at_ms);
+        for (file, is_partly_renewed) in files {
             let OwnedFile { file_id, size, is_renewed, .. } = file;
             let (expires_at, path) = (format_timestamp(file.expires_at_ms), file.path.as_deref());
-            let fields = json!({"file_id": file_id, "size": size, "expires_at": expires_at, "renew": is_renewed});
-            let remark = if is_renewed { "" } else { "  (not renewed)" };
+            let mut fields = json!({"file_id": file_id, "size": size, "expires_at": expires_at, "renew": is_renewed});
+            let mut remark = if is_renewed { "" } else { "  (not renewed)" };
+            if is_partly_renewed {
+                (fields["partly_renewed"], remark) = (true.into(), "  (its older paths and first receipt)");
+            }
             let text = format!("{expires_at}  {file_id}  {}{remark}", path.map(format_path).unwrap_or_default());
             output.print_result(&merge_fields(fields, path.map(describe_path).unwrap_or_default()), text.trim_end())?;
         }
         view.check_complete()?;
+        expiries.catalog_terms.error.map_or(Ok(()), Err)?;
         reporter.check_no_failures()
     });
     operation.await

@@ -1,0 +1,143 @@
+//! The terms of a catalog's own files and entries.
+
+use super::*;
+use crate::time::get_current_time_ms;
+
+const DAY_MS: u64 = 24 * 3_600_000;
+const TERM_MS: u64 = 100 * DAY_MS;
+
+impl Fixture {
+    /// Makes new catalog files and entries expire in `day_count` days, and returns that time.
+    fn set_remaining_days(&self, day_count: u64) -> u64 {
+        let expiry_ms = get_current_time_ms() + day_count * DAY_MS;
+        self.store.0.lock().new_term_ms = Some((expiry_ms - TERM_MS, expiry_ms));
+        expiry_ms
+    }
+
+    fn drop_expired_files(&self, time_ms: u64) {
+        let state = &mut *self.store.0.lock();
+        state.files.retain(|file_id, _| state.file_deals[file_id].expires_at_ms > time_ms);
+    }
+}
+
+async fn fetch_terms(catalog: &Catalog) -> CatalogTerms {
+    catalog.fetch_view().await.unwrap();
+    catalog.fetch_terms(get_current_time_ms() + 40 * DAY_MS, TERM_MS).await
+}
+
+/// Renews what is due for a whole term, and checks the price against the quote.
+async fn renew_catalog(fixture: &Fixture, catalog: &Catalog) {
+    fixture.set_remaining_days(100);
+    let mut terms = fetch_terms(catalog).await;
+    let quote = catalog.quote_renewal(&terms, false, Draft::default()).await.unwrap();
+    let paid_before = fixture.store.0.lock().paid_credits;
+    catalog.renew_own_files(&mut terms, false).await.unwrap();
+    catalog.publish_changes().await.unwrap();
+    catalog.absorb_due_entries(&terms).await.unwrap();
+    assert_eq!(fixture.store.0.lock().paid_credits - paid_before, quote);
+    assert!(!fetch_terms(catalog).await.is_due());
+}
+
+async fn add_many_files(catalog: &Catalog, expires_at_ms: u64) {
+    for number in 100..400 {
+        add_file(catalog, &format!("scans/{number}"), &DealEntry { expires_at_ms, ..make_deal(number) }).await;
+    }
+}
+
+#[tokio::test]
+async fn catalog_files_that_a_listed_file_outlives_are_announced_renewed_and_charged() {
+    let fixture = Fixture::new();
+    let (catalog, expiry_ms) = (fixture.open_catalog(), fixture.set_remaining_days(10));
+    add_many_files(&catalog, make_deal(0).expires_at_ms).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.publish_file("inline", &make_deal(1)).await;
+    fixture.publish_file("head", &make_deal(2)).await;
+    let expected = fixture.describe_catalog().await;
+    assert_eq!(fetch_terms(&catalog).await.find_first_expiry(u64::MAX), Some(expiry_ms));
+
+    renew_catalog(&fixture, &fixture.open_catalog()).await;
+    fixture.drop_expired_files(expiry_ms);
+    assert_eq!(fixture.describe_catalog().await, expected);
+    assert_eq!(fetch_terms(&catalog).await.find_first_expiry(u64::MAX), None);
+    let charged: u64 = catalog.get_local_view().list_charges().await.iter().map(|(_, price)| price).sum();
+    assert_eq!(charged, fixture.store.0.lock().paid_credits);
+}
+
+#[tokio::test]
+async fn catalog_that_outlives_its_files_is_not_due() {
+    let fixture = Fixture::new();
+    let expires_at_ms = fixture.set_remaining_days(10) - 1;
+    fixture.publish_file("a", &DealEntry { expires_at_ms, ..make_deal(1) }).await;
+    let terms = fetch_terms(&fixture.open_catalog()).await;
+    assert_eq!((terms.is_due(), terms.find_first_expiry(u64::MAX)), (false, None));
+}
+
+#[tokio::test]
+async fn expiring_log_entry_is_absorbed() {
+    let fixture = Fixture::new();
+    let (catalog, expiry_ms) = (fixture.open_catalog(), fixture.set_remaining_days(10));
+    let write = catalog.begin_write(Naming { path: Some("a".into()), ..Naming::default() }.into());
+    catalog.apply_write(&write, Some(make_deal(1))).await.unwrap();
+    assert_eq!(fetch_terms(&catalog).await.find_first_expiry(u64::MAX), Some(expiry_ms));
+    renew_catalog(&fixture, &catalog).await;
+    assert_eq!(catalog.get_local_view().snapshot.ledger_log.locations, []);
+    assert_eq!(fixture.describe_catalog().await, "a=1");
+}
+
+#[tokio::test]
+async fn expired_catalog_is_restored_from_a_cache() {
+    let fixture = Fixture::new();
+    let (catalog, expiry_ms) = (fixture.open_catalog(), fixture.set_remaining_days(0));
+    add_file(&catalog, "a", &make_deal(1)).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.drop_expired_files(expiry_ms);
+    assert!(!fixture.describe_catalog().await.contains("a=1"));
+    renew_catalog(&fixture, &catalog).await;
+    assert_eq!(fixture.describe_catalog().await, "a=1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_commit_reuses_no_part_that_expires_before_a_newer_file() {
+    let fixture = Fixture::new();
+    let (catalog, expiry_ms) = (fixture.open_catalog(), fixture.set_remaining_days(60));
+    add_many_files(&catalog, expiry_ms).await;
+    fixture.store.0.lock().write_delay = Duration::from_secs(2);
+    tokio::time::timeout(Duration::from_secs(1), catalog.publish_changes()).await.unwrap_err();
+    assert!(fixture.store.0.lock().files.len() > 1);
+
+    let expires_at_ms = fixture.set_remaining_days(100);
+    fixture.publish_file("deed", &DealEntry { expires_at_ms, ..make_deal(1) }).await;
+    catalog.publish_changes().await.unwrap();
+    let expected = fixture.describe_catalog().await;
+    fixture.drop_expired_files(expiry_ms);
+    assert_eq!(fixture.describe_catalog().await, expected);
+}
+
+#[tokio::test]
+async fn renewal_does_not_extend_a_path_that_expired_with_an_earlier_term() {
+    let (fixture, now_ms) = (Fixture::new(), get_current_time_ms());
+    let build_deal = |sequence: u32| {
+        let expires_at_ms = now_ms - DAY_MS + u64::from(sequence) * 30 * DAY_MS;
+        DealEntry { sequence, height: sequence.into(), expires_at_ms, ..make_deal(1) }
+    };
+    let (catalog, first_expiry_ms) = (fixture.open_catalog(), fixture.set_remaining_days(0));
+    add_file(&catalog, "inbox", &build_deal(0)).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.set_remaining_days(100);
+    fixture.publish_file("land", &build_deal(1)).await;
+    fixture.drop_expired_files(first_expiry_ms);
+
+    catalog.apply_change(catalog.fetch_view().await.unwrap().describe_renewal(&build_deal(2)).await).await.unwrap();
+    catalog.publish_changes().await.unwrap();
+    assert_eq!(fixture.describe_catalog().await, "land=1");
+}
+
+#[tokio::test]
+async fn renewal_for_a_shorter_term_keeps_the_expiry_of_a_path() {
+    let (catalog, deal) = (Fixture::new().open_catalog(), make_deal(1));
+    add_file(&catalog, "a", &deal).await;
+    let shorter_deal = DealEntry { sequence: 1, height: 2, expires_at_ms: deal.expires_at_ms - 1, ..deal };
+    let change = catalog.get_local_view().describe_renewal(&shorter_deal).await;
+    let (_, value) = change.0.iter().find(|(key, _)| key[..] == *b"Na").unwrap();
+    assert_eq!(Entry::decode(b"a", value).unwrap().expires_at_ms, Some(deal.expires_at_ms));
+}
