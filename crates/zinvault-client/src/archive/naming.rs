@@ -43,8 +43,6 @@ fn get_base_name(path: &Path) -> OsString {
 
 /// Names each of `paths` by its last component. It adds a suffix such as `~2` if an earlier one of `paths` has that
 /// name, or if the name would hide files that came from another local path.
-///
-/// If the catalog is incomplete, it fails for a path whose files are not known to have a name already.
 pub(super) async fn select_roots(
     scan: &Scan,
     paths: &[PathBuf],
@@ -66,16 +64,13 @@ pub(super) async fn select_roots(
                 Overlap::None => candidate = candidate.or(Some(root)),
                 overlap => {
                     let is_established = overlap == Overlap::OwnEntries;
-                    if let (false, Err(cause)) = (is_established, view.check_complete()) {
-                        return Err(ArchiveError::UnverifiedName { path: path.clone(), cause });
-                    }
                     let root = candidate.filter(|_| !is_established).unwrap_or(root);
                     if root.name != base_root.name {
                         let name = root.name.as_path();
                         tracing::warn!("listing {path:?} as {name:?}, since other files have its name; see --as");
                     }
                     used_names.insert(root.name.clone());
-                    let claim = catalog.claim_name(root.name.as_bytes(), root.origin, is_established);
+                    let claim = catalog.claim_name(root.name.as_bytes(), root.origin);
                     roots.push(Root { claim: Some(claim), ..root });
                     break;
                 }
@@ -168,7 +163,7 @@ pub(super) async fn build_local_write(view: &View, path: Option<&ArchivePath>, r
     for entry in list_contradicted_entries(view, path).await.into_iter().filter(is_own) {
         write.change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
     }
-    if root.claim.is_some() {
+    if root.claim.is_some() && view.check_complete().is_ok() {
         let (entry, guard) = view.find_guarded_entry(path).await;
         write.guard = entry.filter(is_own).is_none().then_some(guard);
     }

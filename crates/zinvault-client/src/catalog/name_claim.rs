@@ -8,14 +8,11 @@ use super::records::NAME_SECTION;
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Record, Table, split_time};
 use super::{Catalog, Entry, Origin, is_at_or_below};
-use crate::ClientError;
 
 /// A writer's assumption that its files at and below `name` replace none of another local path.
 pub(crate) struct NameClaim {
     name: Vec<u8>,
     origin: Origin,
-    /// Set if the catalog has files of `origin` under `name`. An incomplete catalog then blocks no commit.
-    is_established: bool,
     is_revoked: AtomicBool,
 }
 
@@ -41,8 +38,8 @@ impl NameClaim {
 
 impl Catalog {
     /// Has every commit check the claim, until the result is dropped.
-    pub(crate) fn claim_name(&self, name: &[u8], origin: Origin, is_established: bool) -> Arc<NameClaim> {
-        let claim = Arc::new(NameClaim { name: name.to_vec(), origin, is_established, is_revoked: false.into() });
+    pub(crate) fn claim_name(&self, name: &[u8], origin: Origin) -> Arc<NameClaim> {
+        let claim = Arc::new(NameClaim { name: name.to_vec(), origin, is_revoked: false.into() });
         let mut claims = self.name_claims.lock();
         claims.retain(|claim| claim.strong_count() > 0);
         claims.push(Arc::downgrade(&claim));
@@ -50,7 +47,7 @@ impl Catalog {
     }
 
     /// Revokes the claims that `snapshot` contradicts, and removes the names of all revoked claims from `table`.
-    pub(super) async fn check_name_claims(&self, snapshot: &Snapshot, table: &Table) -> Result<(), ClientError> {
+    pub(super) async fn check_name_claims(&self, snapshot: &Snapshot, table: &Table) {
         let claims = Vec::from_iter(self.name_claims.lock().iter().filter_map(Weak::upgrade));
         for claim in claims {
             let view = self.build_view(Arc::new(snapshot.clone()), Vec::new());
@@ -62,14 +59,10 @@ impl Catalog {
                     claim.mark_revoked();
                     break;
                 }
-                if !claim.is_established {
-                    view.check_complete()?;
-                }
             }
             if claim.is_revoked() {
                 claim.list_records(table).for_each(|record| drop(remove_change(table, &record)));
             }
         }
-        Ok(())
     }
 }

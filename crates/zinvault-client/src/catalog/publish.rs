@@ -144,7 +144,7 @@ impl Catalog {
             let unpublished = if is_published { &Batch::default() } else { &batch };
             if !is_published {
                 self.check_adopted_records(&snapshot, &batch.table).await?;
-                self.check_name_claims(&snapshot, &batch.table).await?;
+                self.check_name_claims(&snapshot, &batch.table).await;
             }
             let adopted_count = self.outbox.adopted.lock().count_records();
             let prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;

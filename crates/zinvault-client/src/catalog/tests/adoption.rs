@@ -169,7 +169,7 @@ async fn commit_that_would_hide_another_local_path_lists_none_of_its_names() {
     let mut claims = Vec::new();
     for (catalog, number) in catalogs.iter().zip(1..) {
         let (origin, mut change) = (Origin::LocalPath(number), Change::default());
-        claims.push(catalog.claim_name(b"records", origin, false));
+        claims.push(catalog.claim_name(b"records", origin));
         for path in ["records/deed".into(), format!("records/{number}")] {
             let attributes = Attributes { origin, ..Attributes::default() };
             change.set_entry(&Entry::new(path.into(), &make_deal(number), attributes, PROVISIONAL_TIME_FLAG));
