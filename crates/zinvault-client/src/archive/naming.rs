@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::FileId;
 
 use super::scan::{Root, Scan};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
@@ -123,7 +124,7 @@ async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
 }
 
 /// Returns whether `view` has entries below `path`.
-pub(super) async fn is_directory(view: &View, path: &[u8]) -> bool {
+async fn is_directory(view: &View, path: &[u8]) -> bool {
     view.list_entries(&[path, b"/"].concat()).read_entry().await.is_some()
 }
 
@@ -140,39 +141,59 @@ async fn list_contradicted_entries(view: &View, path: &[u8]) -> Vec<Entry> {
     entries
 }
 
-/// Builds the change that lists `deal` at `path`, with the deletions of [`build_local_write`].
+/// Returns whether a file at `path` may contradict an entry, so that listing it needs deletions.
+pub(super) async fn has_other_shape(view: &View, path: &[u8]) -> bool {
+    is_directory(view, path).await || !list_contradicted_entries(view, path).await.is_empty()
+}
+
+/// Returns whether `entry` is from another local path than `root`, whose name the user has not chosen.
+pub(super) fn is_foreign(entry: &Entry, root: &Root) -> bool {
+    root.claim.is_some() && matches!(entry.attributes.origin, origin @ Origin::LocalPath(_) if origin != root.origin)
+}
+
+/// An equal file of another local path keeps its origin. Otherwise the next version from `root` would replace it.
+fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: FileId, root: &Root) -> Naming {
+    let shared_entry = old_entry.filter(|entry| entry.digest.file_id == file_id && is_foreign(entry, root));
+    let origin = shared_entry.map_or(root.origin, |entry| entry.attributes.origin);
+    Naming { path: path.map(|path| path.as_bytes().into()), attributes: Attributes { origin, ..Attributes::default() } }
+}
+
+/// Builds the change that lists `deal` at `path`. It deletes the names of `root` that the tree's new shape contradicts.
 pub(super) async fn describe_local_file(
     view: &View,
     deal: &DealEntry,
     path: Option<&ArchivePath>,
     root: &Root,
 ) -> Change {
-    let Write { naming, mut change, .. } = build_local_write(view, path, root).await;
-    change.append(view.describe_upload(deal, naming.unwrap_or_default()).await);
+    let (mut change, mut old_entry) = (Change::default(), None);
+    if let Some(path) = path.map(ArchivePath::as_bytes) {
+        let entries = list_contradicted_entries(view, path).await;
+        for entry in entries.into_iter().filter(|entry| entry.attributes.origin == root.origin) {
+            change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
+        }
+        old_entry = view.find_entry(path).await;
+    }
+    change.append(view.describe_upload(deal, build_naming(path, old_entry.as_ref(), deal.file_id, root)).await);
     change
 }
 
-/// Builds the write that lists a file at `path`. It deletes the names of `root` that the tree's new shape contradicts.
+/// Builds the write that lists `file_id` at `path`, and returns it with the entry that it replaces.
 ///
-/// The first write under a claimed name has a guard, since another local path may take that name at the same time.
-pub(super) async fn build_local_write(view: &View, path: Option<&ArchivePath>, root: &Root) -> Write {
-    let attributes = Attributes { origin: root.origin, ..Attributes::default() };
-    let (path, is_own) = (path.map(ArchivePath::as_bytes), |entry: &Entry| entry.attributes.origin == root.origin);
-    let mut write = Write::from(Naming { path: path.map(Vec::from), attributes });
-    let Some(path) = path else { return write };
-    for entry in list_contradicted_entries(view, path).await.into_iter().filter(is_own) {
-        write.change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
-    }
-    if root.claim.is_some() && view.check_complete().is_ok() {
-        let (entry, guard) = view.find_guarded_entry(path).await;
-        write.guard = entry.filter(is_own).is_none().then_some(guard);
-    }
-    write
+/// It has a guard, so that it replaces no later change if it is saved after its process has ended.
+pub(super) async fn build_local_write(
+    view: &View,
+    path: Option<&ArchivePath>,
+    file_id: FileId,
+    root: &Root,
+) -> (Write, Option<Entry>) {
+    let (old_entry, guard) = match path {
+        Some(path) => view.find_entry_with_state_guard(path.as_bytes()).await,
+        None => (None, None),
+    };
+    (Write { guard, ..build_naming(path, old_entry.as_ref(), file_id, root).into() }, old_entry)
 }
 
-/// Returns whether `write` would change nothing in `view`, and no unsaved entry can change that.
+/// Returns whether `write` would change nothing in `view`.
 pub(super) async fn is_listed(view: &View, write: &Write, deal: &DealEntry) -> bool {
-    write.change.is_empty()
-        && !view.has_unsaved_entries()
-        && view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
+    view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
 }

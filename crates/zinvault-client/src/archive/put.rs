@@ -3,6 +3,8 @@
 //! Run again, it skips the files that have a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
+mod logged;
+
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,11 +17,11 @@ use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use zinvault_ledger::deal::DealEntry;
 
-use super::naming::{build_local_write, build_root, describe_local_file, is_directory, is_listed, select_roots};
+use super::naming::{build_root, describe_local_file, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
-use crate::catalog::{Catalog, Change, Entry, PendingWrite, Repetition, View, Write, compute_next_time};
+use crate::catalog::{Catalog, Change, Entry, PendingWrite, View};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{Content, UploadRequest};
 
@@ -76,6 +78,8 @@ struct Run {
     archive: Archive,
     catalog: Arc<Catalog>,
     uses_log: bool,
+    /// Set if an entry was pending at the start. It may replace a path, so no write in the log is skipped.
+    has_unsaved_entries: bool,
     options: PutOptions,
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
@@ -109,6 +113,7 @@ impl Archive {
             archive: self.clone(),
             catalog: catalog.clone(),
             uses_log,
+            has_unsaved_entries: catalog.get_local_view().has_unsaved_entries(),
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
@@ -144,10 +149,11 @@ impl Archive {
         let view = self.catalog()?.get_local_view();
         let mut uses_log = self.client.network().has_catalog_log() && scan.roots.len() <= MAX_LOGGED_FILES;
         for root in &scan.roots {
-            // The deletions of a directory that a file replaces may not fit into an entry.
-            uses_log = uses_log && !root.path.is_dir() && !is_directory(&view, root.name.as_bytes()).await;
+            // Deletions may not fit into an entry, and must wait until the file that causes them is stored.
+            uses_log = uses_log && !root.path.is_dir() && !has_other_shape(&view, root.name.as_bytes()).await;
         }
-        Ok(uses_log)
+        // Only a complete catalog shows whether a guard has held.
+        Ok(uses_log && view.check_complete().is_ok())
     }
 
     pub(super) async fn prepare_scan(
@@ -259,50 +265,6 @@ impl Run {
         self.report_result(file.path, result);
     }
 
-    /// Stores a file with its name in its deal.
-    async fn store_logged_file(
-        &self,
-        file: &PendingFile,
-        progress: &Arc<FileProgress>,
-    ) -> Result<StoredFile, ArchiveError> {
-        let (view, timeout) = (self.catalog.get_local_view(), self.options.timeout);
-        let old_entry = self.find_entry(&view, file).await;
-        let write = self.catalog.begin_write(build_local_write(&view, self.get_archive_path(file), &file.root).await);
-        let receipt = self.obtain_receipt(file, progress, Some(&write)).await?;
-        let (deal, unchanged_result) = (receipt.entry(), check_unchanged(file).await);
-        if receipt.catalog_entry_id().is_some() || !is_listed(&view, &write.as_stamped().write, deal).await {
-            let is_applied =
-                apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Skip)).await?;
-            if let Some(claim) = file.root.claim.as_ref().filter(|_| !is_applied) {
-                claim.mark_revoked();
-                return self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await;
-            }
-        }
-        if let Some(path) = self.get_archive_path(file).filter(|_| unchanged_result.is_err()) {
-            apply_timeout(timeout, self.revert_name(old_entry.clone(), path.as_bytes(), deal)).await?;
-        }
-        unchanged_result?;
-        self.count_replacement(old_entry, deal);
-        self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await
-    }
-
-    /// Gives `path` its `old_entry` again, if it has the content of `deal`.
-    async fn revert_name(&self, old_entry: Option<Entry>, path: &[u8], deal: &DealEntry) -> Result<(), ArchiveError> {
-        let view = self.catalog.fetch_view().await?;
-        let ((entry, guard), mut change) = (view.find_guarded_entry(path).await, Change::default());
-        view.check_complete()?;
-        match old_entry {
-            Some(old_entry) => change.set_entry(&Entry { modified_at_ms: compute_next_time(None), ..old_entry }),
-            None => change.remove_entry(path, compute_next_time(None)),
-        }
-        if entry.is_some_and(|entry| entry.digest.file_id == deal.file_id) {
-            self.catalog
-                .apply_write(&self.catalog.begin_write(Write { guard: Some(guard), ..change.into() }), None)
-                .await?;
-        }
-        Ok(())
-    }
-
     fn get_archive_path<'a>(&self, file: &'a PendingFile) -> Option<&'a ArchivePath> {
         self.options.store_manifest.then_some(&file.content.archive_path)
     }
@@ -337,9 +299,7 @@ impl Run {
 
     async fn finish_file(&self, file: &PendingFile, receipt: Receipt) -> Result<StoredFile, ArchiveError> {
         if let Err(error) = check_unchanged(file).await {
-            let mut change = Change::default();
-            change.add_deal(receipt.entry());
-            Box::pin(self.catalog.apply_change(change)).await?;
+            Box::pin(self.list_deal(receipt.entry())).await?;
             return Err(error);
         }
         let permit = self.listing_permits.acquire().await;
@@ -352,6 +312,13 @@ impl Run {
             Box::pin(self.archive.keep_receipt(receipt, form)).await?
         };
         listing_result.map(|()| stored)
+    }
+
+    /// Lists `deal` without a path.
+    async fn list_deal(&self, deal: &DealEntry) -> Result<(), ArchiveError> {
+        let mut change = Change::default();
+        change.add_deal(deal);
+        Ok(self.catalog.apply_change(change).await?)
     }
 
     async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {

@@ -91,8 +91,8 @@ impl Archive {
                 let path = options.store_manifest.then_some(&content.archive_path);
                 if !uses_log {
                     draft.add_change(describe_local_file(&view, &deal, path, &root).await);
-                } else if let write = build_local_write(&view, path, &root).await
-                    && !is_listed(&view, &write, &deal).await
+                } else if let (write, _) = build_local_write(&view, path, deal.file_id, &root).await
+                    && (view.has_unsaved_entries() || !is_listed(&view, &write, &deal).await)
                 {
                     quote.manifest_price += self.client.quote_write(&catalog, &write, is_new_file)?;
                 }

@@ -168,6 +168,12 @@ impl Client {
 }
 
 impl Catalog {
+    /// Returns whether `receipt` proves the entry of `write`.
+    pub(crate) fn is_attached(&self, write: &PendingWrite, receipt: &Receipt) -> Result<bool, ClientError> {
+        let entry = self.encrypt_entry(write.as_stamped().clone(), None)?;
+        Ok(receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
+    }
+
     /// Returns once the network has `write` for the file of `receipt`. The result is `false` if its guard has failed.
     ///
     /// That takes no time if the receipt proves the write's entry. Otherwise the file was stored before, or the network
@@ -179,7 +185,7 @@ impl Catalog {
         repetition: Repetition,
     ) -> Result<bool, ClientError> {
         let (deal, stamped) = (receipt.entry(), write.as_stamped());
-        if receipt.catalog_entry_id() == Some(blake3::hash(&self.encrypt_entry(stamped.clone(), None)?).into()) {
+        if self.is_attached(write, receipt)? {
             self.finish_entry(write, receipt.into());
             return Box::pin(self.read_outcome(write)).await;
         }

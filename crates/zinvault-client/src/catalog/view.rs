@@ -190,6 +190,16 @@ impl View {
         (entry.await, Guard { path: path.to_vec(), time_ms })
     }
 
+    /// Like [`View::find_entry`], and returns a guard that only a change after this view's state fails.
+    ///
+    /// An expired record, which another reader may have in its cache, does not fail it. A catalog that has expired as
+    /// a whole has no time to compare with, and gives no guard.
+    pub(crate) async fn find_entry_with_state_guard(&self, path: &[u8]) -> (Option<Entry>, Option<Guard>) {
+        let (entry, mut guard) = self.find_guarded_entry(path).await;
+        guard.time_ms = guard.time_ms.max(self.snapshot.head.log_state.as_ref().map_or(0, |state| state.clock_ms));
+        (entry, self.check_unexpired().is_ok().then_some(guard))
+    }
+
     /// Lists every file with its deals and paths.
     pub fn list_files(&self) -> FileCursor {
         FileCursor(self.sources.open_cursor(vec![FILE_SECTION]))
