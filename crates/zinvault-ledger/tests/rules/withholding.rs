@@ -13,6 +13,7 @@ use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction};
 use zinvault_ledger::state::State;
+use zinvault_ledger::storage_estimate::MIN_STORED_PPM;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::verify_candidate;
 use zinvault_ledger::withholding::OrderKind::{Reinstate, Withhold};
@@ -24,6 +25,8 @@ use crate::support::*;
 const FILE_CHUNKS: u64 = 256;
 /// The positions of account 1's file. That of account 0 precedes it.
 const SECOND_FILE: Range<u64> = FILE_CHUNKS..2 * FILE_CHUNKS;
+
+const SCAN_COUNT: u64 = 12;
 
 /// Two accounts have saved the same bytes in one volume.
 #[derive(Clone)]
@@ -121,6 +124,14 @@ impl Fixture {
 
     fn sign_answer(&self, answer: AuditAnswer) -> VerifiedBatch {
         self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerAudit(answer))
+    }
+
+    /// Returns the stored part that the ledger would estimate from `answer`.
+    fn measure_answer(&self, obligation: &Obligation, answer: &AuditAnswer) -> Result<u64, BatchError> {
+        self.check_batch(&self.sign_answer(answer.clone()))?;
+        let scan = obligation.scan.as_ref().unwrap();
+        let highest_hash = answer.hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
+        Ok(self.chain.state.find_audit_exemption(self.volume_id, obligation).estimate_stored_ppm(scan, highest_hash))
     }
 
     fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
@@ -226,17 +237,22 @@ fn audit_without_withheld_chunks_pays_and_still_measures_the_public_ones() {
     let obligation = fixture.wait_for_scan();
     assert!(fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation).is_empty());
     fixture.record_order(Withhold, Some(0));
-    let half_answer = fixture.build_answer(&obligation, FILE_CHUNKS..FILE_CHUNKS * 3 / 2);
-    assert_matches!(fixture.check_batch(&fixture.sign_answer(half_answer)), Err(BatchError::WrongHits { .. }));
-    let measure_stored_ppm = |stored_positions: Range<u64>| {
-        let (mut fork, scan) = (fixture.clone(), obligation.scan.as_ref().unwrap());
-        let answer = fork.build_answer(&obligation, stored_positions);
-        let highest_hash = answer.hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
-        let batch = fork.sign_answer(answer);
-        include_batch(&mut fork.chain, batch);
-        fixture.chain.state.find_audit_exemption(fork.volume_id, &obligation).estimate_stored_ppm(scan, highest_hash)
-    };
-    assert_matches!(measure_stored_ppm(SECOND_FILE), 900_000..1_100_000);
+    // One estimate depends on its scan's random key and range, so only a mean has narrow bounds.
+    let mut total_ppm = 0;
+    for _ in 0..SCAN_COUNT {
+        let obligation = fixture.wait_for_scan();
+        let public_end = obligation.scan.as_ref().unwrap().positions.end;
+        let half_answer = fixture.build_answer(&obligation, FILE_CHUNKS..FILE_CHUNKS.midpoint(public_end));
+        assert_matches!(
+            fixture.measure_answer(&obligation, &half_answer),
+            Err(BatchError::WrongHits { .. }) | Ok(..MIN_STORED_PPM)
+        );
+        let answer = fixture.build_answer(&obligation, SECOND_FILE);
+        total_ppm += fixture.measure_answer(&obligation, &answer).unwrap();
+        let batch = fixture.sign_answer(answer);
+        include_batch(&mut fixture.chain, batch);
+    }
+    assert_matches!(total_ppm / SCAN_COUNT, 950_000..1_050_000);
 }
 
 #[test]
