@@ -48,5 +48,4 @@ jq -r "$destroyed_filter | .pid" "$cluster_path" --args "${destroyed_ids[@]}" | 
 jq -r "$destroyed_filter | .replica_dir" "$cluster_path" --args "${destroyed_ids[@]}" | xargs du -sch >&2
 jq -r "$destroyed_filter | .data_dir" "$cluster_path" --args "${destroyed_ids[@]}" | xargs rm -rf
 wait "$bench_pid"
-# With 1,024 reads of 1 MB at a time, the gateway exceeds its buffer limit and closes some connections.
-"$ZINVAULT" bench --json --cluster "$cluster_path" --connections 32 --check-record "$record_path"
+"$ZINVAULT" bench --json --cluster "$cluster_path" --check-record "$record_path"

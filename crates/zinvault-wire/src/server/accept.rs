@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::HttpBody;
 use axum::http::{HeaderValue, Request, header};
+use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -23,6 +25,7 @@ use zinvault_config::address::to_source;
 
 use super::connections::{Connection, ConnectionTable, TOLERATED_IDLE_TIME};
 use super::metering::{MeteredSocket, RequestBody, ResponseBody};
+use crate::{ErrorCode, SEGMENT_LENGTH, WireError};
 
 const LISTEN_BACKLOG: u32 = 8192;
 /// Closes a connection that sends no complete request head, or accepts no response bytes, for this long. It exceeds
@@ -144,6 +147,13 @@ async fn send_refusal(mut socket: TcpStream) -> io::Result<u64> {
     tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
 }
 
+/// Returns the length of the buffer that `response` needs, unless the socket takes the whole body at once.
+fn compute_download_buffer_length(response: &Response) -> Option<usize> {
+    let parse_header = || response.headers().get(header::CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    let length = response.body().size_hint().exact().or_else(parse_header)?;
+    (length > u64::from(MAX_UNSENT_BYTES)).then_some(length.min(SEGMENT_LENGTH) as usize)
+}
+
 async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
     handshake: impl Future<Output = io::Result<S>>,
     connection: Arc<Connection>,
@@ -156,11 +166,17 @@ async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
         let response = router.call(request.map(|body| RequestBody::new(body, connection.clone())));
         async move {
             let mut response = response.await?;
+            let buffer_length = compute_download_buffer_length(&response).filter(|_| is_safe_method);
+            let reservation = buffer_length.and_then(|length| connection.reserve_download(length));
+            if buffer_length.is_some() && reservation.is_none() {
+                response =
+                    WireError::new(ErrorCode::Unavailable, "the server's download buffers are full").into_response();
+            }
             // Without this header a cache may keep a 404 or a status for as long as it likes.
             if is_safe_method {
                 response.headers_mut().entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
             }
-            Ok::<_, Infallible>(response.map(|body| ResponseBody { body, connection }))
+            Ok::<_, Infallible>(response.map(|body| ResponseBody { body, connection, reservation }))
         }
     };
     let mut builder = http1::Builder::new();

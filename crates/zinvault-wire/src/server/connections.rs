@@ -3,6 +3,8 @@
 //! A connection *lags* by the time that it has waited for its client, less the time that its bytes would take at
 //! [`EXPECTED_BYTES_PER_SECOND`]. While resources last, lag costs a client nothing. When connections or buffers run
 //! out, the source that holds the most loses first, starting with its connection that lags most.
+//!
+//! A download reserves its buffer before its status is sent, and then loses it only if it lags.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -19,22 +21,34 @@ const EXPECTED_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 const TOLERATED_LAG: Duration = Duration::from_secs(1);
 /// The same for a connection without a request. It lets the server read a request head that has already arrived.
 pub(super) const TOLERATED_IDLE_TIME: Duration = Duration::from_millis(50);
+/// A client's socket accepts a download in bursts, so bytes that it took early excuse a later wait of up to this.
+const MAX_DOWNLOAD_LEAD: Duration = Duration::from_secs(16);
+/// Downloads may exceed the limit on buffers by this fraction, for sources that have less than its square.
+const SPARE_RESERVATION_DIVISOR: usize = 4;
 /// One eviction frees this fraction of a limit, so that the cost of ranking all connections is shared.
 const EVICTION_BATCH_DIVISOR: usize = 64;
 
 struct Entry {
     source: IpAddr,
     buffered_bytes: usize,
+    /// Not zero during a download.
+    reserved_bytes: usize,
     has_request: bool,
     lag: Duration,
+    /// How far a download is ahead of [`EXPECTED_BYTES_PER_SECOND`].
+    lead: Duration,
     wait_start_time: Option<Instant>,
     /// Removing the entry closes the connection.
     _close_guard: DropGuard,
 }
 
 impl Entry {
-    fn compute_lag(&self, now: Instant) -> Duration {
+    fn compute_total_wait(&self, now: Instant) -> Duration {
         self.lag + self.wait_start_time.map_or(Duration::ZERO, |start_time| now - start_time)
+    }
+
+    fn compute_lag(&self, now: Instant) -> Duration {
+        self.compute_total_wait(now).saturating_sub(self.lead)
     }
 
     fn is_lagging(&self, now: Instant) -> bool {
@@ -46,6 +60,7 @@ impl Entry {
 struct Candidate {
     id: u64,
     is_lagging: bool,
+    is_download: bool,
     /// What the connection and those of its source that are evicted after it hold.
     source_usage: usize,
 }
@@ -55,6 +70,7 @@ struct Entries {
     by_id: HashMap<u64, Entry>,
     source_counts: HashMap<IpAddr, usize>,
     buffered_bytes: usize,
+    reserved_bytes: usize,
     next_id: u64,
     /// When a ranking last found too few lagging connections.
     failed_eviction_time: Option<Instant>,
@@ -64,6 +80,7 @@ impl Entries {
     fn remove_entry(&mut self, id: u64) {
         let Some(entry) = self.by_id.remove(&id) else { return };
         self.buffered_bytes -= entry.buffered_bytes;
+        self.reserved_bytes -= entry.reserved_bytes;
         if let Some(count @ 2..) = self.source_counts.remove(&entry.source) {
             self.source_counts.insert(entry.source, count - 1);
         }
@@ -78,7 +95,12 @@ impl Entries {
         let to_candidate = |(&id, entry): (&u64, &Entry)| {
             let usage = usages.entry(entry.source).or_default();
             *usage += get_usage(entry);
-            Candidate { id, is_lagging: entry.is_lagging(now), source_usage: *usage }
+            Candidate {
+                id,
+                is_lagging: entry.is_lagging(now),
+                is_download: entry.reserved_bytes > 0,
+                source_usage: *usage,
+            }
         };
         let mut candidates: Vec<_> = entries.into_iter().map(to_candidate).collect();
         candidates.sort_by_key(|candidate| Reverse((candidate.is_lagging, candidate.source_usage)));
@@ -104,12 +126,30 @@ impl Entries {
         if self.buffered_bytes > 2 * max_bytes || self.may_have_lagging_connections() {
             for candidate in self.rank_connections(|entry| entry.buffered_bytes) {
                 let limit = if candidate.is_lagging { max_bytes } else { 2 * max_bytes };
-                if self.buffered_bytes > limit - limit / EVICTION_BATCH_DIVISOR {
+                let is_evictable = candidate.is_lagging || !candidate.is_download;
+                if is_evictable && self.buffered_bytes > limit - limit / EVICTION_BATCH_DIVISOR {
                     self.remove_entry(candidate.id);
                 }
             }
             self.failed_eviction_time = (self.buffered_bytes > max_bytes).then(Instant::now);
         }
+    }
+
+    /// Returns whether a download of `source` may reserve `length` bytes, after evicting lagging ones if necessary.
+    fn free_reservations(&mut self, max_bytes: usize, source: IpAddr, length: usize) -> bool {
+        if self.reserved_bytes + length <= max_bytes {
+            return true;
+        }
+        for candidate in self.rank_connections(|entry| entry.reserved_bytes) {
+            if candidate.is_lagging && self.reserved_bytes + length > max_bytes {
+                self.remove_entry(candidate.id);
+            }
+        }
+        let source_bytes: usize =
+            self.by_id.values().filter(|it| it.source == source).map(|it| it.reserved_bytes).sum();
+        let spare_bytes = max_bytes / SPARE_RESERVATION_DIVISOR;
+        let may_use_spare = source_bytes < spare_bytes / SPARE_RESERVATION_DIVISOR;
+        self.reserved_bytes + length <= max_bytes + if may_use_spare { spare_bytes } else { 0 }
     }
 }
 
@@ -138,8 +178,10 @@ impl ConnectionTable {
         let entry = Entry {
             source,
             buffered_bytes: 0,
+            reserved_bytes: 0,
             has_request: false,
             lag: Duration::ZERO,
+            lead: Duration::ZERO,
             wait_start_time: Some(Instant::now()),
             _close_guard: eviction.clone().drop_guard(),
         };
@@ -169,8 +211,19 @@ impl Connection {
     /// Records that a request head has arrived.
     pub fn start_request(&self) {
         self.update_entry(|entry, _| {
-            (entry.has_request, entry.lag, entry.wait_start_time) = (true, Duration::ZERO, None)
+            (entry.has_request, entry.wait_start_time) = (true, None);
+            (entry.lag, entry.lead) = (Duration::ZERO, Duration::ZERO);
         });
+    }
+
+    /// Reserves a buffer of `length` bytes for a download. Returns `None` if other downloads need the memory.
+    pub fn reserve_download(self: &Arc<Self>, length: usize) -> Option<Arc<DownloadReservation>> {
+        let mut entries = self.table.entries.lock();
+        let source = entries.by_id.get(&self.id)?.source;
+        entries.free_reservations(self.table.max_buffered_bytes, source, length).then_some(())?;
+        entries.by_id.get_mut(&self.id)?.reserved_bytes += length;
+        entries.reserved_bytes += length;
+        Some(Arc::new(DownloadReservation { connection: self.clone(), length }))
     }
 
     /// Records that the whole response has been produced.
@@ -190,7 +243,10 @@ impl Connection {
     pub fn record_transfer(&self, length: usize) {
         self.update_entry(|entry, now| {
             let expected_time = Duration::from_secs_f64(length as f64 / EXPECTED_BYTES_PER_SECOND);
-            entry.lag = entry.compute_lag(now).saturating_sub(expected_time);
+            let (total_wait, excused_wait) = (entry.compute_total_wait(now), entry.lead + expected_time);
+            let max_lead = if entry.reserved_bytes > 0 { MAX_DOWNLOAD_LEAD } else { Duration::ZERO };
+            entry.lag = total_wait.saturating_sub(excused_wait);
+            entry.lead = excused_wait.saturating_sub(total_wait).min(max_lead);
             entry.wait_start_time = (!entry.has_request).then_some(now);
         });
     }
@@ -199,6 +255,21 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.table.entries.lock().remove_entry(self.id);
+    }
+}
+
+/// The right of a download to its buffer, until drop.
+pub(super) struct DownloadReservation {
+    connection: Arc<Connection>,
+    length: usize,
+}
+
+impl Drop for DownloadReservation {
+    fn drop(&mut self) {
+        let mut entries = self.connection.table.entries.lock();
+        let Some(entry) = entries.by_id.get_mut(&self.connection.id) else { return };
+        (entry.reserved_bytes, entry.lead) = (entry.reserved_bytes - self.length, Duration::ZERO);
+        entries.reserved_bytes -= self.length;
     }
 }
 
@@ -275,6 +346,29 @@ mod tests {
         let admitted = start_request(&table, 1);
         assert!(admitted.is_some() && start_request(&table, 1).is_none());
         assert_eq!(list_evicted(&connections), [1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn download_is_refused_first_and_then_evicted_only_if_it_lags() {
+        let table = ConnectionTable::new(1000, 160);
+        let start_download = |source_index| {
+            let connection = start_request(&table, source_index).unwrap();
+            let buffer = (connection.reserve_download(10)?, BufferCharge::new(connection.clone(), 10));
+            connection.record_transfer(4 * EXPECTED_BYTES_PER_SECOND as usize);
+            connection.start_wait();
+            Some((connection, buffer))
+        };
+        let (connections, _buffers): (Vec<_>, Vec<_>) = std::iter::from_fn(|| start_download(1)).take(100).unzip();
+        assert_eq!(connections.len(), 16);
+        assert!(start_download(2).is_some());
+
+        advance(4 * TOLERATED_LAG).await;
+        let _uploads = Vec::from_iter((0..50).map(|_| BufferCharge::new(start_request(&table, 1).unwrap(), 10)));
+        assert!(start_download(1).is_none() && list_evicted(&connections).is_empty());
+        connections[1..].iter().for_each(|connection| connection.record_transfer(1 << 20));
+        advance(TOLERATED_LAG).await;
+        assert!(start_download(1).is_some());
+        assert_eq!(list_evicted(&connections), [0]);
     }
 
     #[tokio::test(start_paused = true)]

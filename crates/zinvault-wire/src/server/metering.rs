@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use super::connections::{BufferCharge, Connection};
+use super::connections::{BufferCharge, Connection, DownloadReservation};
 
 /// The longest wait for the next bytes of a request body.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -110,10 +110,13 @@ impl HttpBody for RequestBody {
 pub(super) struct ResponseBody {
     pub body: Body,
     pub connection: Arc<Connection>,
+    pub reservation: Option<Arc<DownloadReservation>>,
 }
 
 struct ChargedBytes {
     bytes: Bytes,
+    /// Outlives the body until the last frame is written.
+    _reservation: Option<Arc<DownloadReservation>>,
     _charge: BufferCharge,
 }
 
@@ -132,6 +135,7 @@ impl HttpBody for ResponseBody {
             frame.map_data(|bytes| {
                 Bytes::from_owner(ChargedBytes {
                     _charge: BufferCharge::new(self.connection.clone(), bytes.len()),
+                    _reservation: self.reservation.clone(),
                     bytes,
                 })
             })

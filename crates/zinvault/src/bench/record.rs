@@ -15,6 +15,9 @@ use super::statistics::Violations;
 use super::upload::{AcceptedUpload, fetch_verified_receipt};
 use super::{Run, chain};
 
+/// Below the downloads of 1 MiB that one gateway admits.
+const MAX_CONCURRENT_READS: usize = 200;
+
 /// One line of the file. An upload has one when it is accepted, and another with the block of its receipt.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Entry {
@@ -46,6 +49,8 @@ pub struct CheckReport {
 /// Checks that every upload in the file at `path` is saved and readable, and that no receipt has changed its block.
 pub async fn check_record(run: &Arc<Run>, path: &Path) -> Result<CheckReport> {
     let entries = read_entries(run, path).with_context(|| format!("cannot read record file {}", path.display()))?;
+    // A gateway refuses the downloads that exceed its buffers.
+    run.read_permits.forget_permits(run.read_permits.available_permits().saturating_sub(MAX_CONCURRENT_READS));
     for &entry in &entries {
         let shared_run = run.clone();
         run.uploads.spawn(async move {
