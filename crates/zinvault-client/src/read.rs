@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_seal::content::{ContentError, Subtree, count_segments};
 
 use crate::lookup::DealState;
@@ -18,6 +18,7 @@ use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
 use crate::wire::{
     ErrorCode, RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation,
+    WireError,
 };
 use crate::{AccountKey, Client, ClientError};
 
@@ -26,6 +27,8 @@ const LAST_SEGMENT_INDEX: u64 = u64::MAX;
 /// Of the nodes that refer to holders, these are asked to recover the segment at once, since the holders have been tried
 /// by then. The earlier ones are asked if all else fails.
 const RECOVERING_REFERRALS: Range<usize> = 2..6;
+/// The volumes of one file whose shards' holders are asked to recover a segment.
+const MAX_DECODED_VOLUMES: usize = 3;
 /// A referral and a segment each take a new connection and one request: four round trips of up to 4 s.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(18);
 
@@ -207,6 +210,7 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
         };
         let mut hedge = Hedge::new(directory.list_nodes(), &self.client.segment_delay, call_node);
         hedge.prioritize_nodes(sort_by_health(self.holders.lock().clone()));
+        let mut volume_ids = BTreeSet::new();
         let (mut has_looked_up, mut has_index_answer, mut has_checked_access) = (false, false, false);
         while let Some((node, answer)) = hedge.wait_for_response().await {
             let volumes = match answer {
@@ -226,6 +230,7 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
                 }
             };
             has_index_answer = true;
+            volume_ids.extend(volumes.iter().take(MAX_DECODED_VOLUMES).map(|volume| volume.volume_id));
             if volumes.is_empty() && !std::mem::replace(&mut has_looked_up, true) {
                 self.check_not_absent().await?;
             }
@@ -241,10 +246,42 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
                 return Ok(segment);
             }
         }
+        if let Some(segment) = self.recover_at_shard_holders(volume_ids, segment_index).boxed().await {
+            return Ok(segment);
+        }
         if has_index_answer && !has_looked_up {
             self.check_not_absent().await?;
         }
         Err(hedge.build_error(&format!("the bytes of file {file_id}")))
+    }
+
+    /// Only custodians can decode the positions at which any file of a parity group is withheld.
+    async fn recover_at_shard_holders(
+        &self,
+        volume_ids: BTreeSet<VolumeId>,
+        segment_index: u64,
+    ) -> Option<VerifiedSegment> {
+        let state = &self.client.state;
+        state.orders.may_have_orders().then_some(())?;
+        let list_holder_ids = async {
+            let mut holder_ids = BTreeSet::new();
+            for volume_id in volume_ids.into_iter().rev().take(MAX_DECODED_VOLUMES) {
+                let volume = state.volumes.run_query(volume_id).await.ok()?;
+                for shard_id in Vec::from_iter(volume.iter().flat_map(|volume| volume.list_shard_ids())) {
+                    let shard = state.volumes.run_query(shard_id).await.ok()?;
+                    holder_ids.extend(shard.iter().flat_map(|shard| shard.holder_ids()));
+                }
+            }
+            Some(holder_ids)
+        };
+        let holder_ids = tokio::time::timeout(PROBE_TIMEOUT, list_holder_ids).await.ok()??;
+        let nodes = self.client.light_client.resolve_operators(&holder_ids).await;
+        let call_node = |node: Arc<Node>| async move {
+            let segment = self.recover_segment(&node, segment_index).await;
+            segment.ok_or_else(|| CallError::Refused(WireError::new(ErrorCode::Unavailable, "no segment was decoded")))
+        };
+        let mut hedge = Hedge::new(nodes, &self.client.segment_delay, call_node);
+        hedge.wait_for_response().await.map(|(_, segment)| segment)
     }
 
     async fn recover_segment(&self, node: &Node, segment_index: u64) -> Option<VerifiedSegment> {

@@ -28,11 +28,13 @@ pub enum Protocol {
     Attestation,
     /// Uploads for an entry holder.
     Relay,
+    /// New withholding orders. Peers have it from protocol version 4 on.
+    Withholding,
 }
 
 impl Protocol {
     /// All protocols. The index in this list is the number on the wire.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Sync,
         Self::Ingest,
         Self::IngestRange,
@@ -41,6 +43,7 @@ impl Protocol {
         Self::Index,
         Self::Attestation,
         Self::Relay,
+        Self::Withholding,
     ];
 }
 

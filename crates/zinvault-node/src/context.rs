@@ -1,7 +1,7 @@
 //! What every service of a node shares.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 use zinvault_consensus::ChainView;
@@ -38,9 +38,10 @@ pub struct NodeContext {
     pub catalog: Catalog,
     pub staging: StagingStore,
     pub metrics: Metrics,
-    pub start_time: Instant,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,
+    pub(crate) missed_orders: crate::withholding::MissedOrders,
+    pub(crate) stall_probe: crate::withholding::StallProbe,
     pub(crate) old_chain: crate::chain::OldChainCache,
     pub(crate) supervisor: Supervisor,
 }

@@ -117,10 +117,13 @@ impl Driver {
     }
 
     fn probe_operators(&self) -> BTreeSet<OperatorId> {
-        let state = &self.context.chain.get_view().tip.state;
+        let view = self.context.chain.get_view();
+        let (state, own_id) = (&view.tip.state, self.context.operator_id);
         let operator_ids = state.list_operators().map(|operator| operator.id);
-        operator_ids
-            .filter(|id| Some(*id) != self.context.operator_id && self.sealer.probe_operator(state, id))
-            .collect()
+        let reachable_ids: BTreeSet<_> =
+            operator_ids.filter(|id| Some(*id) != own_id && self.sealer.probe_operator(state, id)).collect();
+        let all_ids = reachable_ids.iter().copied().chain(own_id).collect();
+        self.context.stall_probe.record_result(view.finalized.block.height, all_ids);
+        reachable_ids
     }
 }

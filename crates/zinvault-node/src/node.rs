@@ -65,7 +65,6 @@ impl Node {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,
             config,
             genesis,
-            start_time: std::time::Instant::now(),
             network_id,
             keyring,
             operator_id,
@@ -76,6 +75,8 @@ impl Node {
             catalog,
             metrics: Metrics::default(),
             shutdown: shutdown.clone(),
+            missed_orders: Default::default(),
+            stall_probe: Default::default(),
             old_chain: Default::default(),
             supervisor: Supervisor::new(shutdown.clone()),
         });

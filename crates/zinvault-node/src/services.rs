@@ -11,6 +11,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     let router = crate::http::build_router(context);
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
     crate::query::spawn(context);
+    crate::withholding::spawn_services(context);
     let router = router.merge(crate::query::build_router(context));
     let Some(operator_id) = context.operator_id else {
         return Ok(router.merge(crate::ingest::build_observer_router()));

@@ -1,12 +1,21 @@
 //! Calls about withheld files. Nodes answer them from protocol version 3 on.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, OperatorId};
+use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::records::{Signable, Signed};
+use zinvault_ledger::state::OrderProof;
 use zinvault_ledger::withholding::OrderScope;
 
 use crate::{ChunkProofRequest, SegmentRequest};
+
+/// Computes how long a node may serve reads after it last knew all final orders. An order's author waits that long.
+pub fn compute_order_lease(time_unit: Duration) -> Duration {
+    time_unit / 2
+}
 
 /// Asks any node for the orders of some scopes, as of its last final block.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +23,14 @@ pub struct OrdersRequest {
     /// See [`crate::StateRequest::known_anchor_hash`].
     pub known_anchor_hash: Hash,
     pub scopes: Vec<OrderScope>,
+}
+
+/// Shows a node final orders, which it obeys even while it cannot follow the chain.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct ProvenOrders {
+    pub anchor: FinalityProof,
+    pub scopes: Vec<OrderScope>,
+    pub proof: OrderProof,
 }
 
 /// A request that a holder also answers from the withheld deals of `account_id`, whose current key signs it.

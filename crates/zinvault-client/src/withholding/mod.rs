@@ -21,7 +21,7 @@ pub(crate) use self::orders::OrderReader;
 use crate::lookup::DealState;
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
-use crate::wire::{ErrorCode, OwnerRequest, Request, SignedOwnerRequest, WireError};
+use crate::wire::{ErrorCode, OwnerRequest, Request, SignedOwnerRequest, WireError, compute_order_lease};
 use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// An order in a final block.
@@ -249,7 +249,8 @@ impl Client {
             let submission = match self.get_order_status(order.file_id, order.account_id).await {
                 Ok(status) => match find_recorded_order(&order, &status)? {
                     Some(recorded) => {
-                        self.wait_until_state_is_visible().await;
+                        let lease_end = tokio::time::sleep(compute_order_lease(self.network().time_unit()));
+                        tokio::join!(self.wait_until_state_is_visible(), lease_end);
                         return Ok(recorded.into());
                     }
                     None => self.submit_batch(batch.clone()).await,

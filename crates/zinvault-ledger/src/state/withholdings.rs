@@ -123,6 +123,13 @@ impl State {
         file_ids
     }
 
+    /// Lists the scopes that an order above `height` withholds now. It visits every scope.
+    pub fn list_scopes_withheld_after(&self, height: Height) -> impl Iterator<Item = OrderScope> {
+        let last_orders = self.globals.withholdings.orders.values().filter_map(|orders| orders.last());
+        let new_orders = last_orders.filter(move |last| last.height > height && last.order.kind == OrderKind::Withhold);
+        new_orders.map(|last| last.order.scope())
+    }
+
     /// Returns whether the state has the positions of `entry`, a deal of that volume.
     pub fn is_located(&self, volume_id: VolumeId, entry: &DealEntry) -> bool {
         !self.list_located_deals(volume_id, entry.first_chunk..entry.end_chunk()).is_empty()

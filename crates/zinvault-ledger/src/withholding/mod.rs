@@ -2,6 +2,7 @@
 //!
 //! See `docs/withholding.md`.
 
+mod custodians;
 mod exemption;
 mod records;
 

@@ -12,7 +12,7 @@ mod spot_check;
 use std::sync::Arc;
 
 use zinvault_net::Protocol;
-use zinvault_store::replica::ReplicaStore;
+use zinvault_wire::ChunkProofRequest;
 
 pub(crate) use self::actions::Auditor;
 pub use self::attestation::AttestationRequest;
@@ -20,18 +20,14 @@ pub(crate) use self::attestation::announce_version;
 pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
-use crate::transfer::{serve_protocol, serve_volumes};
-use crate::withholding::{Access, Reader, locate_withheld_deals};
+use crate::transfer::{serve_chunks, serve_volumes};
+use crate::withholding::{Access, locate_withheld_deals};
 
 /// Starts the scrubber and the servers that answer other holders.
 pub(crate) fn start(context: &Arc<NodeContext>, holder: &Arc<HolderHandle>) -> Arc<Auditor> {
-    let (network, replicas) = (&context.network, &context.replicas);
-    let shared = context.clone();
-    let answer = move |replicas: &ReplicaStore, peer, request| {
-        build_proofs(replicas, &Access::new(&shared, Reader::Peer(peer)), request)
-    };
+    let answer = |context: &NodeContext, access: &Access, request| build_proofs(&context.replicas, access, request);
     context.spawn_service("volume server", serve_volumes(context.clone()));
-    let proof_server = serve_protocol(network.clone(), Protocol::Audit, replicas.clone(), answer);
+    let proof_server = serve_chunks(context.clone(), Protocol::Audit, |it: &ChunkProofRequest| it.volume_id, answer);
     context.spawn_service("proof server", proof_server);
     context.spawn_service("attestation server", attestation::serve_co_holders(context.clone(), holder.clone()));
     context.spawn_service("scrubber", scrubber::run_scrubber(context.clone()));

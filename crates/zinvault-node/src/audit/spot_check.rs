@@ -74,16 +74,16 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
         .into());
     }
     let (network_id, seal_rounds) = (context.network_id, context.parameters().seal_rounds());
-    let replicas = context.replicas.clone();
-    run_blocking(move || {
-        proofs.into_iter().try_for_each(|proof| {
-            proof.verify(&network_id, &check.holder_id, &check.version, seal_rounds).map_err(|error| CheckFailure {
-                cause: error.to_string(),
-                report: build_report(&replicas, &access, &check, proof),
-            })
-        })
-    })
-    .await
+    let (holder_id, version) = (check.holder_id, check.version);
+    let find_error =
+        move |proof: ChunkProof| Some((proof.verify(&network_id, &holder_id, &version, seal_rounds).err()?, proof));
+    let Some((error, proof)) = run_blocking(move || proofs.into_iter().find_map(find_error)).await else {
+        return Ok(());
+    };
+    // The node may have missed an order, also while it waited for `proofs`.
+    let (access, replicas) = (Access::wait_until_current(context, Reader::Public).await, context.replicas.clone());
+    let report = run_blocking(move || build_report(&replicas, &access.ok()?, &check, proof)).await;
+    Err(CheckFailure { cause: error.to_string(), report })
 }
 
 /// Completes `proof` with the real plaintext and its path, both from this node's copy of the volume.

@@ -12,6 +12,7 @@ use zinvault_wire::{CatalogChangeRequest, CatalogLogRequest, ErrorCode, StoredEn
 use super::QueryService;
 use super::routes::check_batch_length;
 use crate::context::report_store_error;
+use crate::withholding::{Access, Reader};
 
 /// The most chunks that one response decodes.
 const MAX_PAGE_CHUNKS: u64 = 2048;
@@ -42,14 +43,20 @@ pub(super) async fn handle_log(
     if !request.deal_indices.iter().flat_map(|indices| [indices.start, indices.end]).is_sorted() {
         return Err(WireError::new(ErrorCode::BadRequest, "deal_indices are not ascending and disjoint"));
     }
+    // Any small file can be stored as an entry.
+    let access = Access::wait_until_current(&service.context, Reader::Public).await?;
     let (view, volume_id) = (service.context.chain.get_view(), request.volume_id);
     let build_error =
         move || WireError::new(ErrorCode::NotFound, format!("this node has no copy of volume {volume_id}"));
     let volume = view.tip.state.get_volume(volume_id).ok_or_else(build_error)?;
+    let check_access = move |page: Vec<(u32, EntryLeaves)>| {
+        page.iter().try_for_each(|(_, leaves)| access.check_chunks(volume_id, &leaves.entry, 0..0)).map(|()| page)
+    };
     if request.may_recover {
         let _permit = service.recovery.permits.acquire().await;
         let remote = &service.recovery.open_volume(&service.context, &view.tip.state, volume).await?;
-        let page = list_page(&request, |index| remote.entries.get(index as usize), MAX_RECOVERED_PAGE_CHUNKS);
+        let page =
+            check_access(list_page(&request, |index| remote.entries.get(index as usize), MAX_RECOVERED_PAGE_CHUNKS))?;
         let fetch_entry = |(deal_index, leaves): (u32, EntryLeaves)| async move {
             let segment = remote.source.fetch_proven_segment(deal_index, leaves.entry, 0).await;
             segment.map(|segment| StoredEntry { deal_index, leaves, bytes: segment.bytes })
@@ -65,7 +72,10 @@ pub(super) async fn handle_log(
             let bytes = version.read_segment(deal_index, 0).map_err(report_store_error)?.content;
             Ok(StoredEntry { deal_index, leaves, bytes })
         };
-        list_page(&request, |index| version.deals().get(index), MAX_PAGE_CHUNKS).into_iter().map(read_entry).collect()
+        check_access(list_page(&request, |index| version.deals().get(index), MAX_PAGE_CHUNKS))?
+            .into_iter()
+            .map(read_entry)
+            .collect()
     };
     service.run_query(read_page).await
 }

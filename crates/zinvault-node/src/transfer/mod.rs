@@ -17,9 +17,9 @@ pub(crate) use parity::Encoder;
 pub use request::PeerError;
 pub(crate) use request::send_request;
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};
-pub(crate) use server::serve_protocol;
 pub use server::serve_volumes;
 #[cfg(any(test, feature = "test-utils"))]
 pub(crate) use server::serve_volumes_unchecked;
+pub(crate) use server::{serve_chunks, serve_protocol};
 pub(crate) use source::verify_saved_proofs;
 pub use source::{TransferError, VolumeSource};

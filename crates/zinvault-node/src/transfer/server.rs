@@ -1,4 +1,4 @@
-//! Answers peers from the stores. A node that is catching up serves only the operators that its state assigns to a volume.
+//! Answers peers from the stores.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_net::{Network, Protocol};
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
 use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume};
@@ -24,43 +24,64 @@ const WORKER_COUNT: usize = 4;
 ///
 /// It also serves the files that are not sealed yet, so that standbys need not wait for the holders' sealing.
 pub async fn serve_volumes(context: Arc<NodeContext>) -> anyhow::Result<()> {
-    let (network, replicas) = (context.network.clone(), context.replicas.clone());
-    let answer = move |replicas: &ReplicaStore, peer, request: Request| {
-        let (access, volume_id) = (Access::new(&context, Reader::Peer(peer)), request.volume_id);
+    let answer = |context: &NodeContext, access: &Access, request: Request| {
+        let volume_id = request.volume_id;
         let find_staged = |id| context.staging.find_file(id).filter(|staged| access.is_public(id, staged.account_id()));
         answer_request(
-            replicas,
+            &context.replicas,
             find_staged,
             |entry, positions| access.check_chunks(volume_id, entry, positions),
             request,
         )
     };
-    serve_protocol(network, Protocol::Replica, replicas, answer).await
+    serve_chunks(context, Protocol::Replica, |request: &Request| request.volume_id, answer).await
 }
 
 /// Serves `replicas` to every peer, without a ledger.
 #[cfg(any(test, feature = "test-utils"))]
 pub(crate) async fn serve_volumes_unchecked(network: Network, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
-    let answer = |replicas: &ReplicaStore, _, request| answer_request(replicas, |_| None, |_, _| Ok(()), request);
-    serve_protocol(network, Protocol::Replica, replicas, answer).await
+    let answer = |_, request| {
+        let replicas = replicas.clone();
+        run_blocking(move || codec::encode(&answer_request(&replicas, |_| None, |_, _| Ok(()), request)))
+    };
+    serve_protocol(&network, Protocol::Replica, MAX_REQUEST_LENGTH, answer).await
 }
 
-/// Answers each request of `protocol` with `answer`, on a blocking thread.
-pub(crate) async fn serve_protocol<R: BorshDeserialize + Send + 'static, T: BorshSerialize + 'static>(
-    network: Network,
+/// Answers each request of `protocol` with `answer`, on a blocking thread and with the rights of its sender.
+pub(crate) async fn serve_chunks<R: BorshDeserialize + Send + 'static, T: BorshSerialize + 'static>(
+    context: Arc<NodeContext>,
     protocol: Protocol,
-    replicas: Arc<ReplicaStore>,
-    answer: impl Fn(&ReplicaStore, PublicKey, R) -> Result<T, Refusal> + Clone + Send + Sync + 'static,
+    get_volume_id: fn(&R) -> VolumeId,
+    answer: fn(&NodeContext, &Access, R) -> Result<T, Refusal>,
+) -> anyhow::Result<()> {
+    let answer_peer = |peer, request: R| {
+        let (context, reader, volume_id) = (context.clone(), Reader::Peer(peer), get_volume_id(&request));
+        async move {
+            let access = match Access::new(&context, reader) {
+                access if access.is_custodian(volume_id, peer) => Ok(access),
+                _ => Access::wait_until_current(&context, reader).await.or(Err(Refusal::Unreadable)),
+            };
+            run_blocking(move || codec::encode(&access.and_then(|access| answer(&context, &access, request)))).await
+        }
+    };
+    serve_protocol(&context.network, protocol, MAX_REQUEST_LENGTH, answer_peer).await
+}
+
+/// Decodes each request of `protocol`, and responds with the bytes that `answer` returns.
+pub(crate) async fn serve_protocol<R: BorshDeserialize, F: Future<Output = Vec<u8>>>(
+    network: &Network,
+    protocol: Protocol,
+    max_request_length: usize,
+    answer: impl Fn(PublicKey, R) -> F,
 ) -> anyhow::Result<()> {
     let run_worker = || async {
         loop {
             let inbound = network.next_request(protocol).await;
-            let Ok(request) = codec::decode(&inbound.body, MAX_REQUEST_LENGTH) else {
+            let Ok(request) = codec::decode(&inbound.body, max_request_length) else {
                 network.report_misbehavior(inbound.peer);
                 continue;
             };
-            let (replicas, answer, peer) = (replicas.clone(), answer.clone(), inbound.peer);
-            inbound.responder.respond(run_blocking(move || codec::encode(&answer(&replicas, peer, request))).await);
+            inbound.responder.respond(answer(inbound.peer, request).await);
         }
     };
     futures::future::join_all((0..WORKER_COUNT).map(|_| run_worker())).await;

@@ -2,9 +2,10 @@
 //!
 //! Two changes can add such a deal: an order, which the file index maps to volumes, and the growth of a volume.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tokio_util::task::AbortOnDropHandle;
 use zinvault_consensus::ChainView;
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
@@ -12,6 +13,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::withholding::{DealLocations, MAX_LOCATED_DEALS, WithholdingRecord};
 use zinvault_store::StoreResult;
 
+use super::remote_locator::{keeps_shard_of, locate_without_holders};
 use crate::catalog::IndexedState;
 use crate::{NodeContext, run_blocking};
 
@@ -22,13 +24,21 @@ struct Locator {
     last_search: Option<(State, Arc<IndexedState>, bool)>,
     /// The volumes that may have withheld deals which no final block has located.
     pending_ids: BTreeSet<VolumeId>,
+    /// The tasks for such volumes of which this operator keeps a shard.
+    remote_tasks: BTreeMap<VolumeId, AbortOnDropHandle<()>>,
 }
 
 /// Examines each view until the future is dropped.
 pub(crate) async fn locate_withheld_deals(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let Some(operator_id) = context.operator_id else { return std::future::pending().await };
     let (mut views, indexed_states) = (context.chain.subscribe(), context.catalog.subscribe());
-    let mut locator = Locator { context, operator_id, last_search: None, pending_ids: BTreeSet::new() };
+    let mut locator = Locator {
+        context,
+        operator_id,
+        last_search: None,
+        pending_ids: BTreeSet::new(),
+        remote_tasks: BTreeMap::new(),
+    };
     let mut tip_hash = None;
     loop {
         let is_due = |view: &Arc<ChainView>| {
@@ -47,12 +57,22 @@ pub(crate) async fn locate_withheld_deals(context: Arc<NodeContext>) -> anyhow::
     }
 }
 
+pub(super) fn submit_record(context: &NodeContext, locations: DealLocations) {
+    let batch = WithholdingRecord::Locations(locations).sign_batch(&context.network_id, &[&context.keyring]);
+    context.chain.queue_batch(VerifiedBatch::assume_verified(batch));
+}
+
 impl Locator {
     fn examine_view(&mut self, view: &ChainView, indexed: Arc<IndexedState>) {
         if let Err(error) = self.add_changed_volumes(&view.tip.state, indexed) {
             tracing::warn!(%error, "cannot look up withheld files");
         }
+        self.remote_tasks.retain(|_, task| !task.is_finished());
         for volume_id in std::mem::take(&mut self.pending_ids) {
+            if keeps_shard_of(&view.tip.state, volume_id, &self.operator_id) {
+                let task = tokio::spawn(locate_without_holders(self.context.clone(), self.operator_id, volume_id));
+                self.remote_tasks.insert(volume_id, AbortOnDropHandle::new(task));
+            }
             let is_pending = self.submit_locations(view, volume_id).unwrap_or_else(|error| {
                 tracing::warn!(%error, volume_id, "cannot locate withheld deals");
                 true
@@ -93,10 +113,7 @@ impl Locator {
                 .take(MAX_LOCATED_DEALS)
                 .collect();
             if !deals.is_empty() {
-                let record =
-                    WithholdingRecord::Locations(DealLocations { operator_id: *operator_id, volume_id, prefix, deals });
-                let batch = record.sign_batch(&context.network_id, &[&context.keyring]);
-                context.chain.queue_batch(VerifiedBatch::assume_verified(batch));
+                submit_record(context, DealLocations { operator_id: *operator_id, volume_id, prefix, deals });
                 break;
             }
         }

@@ -1,30 +1,38 @@
 //! Decides who may receive which stored bytes. Every route that sends plain or sealed chunks asks [`Access`] first.
 
+mod custodians;
 mod locator;
+mod missed_orders;
+mod peer_protocol;
+mod remote_locator;
+mod stall_probe;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use zinvault_consensus::{ChainView, UnsyncedReason};
+use zinvault_consensus::ChainView;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, OperatorId, VolumeId};
 use zinvault_ledger::parity::SHARD_ACCOUNT_ID;
 use zinvault_ledger::records::Signable;
-use zinvault_ledger::volume::Volume;
+use zinvault_ledger::withholding::OrderScope;
 use zinvault_wire::{ErrorCode, OwnerRequest, SignedOwnerRequest, WireError};
 
 pub(crate) use self::locator::locate_withheld_deals;
+pub(crate) use self::missed_orders::MissedOrders;
+use self::missed_orders::OrderSequences;
+use self::stall_probe::ReachableIds;
+pub(crate) use self::stall_probe::StallProbe;
 use crate::NodeContext;
 use crate::transfer::Refusal;
 
-/// A node that has no peer this many time units after its start may be the only one up, and serves what it has.
-const DIAL_TIME_UNITS: u32 = 2;
-/// Below the time that a client waits for a response.
-const MAX_SYNC_WAIT: Duration = Duration::from_secs(6);
-const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Starts the services that exchange orders with other nodes.
+pub(crate) fn spawn_services(context: &Arc<NodeContext>) {
+    context.spawn_service("order surveys", missed_orders::run_surveys(context.clone()));
+    context.spawn_service("withholding server", peer_protocol::serve_peers(context.clone()));
+}
 
 /// Who would receive the bytes.
 #[derive(Debug, Clone, Copy)]
@@ -55,39 +63,28 @@ impl Reader {
     }
 }
 
-/// Returns whether the node may have missed an order, and can expect to learn of it soon.
-fn is_catching_up(context: &NodeContext, view: &ChainView) -> bool {
-    matches!(view.unsynced_reason, Some(UnsyncedReason::WaitingForPeers | UnsyncedReason::CatchingUp { .. }))
-        && (context.start_time.elapsed() < DIAL_TIME_UNITS * context.time_unit()
-            || !context.network.list_peers().is_empty())
-}
-
 /// One reader's rights as of one view.
 pub(crate) struct Access {
     reader: Reader,
     view: Arc<ChainView>,
-    is_catching_up: bool,
+    missed_orders: OrderSequences,
+    /// Set while the ledger is stalled.
+    reachable_ids: Option<ReachableIds>,
 }
 
 impl Access {
+    /// Uses the orders that the node knows now.
     pub fn new(context: &NodeContext, reader: Reader) -> Self {
+        // An order leaves this list only after a view has it.
+        let missed_orders = context.missed_orders.sequences.lock().clone();
         let view = context.chain.get_view();
-        Self { reader, is_catching_up: is_catching_up(context, &view), view }
+        let reachable_ids = context.stall_probe.get_reachable_ids(view.finalized.block.height);
+        Self { reader, view, missed_orders, reachable_ids }
     }
 
-    /// Like [`Self::new`], for a client's read, which waits briefly while the node catches up.
+    /// Like [`Self::new`], after the node has tried to learn any final orders that it lacks.
     pub async fn wait_until_current(context: &NodeContext, reader: Reader) -> Result<Self, WireError> {
-        let start_time = Instant::now();
-        loop {
-            let access = Self::new(context, reader);
-            if !access.is_catching_up {
-                return Ok(access);
-            }
-            if start_time.elapsed() > MAX_SYNC_WAIT {
-                context.require_synced()?;
-            }
-            tokio::time::sleep(SYNC_POLL_INTERVAL).await;
-        }
+        context.missed_orders.wait_until_known(context).await.map(|()| Self::new(context, reader))
     }
 
     /// Checks that the reader may have `positions` of a volume, which lie in the deal `entry`.
@@ -97,20 +94,18 @@ impl Access {
         let (state, min_height) = (&self.view.tip.state, self.view.finalized.block.height);
         let is_withheld = match entry.account_id {
             SHARD_ACCOUNT_ID => {
-                !state.find_exemption(volume_id, positions, min_height).is_empty() || self.is_orphan(volume_id)
+                !state.find_exemption(volume_id, positions, min_height).is_empty()
+                    || self.is_orphan(volume_id)
+                    || self.missed_orders.is_any_missed(state)
             }
-            account_id => state.was_withheld_since(entry.file_id, account_id, min_height),
+            account_id => !self.is_public(entry.file_id, account_id),
         };
         let is_privileged = || match self.reader {
             Reader::Public => false,
             Reader::Account(account_id) => account_id == entry.account_id,
-            Reader::Peer(peer) => self.is_custodian(volume_id, peer),
+            Reader::Peer(peer) => self.is_custodian(volume_id, peer) || self.needs_to_recover(volume_id, peer),
         };
-        match (is_withheld || self.is_catching_up) && !is_privileged() {
-            false => Ok(()),
-            true if is_withheld => Err(Refusal::Withheld),
-            true => Err(Refusal::Unreadable),
-        }
+        if is_withheld && !is_privileged() { Err(Refusal::Withheld) } else { Ok(()) }
     }
 
     /// Applies [`Self::check_chunks`] to the chunk of `proof`.
@@ -118,11 +113,13 @@ impl Access {
         self.check_chunks(volume_id, &proof.deal.entry, proof.position..proof.position + 1)
     }
 
-    /// Returns whether anybody may have a staged file, whose volume is not known.
+    /// Returns whether anybody may have a file, without regard to its volume.
     pub fn is_public(&self, file_id: FileId, account_id: AccountId) -> bool {
         let state = &self.view.tip.state;
+        let is_missed = |account_id| self.missed_orders.is_missed(state, OrderScope { file_id, account_id });
         match account_id {
-            SHARD_ACCOUNT_ID => !state.has_orders(),
+            SHARD_ACCOUNT_ID => !state.has_orders() && !self.missed_orders.is_any_missed(state),
+            _ if is_missed(None) || is_missed(Some(account_id)) => false,
             _ => !state.was_withheld_since(file_id, account_id, self.view.finalized.block.height),
         }
     }
@@ -132,19 +129,20 @@ impl Access {
         self.view.tip.state.has_orders() && self.view.tip.state.get_volume(shard_id).is_none()
     }
 
-    /// Returns whether `peer` needs the volume's bytes: to keep a copy, or to encode or decode its parity group.
+    /// Returns whether `peer` is one of the volume's custodians.
     pub fn is_custodian(&self, volume_id: VolumeId, peer: PublicKey) -> bool {
         let state = &self.view.tip.state;
-        let Some(volume) = state.get_volume(volume_id) else { return false };
         let is_peer = |id: &OperatorId| state.get_operator(id).is_some_and(|it| it.keys.transport_key == peer);
-        let has_copy = |volume: &Volume| {
-            volume.replicas.iter().any(|replica| is_peer(&replica.operator_id))
-                || volume.standbys.copies.iter().any(|standby| is_peer(&standby.operator_id))
-        };
-        let forming_groups = state.forming_groups().iter();
-        let forming_groups = forming_groups.filter(|group| group.members.iter().any(|it| it.volume_id == volume_id));
-        has_copy(volume)
-            || volume.list_group_ids().flat_map(|group_id| state.list_group_volumes(group_id)).any(has_copy)
-            || forming_groups.flat_map(|group| &group.signers).any(|signer| is_peer(&signer.operator_id))
+        state.list_custodian_ids(volume_id).iter().any(is_peer)
+    }
+
+    /// Returns whether `peer` needs the volume's bytes although the ledger does not list it as a custodian.
+    fn needs_to_recover(&self, volume_id: VolumeId, peer: PublicKey) -> bool {
+        let state = &self.view.tip.state;
+        state.list_operators().filter(|operator| operator.keys.transport_key == peer).any(|operator| {
+            let makes_interim_copy = |ids| custodians::makes_interim_copy(state, volume_id, &operator.id, ids);
+            custodians::decodes_former_group(state, volume_id, &operator.id)
+                || self.reachable_ids.as_deref().is_some_and(makes_interim_copy)
+        })
     }
 }

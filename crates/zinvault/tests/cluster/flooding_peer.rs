@@ -86,6 +86,8 @@ fn build_valid_body(channel: Channel, sequence: u64) -> Vec<u8> {
         Channel::Request(Protocol::Attestation) => encode(&(0u8, 0u32, ReplicaVersion::default())),
         // The whole index of volume 0.
         Channel::Request(Protocol::Index) => encode(&(0u8, vec![0u32], 0u32, 1u32)),
+        // All orders.
+        Channel::Request(Protocol::Withholding) => encode(&(0u8, 0u64, 0u64)),
     }
 }
 

@@ -1,5 +1,6 @@
 //! A withheld file reaches its owner and nobody else, through restarts, audits and a repair from parity.
 
+mod outages;
 mod outsider;
 
 use std::sync::Arc;

@@ -1,0 +1,216 @@
+//! Learns the orders that this node's own chain lacks, so that a node which is behind serves all other files.
+//!
+//! Without a recent final block, a node asks other operators before it serves an outsider. If none answers, it may be the last
+//! holder that is up, and serves what it has. Orders come with proofs, so no peer can stop a read.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+use zinvault_consensus::{ChainView, UnsyncedReason};
+use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::state::State;
+use zinvault_ledger::version::ProtocolVersion;
+use zinvault_ledger::withholding::{OrderScope, compute_next_sequence};
+use zinvault_net::Protocol;
+use zinvault_wire::time::get_current_time_ms;
+use zinvault_wire::{ErrorCode, ProvenOrders, WireError, compute_order_lease};
+
+use super::peer_protocol::{OrderPage, WithholdingRequest};
+use crate::transfer::{PeerError, send_request};
+use crate::{NodeContext, run_blocking};
+
+/// Every release that executes this version answers [`Protocol::Withholding`].
+const FIRST_SURVEY_VERSION: ProtocolVersion = 4;
+/// A survey ends with the answers of half of the connected operators, or with this many. One honest answer suffices.
+const REQUIRED_ANSWER_COUNT: usize = 4;
+const MAX_CONCURRENT_REQUESTS: usize = 8;
+const MAX_ASKED_OPERATORS: usize = 16;
+/// A survey ends after this many time units. Its bounds let a busy peer answer, and a client get its response.
+const SURVEY_TIME_UNITS: u32 = 3;
+const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
+const MAX_SURVEY_DURATION: Duration = Duration::from_secs(6);
+/// The first requests after a start or a pause fail for lack of an address, or on a connection that the peer has closed.
+const MAX_RETRY_COUNT: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The `sequence` of the last proven order that withholds each scope.
+#[derive(Clone, Default)]
+pub(super) struct OrderSequences(Arc<BTreeMap<OrderScope, u64>>);
+
+impl OrderSequences {
+    /// Returns whether an order that `state` lacks withholds `scope`.
+    pub fn is_missed(&self, state: &State, scope: OrderScope) -> bool {
+        self.0.get(&scope).is_some_and(|&sequence| sequence >= compute_next_sequence(state.list_orders(scope)))
+    }
+
+    pub fn is_any_missed(&self, state: &State) -> bool {
+        self.0.keys().any(|&scope| self.is_missed(state, scope))
+    }
+}
+
+/// One round of requests to other operators.
+#[derive(Clone, Copy)]
+struct Survey {
+    /// Reads before this time need no newer survey.
+    expiry_time: Instant,
+    /// A read after this time starts the next survey in the background.
+    renewal_time: Instant,
+    outcome: SurveyOutcome,
+}
+
+/// What an operator, or the best of several, has answered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SurveyOutcome {
+    NoAnswer,
+    /// The operator's chain may lack orders too.
+    Unsynced,
+    /// The orders come from voters that this node does not know yet, or the peers cannot be asked.
+    Unverifiable,
+    Synced,
+}
+
+#[derive(Default)]
+pub(crate) struct MissedOrders {
+    pub(super) sequences: Mutex<OrderSequences>,
+    last_survey: watch::Sender<Option<Survey>>,
+    survey_signal: Notify,
+}
+
+/// A recent tip would not suffice, since it may be the node's own block on an old parent.
+fn has_all_final_orders(view: &ChainView) -> bool {
+    let state = &view.finalized.state;
+    let block_age = Duration::from_millis(get_current_time_ms().abs_diff(state.timestamp_ms()));
+    let is_recent = view.fault.is_none()
+        && block_age < compute_order_lease(Duration::from_millis(state.parameters().time_unit_ms()));
+    view.is_synced() && (is_recent || state.protocol_version() < FIRST_SURVEY_VERSION)
+}
+
+impl MissedOrders {
+    /// Returns once the node knows every order that was final before the call, or has found that nobody answers.
+    pub(super) async fn wait_until_known(&self, context: &NodeContext) -> Result<(), WireError> {
+        let (request_time, mut surveys) = (Instant::now(), self.last_survey.subscribe());
+        while !has_all_final_orders(&context.chain.get_view()) {
+            let last_survey = *surveys.borrow_and_update();
+            if last_survey.is_none_or(|survey| survey.renewal_time < request_time) {
+                self.survey_signal.notify_one();
+            }
+            if let Some(survey) = last_survey.filter(|survey| request_time <= survey.expiry_time) {
+                if survey.outcome == SurveyOutcome::Unverifiable {
+                    context.require_synced()?;
+                }
+                break;
+            }
+            let _ = surveys.changed().await;
+        }
+        Ok(())
+    }
+
+    /// Verifies `orders` against the voters of `view`, and keeps those that its last final block lacks. Blocks the thread.
+    pub fn add_orders(&self, view: &ChainView, orders: &ProvenOrders) -> Result<(), WireError> {
+        let (state, ProvenOrders { anchor, scopes, proof }) = (&view.finalized.state, orders);
+        // That state has every order of the anchor, and may no longer have its voters.
+        if anchor.header.height <= state.height() {
+            return Ok(());
+        }
+        let mut trusted = TrustedVoters::from_genesis(*state.network_id(), state.voters().as_ref().into());
+        trusted.next_voter_set_hash =
+            view.finalized.signed_header.as_ref().map(|it| it.header.next_voter_set_hash).unwrap_or_default();
+        trusted.verify_finality(anchor).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
+        let statuses = proof.verify(&anchor.header.state_root, scopes);
+        let statuses = statuses.map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
+        let mut guard = self.sequences.lock();
+        let sequences = Arc::make_mut(&mut guard.0);
+        for order in statuses.iter().filter_map(|status| Some(&status.find_active_order()?.order)) {
+            let sequence = sequences.entry(order.scope()).or_default();
+            *sequence = order.sequence.max(*sequence);
+        }
+        sequences.retain(|&scope, sequence| *sequence >= compute_next_sequence(state.list_orders(scope)));
+        Ok(())
+    }
+}
+
+/// Runs a survey whenever a read needs one, until the future is dropped.
+pub(super) async fn run_surveys(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let timeout = (SURVEY_TIME_UNITS * context.time_unit()).clamp(MIN_SURVEY_DURATION, MAX_SURVEY_DURATION);
+    loop {
+        context.missed_orders.survey_signal.notified().await;
+        let (start_time, view) = (Instant::now(), context.chain.get_view());
+        let outcome = ask_operators(&context, &view, timeout).await;
+        let has_answer = outcome == SurveyOutcome::Synced;
+        let lease_duration = compute_order_lease(context.time_unit());
+        // A survey that has waited for silent peers must outlast that wait, or no read would ever use it.
+        let wait_duration = if has_answer { Duration::ZERO } else { start_time.elapsed().min(timeout) };
+        let (renewal_delay, expiry_delay) = (lease_duration / 2 + wait_duration, lease_duration + 3 * wait_duration);
+        context.missed_orders.last_survey.send_replace(Some(Survey {
+            expiry_time: start_time + expiry_delay,
+            renewal_time: start_time + renewal_delay,
+            outcome,
+        }));
+    }
+}
+
+async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeout: Duration) -> SurveyOutcome {
+    if view.tip.state.protocol_version() < FIRST_SURVEY_VERSION {
+        // Peers of an earlier release close the link for the request, so only syncing brings the orders.
+        let is_settled = |view: &Arc<ChainView>| {
+            !matches!(view.unsynced_reason, Some(UnsyncedReason::WaitingForPeers | UnsyncedReason::CatchingUp { .. }))
+        };
+        let is_syncing = tokio::time::timeout(timeout, context.chain.subscribe().wait_for(is_settled)).await.is_err();
+        return if is_syncing && !context.network.list_peers().is_empty() {
+            SurveyOutcome::Unverifiable
+        } else {
+            SurveyOutcome::NoAnswer
+        };
+    }
+    let others = view.tip.state.list_operators().filter(|operator| Some(operator.id) != context.operator_id);
+    let mut peers = Vec::from_iter(others.map(|operator| operator.keys.transport_key));
+    peers.shuffle(&mut rand::rng());
+    peers.sort_by_cached_key(|peer| !context.network.is_connected(peer));
+    peers.truncate(MAX_ASKED_OPERATORS);
+    let responsive_count = context.network.list_peers().iter().filter(|peer| peers.contains(peer)).count();
+    let answer_count = responsive_count.div_ceil(2).clamp(1, REQUIRED_ANSWER_COUNT);
+    let requests = futures::stream::iter(peers).map(|peer| fetch_orders(context.clone(), view.clone(), peer, timeout));
+    let mut answers = pin!(requests.buffer_unordered(MAX_CONCURRENT_REQUESTS).take_until(sleep(timeout)));
+    let (mut best_outcome, mut synced_count) = (SurveyOutcome::NoAnswer, 0);
+    while synced_count < answer_count
+        && let Some(outcome) = answers.next().await
+    {
+        best_outcome = best_outcome.max(outcome);
+        synced_count += usize::from(outcome == SurveyOutcome::Synced);
+    }
+    best_outcome
+}
+
+/// Adds the final orders that `peer` has beyond `view`.
+async fn fetch_orders(
+    context: Arc<NodeContext>,
+    view: Arc<ChainView>,
+    peer: PublicKey,
+    timeout: Duration,
+) -> SurveyOutcome {
+    let (mut first_index, mut retries) = (0, 0..MAX_RETRY_COUNT);
+    loop {
+        let request = WithholdingRequest::ListOrders { finalized_height: view.finalized.block.height, first_index };
+        match send_request(&context.network, peer, Protocol::Withholding, &request, timeout).await {
+            Ok(OrderPage::End { is_synced: true }) => return SurveyOutcome::Synced,
+            Ok(OrderPage::End { is_synced: false }) => return SurveyOutcome::Unsynced,
+            Ok(OrderPage::Orders(page)) => {
+                first_index += page.scopes.len() as u64;
+                let (context, view) = (context.clone(), view.clone());
+                if run_blocking(move || context.missed_orders.add_orders(&view, &page)).await.is_err() {
+                    return SurveyOutcome::Unverifiable;
+                }
+            }
+            Err(PeerError::NoResponse(_)) if retries.next().is_some() => sleep(RETRY_DELAY).await,
+            Err(_) => return SurveyOutcome::NoAnswer,
+        }
+    }
+}

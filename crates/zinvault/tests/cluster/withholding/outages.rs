@@ -1,0 +1,90 @@
+//! Withheld files stay private, and they and their neighbours stay safe, while holders are down or behind.
+
+use rustix::process::Signal;
+use zinvault_client::wire::{SegmentRequest, SegmentResponse};
+
+use super::outsider::{Outsider, Target, call_node, fetch_volume, locate_file};
+use super::{issue_order, list_read_statuses};
+use crate::harness::{Devnet, compute_file_id, generate_content, poll_until, wait_until};
+
+/// Returns the status with which a node answers a public read, or 404 if it has no copy.
+fn get_read_status(devnet: &Devnet, node_index: usize, content: &[u8]) -> u16 {
+    let request = SegmentRequest { file_id: compute_file_id(content).parse().unwrap(), segment_index: 0 };
+    match call_node(devnet, node_index, &request) {
+        Ok(SegmentResponse::Segment(_)) => 200,
+        Ok(SegmentResponse::NotHeld { .. }) => 404,
+        Err(status) => status,
+    }
+}
+
+#[test]
+fn volume_with_a_withheld_file_gets_interim_copies() {
+    let devnet = Devnet::start("--operators 5 --set standby_count=0 --set parity_group_size=0");
+    let content = generate_content(1, 50_000);
+    let holders = devnet.list_holders(&devnet.save_file(&content));
+    issue_order(&devnet, "withhold", 0, &compute_file_id(&content));
+    devnet.kill_nodes(&holders[1..]);
+    wait_until("both other operators have a copy", devnet.get_intervals(120), || {
+        (0..5).filter(|index| !holders.contains(index)).all(|index| get_read_status(&devnet, index, &content) == 451)
+    });
+}
+
+#[test]
+fn paused_holder_learns_the_order_before_it_serves_and_a_lone_holder_serves() {
+    let (mut devnet, contents) = (Devnet::start("--operators 5"), [1, 2].map(|seed| generate_content(seed, 50_000)));
+    let [holders, other_holders] = contents.each_ref().map(|content| devnet.list_holders(&devnet.save_file(content)));
+    let holder_index = holders.into_iter().find(|index| other_holders.contains(index)).unwrap();
+    devnet.signal_node(holder_index, Signal::STOP);
+    issue_order(&devnet, "withhold", 0, &compute_file_id(&contents[0]));
+    // These requests are in the socket before the holder can read any block.
+    let statuses = std::thread::scope(|scope| {
+        let reads = contents.each_ref().map(|content| scope.spawn(|| get_read_status(&devnet, holder_index, content)));
+        std::thread::sleep(devnet.get_intervals(1));
+        devnet.signal_node(holder_index, Signal::CONT);
+        reads.map(|read| read.join().unwrap())
+    });
+    assert_eq!(statuses, [451, 200]);
+
+    // The holder is alone, and then has one peer, which is not synced either.
+    devnet.kill_nodes(&Vec::from_iter(0..5));
+    for node_index in [holder_index, (holder_index + 1) % 5] {
+        devnet.restart_nodes(&[node_index]);
+        let get_status = || Some(get_read_status(&devnet, holder_index, &contents[1])).filter(|status| *status != 0);
+        assert_eq!(poll_until(devnet.get_intervals(60), get_status), Some(200));
+    }
+}
+
+#[test]
+fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files() {
+    let mut devnet = Devnet::start("--operators 13 --set volume_bytes=200000 --set parity_wait_ms=3000");
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let outsider = Outsider::start(&devnet, &runtime);
+    let contents = Vec::from_iter((0..4).map(|seed| generate_content(seed, 250_000)));
+    let receipts = Vec::from_iter(contents.iter().map(|content| devnet.save_file(content)));
+    let volume_ids = Vec::from_iter(receipts.iter().map(|receipt| receipt["volume_id"].as_u64().unwrap() as u32));
+    let get_group_id = |index: usize| Some(fetch_volume(&devnet, volume_ids[index]).parity.coverage?.group_id);
+    let find_neighbour = || (1..4).find(|&index| get_group_id(0).is_some() && get_group_id(index) == get_group_id(0));
+    let public_index = poll_until(devnet.get_intervals(120), find_neighbour).expect("no group has two of the files");
+    let shard = fetch_volume(&devnet, get_group_id(0).unwrap());
+    let (holders, file_id) = (devnet.list_holders(&receipts[0]), compute_file_id(&contents[0]));
+    let file = locate_file(&devnet, holders[0], volume_ids[0], file_id.parse().unwrap());
+    let shard =
+        Target { file_id: shard.parity.shard.unwrap().entry.file_id, volume_id: shard.id, deal_index: 0, ..file };
+    wait_until("the standbys have ended", devnet.get_intervals(90), || devnet.get_standbys(&file_id).is_empty());
+
+    // No holder is left to tell the ledger where the file lies.
+    devnet.kill_nodes(&holders);
+    super::issue_treasury_order(&devnet, "withhold", &file_id);
+    let live_indices = Vec::from_iter((0..13).filter(|index| !holders.contains(index)));
+    wait_until("no node hands out the shard's chunk", devnet.get_intervals(10), || {
+        live_indices.iter().all(|&index| outsider.list_open_routes(&devnet, index, shard).is_empty())
+    });
+    outsider.assert_no_open_route(&devnet, &holders, file);
+
+    devnet.restart_nodes(&holders);
+    wait_until("the holders are back", devnet.get_intervals(60), || {
+        holders.iter().all(|&index| get_read_status(&devnet, index, &contents[0]) == 451)
+    });
+    devnet.kill_nodes(&devnet.list_holders(&receipts[public_index]));
+    assert_eq!(list_read_statuses(&devnet, &contents[public_index]), [200; 3]);
+}
