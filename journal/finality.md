@@ -83,7 +83,7 @@ with the engine.
 
 - A founder whose founding copies are all replaced loses its starting weight although it is online. In a network of four
   that leaves three voters, and one more failure stops finality (`random-faults` seed 434 at the time, and a test on real
-  processes). Seven operators are the practical minimum.
+  processes). Version 4 [returns the weight](returning-founder.md).
 - Between a third and a half of the weight can halt the network at will, though not split it.
 
 `lock-votes.md` and `vote-transport.md` describe what protocol version 2 changes.

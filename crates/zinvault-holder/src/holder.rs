@@ -97,6 +97,7 @@ impl Holder {
         match event {
             Event::Ingest(event) => Ingest { context, state: &mut self.ingest }.handle_event(event),
             Event::VersionSealed(version) => sealing.handle_version(version),
+            Event::VersionSalvaged(record) => drop(outbox.push_record(OperatorAction::RecordSalvage(record.into()))),
             Event::SealingFinished { volume_id, result } => sealing.handle_task_result(context, volume_id, result),
             Event::RefreshWindowFailed { challenge } => sealing.refresh.handle_window_failure(context, challenge),
             Event::RefreshFinished { volume_id, result } => sealing.handle_refresh_result(volume_id, result),
@@ -197,7 +198,11 @@ impl Holder {
         match self.handled_view.replace(view.clone()) {
             Some(previous) if previous.tip.block == view.tip.block => None,
             Some(previous) => Some(view.tip.state.list_changed_volumes(&previous.tip.state, operator_id)),
-            None => Some(view.tip.state.list_operator_volumes(operator_id).map(|volume| volume.id).collect()),
+            None => {
+                let state = &view.tip.state;
+                let volumes = state.list_operator_volumes(operator_id).chain(state.list_standby_volumes(operator_id));
+                Some(volumes.map(|volume| volume.id).collect())
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::obligation::{Obligation, ObligationId};
 use zinvault_ledger::parity::ShardDigests;
 use zinvault_ledger::records::{AuditAnswer, KeyedSignature};
+use zinvault_ledger::salvage::SalvageRecord;
 use zinvault_seal::Hash;
 
 use crate::EncodingTask;
@@ -98,6 +99,8 @@ pub enum Action {
 pub enum Event {
     Ingest(IngestEvent),
     VersionSealed(SealedVersion),
+    /// A failed repair has durably stored all of the volume that a source can read.
+    VersionSalvaged(SalvageRecord),
     /// `result` has the bytes of ordinary uploads that the task sealed, or the cause of its failure.
     SealingFinished {
         volume_id: VolumeId,

@@ -127,6 +127,7 @@ impl Batch {
             Self::Seals(signed) => validate_seal_batch(&signed.body),
             Self::Operator(signed) => match &signed.body.action {
                 OperatorAction::DemandAudit(demand) => validate_demand(demand),
+                OperatorAction::RecordSalvage(record) => record.validate_format(),
                 OperatorAction::RequestHeartbeats(operator_ids) => {
                     check_length("operator_ids", operator_ids.len(), 1, MAX_HEARTBEAT_REQUESTS)?;
                     check_distinct("operator_ids", operator_ids)

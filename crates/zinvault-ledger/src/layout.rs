@@ -1,7 +1,7 @@
 //! The encodings of headers and state entries in the released protocol versions.
 //!
 //! The types in memory are always those of the current version. While a network runs an older one, the fields that it
-//! lacks keep the values that this table gives them. Versions 3 and 4 have the same fields.
+//! lacks keep the values that this table gives them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Result, Write};
@@ -54,10 +54,14 @@ macro_rules! read_fields {
 
 /// Each row lists the fields of a version in their order, and then each field that the next version adds, with its
 /// initial value. That value may depend on the listed fields. A type that version 1 lacks omits that part.
+///
+/// Version 3 has the Borsh encoding. The fields that version 4 adds follow it, and are marked `#[borsh(skip)]`, so only
+/// a type that no other one contains can gain any.
 macro_rules! define_layouts {
     ($($type:ident {
         $(version1 { $($field1:ident),* } lacks $lacked1:tt)?
         version2 { $($field2:ident),* } lacks $lacked2:tt
+        $(version4 adds { $($field4:ident),* })?
     })*) => {$(
         impl Layout for $type {
             fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
@@ -66,12 +70,19 @@ macro_rules! define_layouts {
                     $(1 => { $(self.$field1.write_layout(version, writer)?;)* })?
                     _ => { $(self.$field2.write_layout(version, writer)?;)* }
                 }
+                $(if version >= 4 { $(self.$field4.write_layout(version, writer)?;)* })?
                 Ok(())
             }
 
             fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
                 match version {
-                    3.. => Self::deserialize_reader(reader),
+                    3.. => {
+                        let value = Self::deserialize_reader(reader)?;
+                        $(if version >= 4 {
+                            return Ok(Self { $($field4: Layout::read_layout(version, reader)?,)* ..value });
+                        })?
+                        Ok(value)
+                    }
                     $(1 => read_fields!(version, reader, [$($field1),*], $lacked1 $lacked2),)?
                     _ => read_fields!(version, reader, [$($field2),*], $lacked2),
                 }
@@ -129,7 +140,9 @@ define_layouts! {
             withholdings: Default::default(),
             queue_cursors: Default::default(),
             volume_queue: Default::default(),
+            expiry_lag_ms: 0,
         }
+        version4 adds { expiry_lag_ms }
     }
 
     Account {
@@ -216,7 +229,9 @@ define_layouts! {
         lacks {
             history: Default::default(),
             departed_chunk_count: 0,
+            salvaged_copies: Vec::new(),
         }
+        version4 adds { salvaged_copies }
     }
 
     Append {
@@ -307,6 +322,7 @@ define_unchanged! {
     crate::parity::VolumeParity,
     crate::state::Transfer,
     crate::state::TransferList,
+    crate::salvage::SalvagedCopy,
     crate::standby::VolumeStandbys,
     crate::storage_estimate::StorageEstimate,
     crate::operator::SlotFreeze,

@@ -32,6 +32,7 @@ mod random;
 pub mod records;
 mod replica;
 pub mod rules;
+pub mod salvage;
 pub mod saved;
 pub mod signers;
 pub mod standby;

@@ -284,6 +284,7 @@ pub enum OperatorAction {
         volume_id: VolumeId,
         standby_id: OperatorId,
     },
+    RecordSalvage(Box<crate::salvage::SalvageRecord>),
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -89,7 +89,14 @@ define_rules! {
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 
+    /// Whether a standby may report the loss of its copy.
+    pub accepts_standby_losses: bool = false => false => true;
+    /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].
+    pub(crate) delays_expiry_after_steps: bool = false => false => true;
+
     // Blocks and votes
+    /// Whether a founder has its starting weight whenever it is online, and keeps it in an exit while the quorum needs it.
+    pub(crate) keeps_online_founders: bool = false => false => true;
     /// The voters of each row of the vote grid that relay votes at a time, or `None` if all do.
     pub vote_aggregator_count: Option<usize> = None => Some(3);
 

@@ -13,6 +13,7 @@ use crate::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId, RE
 use crate::parameters::Parameters;
 use crate::parity::VolumeParity;
 pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
+use crate::salvage::SalvagedCopy;
 use crate::saved::RecordedSeal;
 use crate::standby::VolumeStandbys;
 use crate::state::State;
@@ -91,6 +92,9 @@ pub struct Volume {
     pub departed_chunk_count: u64,
     pub standbys: VolumeStandbys,
     pub history: crate::history::EventCount,
+    /// At most one for each replacement, oldest first.
+    #[borsh(skip)]
+    pub salvaged_copies: Vec<SalvagedCopy>,
 }
 
 impl Volume {
@@ -116,6 +120,7 @@ impl Volume {
             parity: VolumeParity::default(),
             departed_chunk_count: 0,
             standbys: VolumeStandbys::default(),
+            salvaged_copies: Vec::new(),
         }
     }
 

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::OperatorAction;
-use zinvault_ledger::volume::Replica;
 use zinvault_seal::Hash;
 
 use crate::Action;
@@ -28,14 +27,12 @@ impl Inventory {
     pub fn handle_tip(&mut self, context: &Context, changed_ids: &BTreeSet<VolumeId>) {
         self.unsearched_ids.append(&mut self.lost_ids);
         for &volume_id in changed_ids {
-            let Some(replica) = find_recorded_replica(context, volume_id) else {
+            let versions = list_expected_versions(context, volume_id);
+            let Some(&ReplicaVersion { replica_root, .. }) = versions.first() else {
                 self.searched_roots.remove(&volume_id);
                 continue;
             };
-            let replica_root = replica.version.replica_root;
-            if self.searched_roots.insert(volume_id, replica_root) != Some(replica_root)
-                || !replica.obligations.is_empty()
-            {
+            if self.searched_roots.insert(volume_id, replica_root) != Some(replica_root) || versions.len() > 1 {
                 self.request_search(volume_id);
             }
         }
@@ -53,11 +50,10 @@ impl Inventory {
     ) {
         self.is_searching = false;
         for (volume_id, missing) in missing_versions {
-            if let Some(replica) = find_recorded_replica(context, volume_id)
-                && list_expected_versions(replica).any(|version| version == missing)
+            let versions = list_expected_versions(context, volume_id);
+            if let Some(&ReplicaVersion { replica_root, .. }) = versions.first().filter(|_| versions.contains(&missing))
             {
                 self.lost_ids.insert(volume_id);
-                let replica_root = replica.version.replica_root;
                 if outbox.push_record(OperatorAction::ReportLoss { volume_id, replica_root }) {
                     tracing::warn!(volume_id, %replica_root, "reporting the loss of a recorded replica");
                 }
@@ -71,8 +67,7 @@ impl Inventory {
         }
         let mut versions = Vec::new();
         for volume_id in std::mem::take(&mut self.unsearched_ids) {
-            let expected = find_recorded_replica(context, volume_id).into_iter().flat_map(list_expected_versions);
-            versions.extend(expected.map(|version| (volume_id, version)));
+            versions.extend(list_expected_versions(context, volume_id).into_iter().map(|version| (volume_id, version)));
         }
         if !versions.is_empty() {
             self.is_searching = true;
@@ -81,12 +76,13 @@ impl Inventory {
     }
 }
 
-fn find_recorded_replica(context: &Context, volume_id: VolumeId) -> Option<&Replica> {
-    let replica = context.tip().get_volume(volume_id)?.find_replica(&context.operator_id)?;
-    (replica.version.sealed_chunk_count > 0).then_some(replica)
-}
-
-/// Lists the versions against which the ledger may ask for proofs.
-fn list_expected_versions(replica: &Replica) -> impl Iterator<Item = ReplicaVersion> {
-    replica.obligations.iter().map(|obligation| obligation.version).chain([replica.version])
+/// Lists the version that the ledger has of the operator's copy, and then those against which it may ask for proofs.
+fn list_expected_versions(context: &Context, volume_id: VolumeId) -> Vec<ReplicaVersion> {
+    let Some(volume) = context.tip().get_volume(volume_id) else { return Vec::new() };
+    let replica = volume.find_replica(&context.operator_id);
+    let is_reportable = replica.is_some() || context.tip().rules().accepts_standby_losses;
+    let recorded = volume.find_recorded_version(&context.operator_id);
+    let Some(recorded) = recorded.filter(|it| is_reportable && it.sealed_chunk_count > 0) else { return Vec::new() };
+    let obligations = replica.into_iter().flat_map(|replica| &replica.obligations);
+    std::iter::once(recorded).chain(obligations.map(|obligation| obligation.version)).collect()
 }

@@ -117,7 +117,14 @@ pub(super) fn is_redundant_repair(volume: &Volume, operator_id: &OperatorId) -> 
 pub fn list_sources(state: &State, volume: &Volume, includes_interim_copies: bool) -> Vec<OperatorId> {
     let mut operator_ids = volume.list_source_ids();
     if includes_interim_copies {
-        operator_ids.extend(interim::list_candidates(state, volume).take(MAX_INTERIM_SOURCES));
+        let candidate_ids = Vec::from_iter(interim::list_candidates(state, volume));
+        let mut groups = candidate_ids.chunks(MAX_INTERIM_SOURCES);
+        operator_ids.extend(groups.next().into_iter().flatten());
+        // While no recorded copy is live, successive attempts ask all other candidates too.
+        if volume.count_good_copies() == 0 {
+            let group_index = (state.height() as usize).checked_rem(groups.len()).unwrap_or(0);
+            operator_ids.extend(groups.nth(group_index).into_iter().flatten());
+        }
     }
     operator_ids
 }

@@ -2,12 +2,12 @@
 
 use zinvault_holder::interim::{list_candidates, plan_interim_tasks};
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
-use zinvault_holder::sealing::{RateEstimator, TaskKind, build_seal_record, plan_sealing_tasks};
+use zinvault_holder::sealing::{RateEstimator, TaskKind, build_seal_record, list_sources, plan_sealing_tasks};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::{TestChain, derive_account_id};
+use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id};
 use zinvault_seal::Hash;
 
 const FILE_CHUNK_COUNT: u64 = 40;
@@ -103,4 +103,19 @@ fn the_rate_limit_follows_an_overload_but_not_a_stall_without_load() {
     let limits = [(); 4].map(|()| estimator.record_block(100_000_000, 10_000, DECLARED_RATE));
     assert_eq!(limits, [32_000_000, 16_000_000, 10_000_000, 10_000_000]);
     assert_eq!(estimator.record_block(60_000_000, 2_000, DECLARED_RATE), 30_000_000);
+}
+
+#[test]
+fn repair_finds_an_interim_copy_after_the_suspensions_that_follow_a_stall() {
+    let mut chain = TestChain::new(Parameters::dev(), 30, 1);
+    chain.run_until(State::is_idle);
+    let stalled_state = chain.state.clone();
+    let [dead_id, checker_id] = [0, 1].map(derive_operator_id);
+    chain.offline_ids.insert(dead_id);
+    chain.run_block(vec![chain.sign_operator_action(checker_id, OperatorAction::RequestHeartbeats(vec![dead_id]))]);
+    chain.run_until(|state| state.get_operator(&dead_id).unwrap().is_suspended);
+    for volume in stalled_state.list_volumes() {
+        let interim_id = list_candidates(&stalled_state, volume).find(|id| *id != dead_id).unwrap();
+        assert!(list_sources(&chain.state, volume, true).contains(&interim_id), "volume {}", volume.id);
+    }
 }

@@ -88,3 +88,19 @@ fn standby_keeps_its_copy_and_feeds_interim_copies() {
     let tasks = survivors.flat_map(|operator| plan_interim_tasks(state, &operator.id, |id| !holder_ids.contains(id)));
     assert_eq!(tasks.filter(|task| task.volume_id == volume_id).count(), 3);
 }
+
+#[test]
+fn standby_reports_the_loss_of_its_copy_and_stops_counting() {
+    let (mut viewed, volume_id, _, standby_id) = record_file();
+    viewed.run_block(Vec::new());
+    let mut standby = viewed.start_holders().remove(&standby_id).unwrap();
+    let find_versions = |action| if let Action::FindVersions(versions) = action { versions } else { Vec::new() };
+    let searched = standby.take_actions().into_iter().flat_map(find_versions);
+    let missing_versions = searched.filter(|(id, _)| *id == volume_id).collect();
+    viewed.produce_block(list_batches(&standby.give_events([Event::VersionsSearched { missing_versions }])));
+    let count_standbys =
+        |viewed: &ViewedChain| viewed.chain.state.get_volume(volume_id).unwrap().list_current_standbys().count();
+    assert_eq!(count_standbys(&viewed), 1);
+    (0..2).for_each(|_| viewed.run_block(Vec::new()));
+    assert_eq!(count_standbys(&viewed), 2);
+}

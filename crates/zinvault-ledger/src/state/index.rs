@@ -188,7 +188,8 @@ impl State {
     pub fn list_changed_volumes(&self, other: &Self, operator_id: &OperatorId) -> BTreeSet<VolumeId> {
         let list_ids = |state: &Self| {
             let keys = state.index.assigned.range((*operator_id, 0)..=(*operator_id, VolumeId::MAX));
-            Vec::from_iter(keys.map(|(_, volume_id)| *volume_id))
+            let standby_ids = state.list_standby_volumes(operator_id).map(|volume| volume.id);
+            Vec::from_iter(keys.map(|(_, volume_id)| *volume_id).chain(standby_ids))
         };
         if self.index.busy.len() > MASS_FAILURE_VOLUME_COUNT {
             let get_address = |state: &Self, volume_id| state.get_volume(volume_id).map(std::ptr::from_ref);
@@ -197,7 +198,8 @@ impl State {
             return volume_ids;
         }
         let mut volume_ids = BTreeSet::new();
-        let collect_id = |volume: &Volume| volume_ids.extend(volume.find_replica(operator_id).map(|_| volume.id));
+        let collect_id =
+            |volume: &Volume| volume_ids.extend(volume.find_recorded_version(operator_id).map(|_| volume.id));
         self.visit_changed_volumes(other, collect_id);
         volume_ids
     }
@@ -281,5 +283,6 @@ fn find_next_timer(volume: &Volume, parameters: &Parameters) -> Option<u64> {
     });
     let scan_timers = volume.replicas.iter().filter_map(|replica| find_scan_time_ms(volume, replica, parameters));
     let copy_timers = replica_timers.chain(scan_timers).chain(volume.list_standby_timers(parameters));
+    let copy_timers = copy_timers.chain(volume.list_salvage_timers());
     copy_timers.chain(volume.void_deadline_ms).chain(volume.is_open().then_some(closing_ms)).min()
 }

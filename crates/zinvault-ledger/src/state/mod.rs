@@ -95,6 +95,9 @@ pub(crate) struct Globals {
     pub(crate) producer_pool: Credits,
     /// The operators that the next block suspends, after a restart without them.
     pub(crate) lost_operator_ids: Vec<OperatorId>,
+    /// See [`State::get_expiry_time_ms`].
+    #[borsh(skip)]
+    pub(crate) expiry_lag_ms: u64,
 }
 
 /// The ledger after the block `tip_hash`.
@@ -320,7 +323,7 @@ impl State {
     /// Lists the volumes whose timer or expiry has been reached.
     pub(crate) fn list_due_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
         let timers = self.index.timers.iter().take_while(|(time_ms, _)| *time_ms <= self.ledger_time_ms());
-        let expiries = self.index.expiries.iter().take_while(|(time_ms, _)| *time_ms <= self.timestamp_ms());
+        let expiries = self.index.expiries.iter().take_while(|(time_ms, _)| *time_ms <= self.get_expiry_time_ms());
         timers.chain(expiries).map(|&(_, volume_id)| volume_id)
     }
 

@@ -5,11 +5,12 @@ use std::ops::Range;
 use super::Transition;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Credits, OperatorId, VolumeId};
-use crate::obligation::{Demander, Obligation, Scan};
+use crate::obligation::{Demander, Obligation, ObligationId, Scan};
 use crate::outcome::Outcome;
 use crate::parameters::multiply_divide;
 use crate::random::RandomStream;
 use crate::records::AuditAnswer;
+use crate::salvage::SalvageRecord;
 use crate::storage_estimate::{compute_expected_hit_count, compute_required_hit_count};
 use crate::volume::{Replica, Volume};
 use crate::withholding::Exemption;
@@ -84,16 +85,24 @@ impl Transition<'_> {
         let chunk_count = replica.version.sealed_chunk_count;
         let mut random = self.create_audit_randomness(&replica.operator_id);
         let samples = (0..REPLACEMENT_SAMPLE_COUNT).map(|_| random.draw_below(chunk_count)).collect();
-        self.open_obligation(
-            volume.id,
-            replica,
-            samples,
-            Some(Scan {
-                is_scheduled: false,
-                ..self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR)
-            }),
-            None,
-        );
+        self.open_obligation(volume.id, replica, samples, Some(self.build_whole_scan(chunk_count)), None);
+    }
+
+    /// Opens the same audit of the chunks that the salvaged copy of `replica` has.
+    pub(super) fn open_salvage_audit(&mut self, replica: &mut Replica, record: &SalvageRecord) -> Option<ObligationId> {
+        let (mut random, stored_count) =
+            (self.create_audit_randomness(&replica.operator_id), record.count_stored_chunks());
+        let samples =
+            (0..REPLACEMENT_SAMPLE_COUNT).map(|_| record.find_stored_position(random.draw_below(stored_count)));
+        let scan = self.build_whole_scan(record.version.sealed_chunk_count);
+        self.open_obligation(record.volume_id, replica, samples.collect(), Some(scan), None);
+        let obligation = replica.obligations.last_mut()?;
+        obligation.version = record.version;
+        Some(obligation.id)
+    }
+
+    fn build_whole_scan(&self, chunk_count: u64) -> Scan {
+        Scan { is_scheduled: false, ..self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR) }
     }
 
     fn build_scan(&self, positions: Range<u64>, audited_chunk_count: u64) -> Scan {
@@ -174,6 +183,7 @@ impl Transition<'_> {
                 0
             }
         };
+        volume.pass_salvage_audit(obligation_id);
         self.pay_holder(&operator_id, payment);
         self.get_operator_mut(&operator_id).passed_audit_count += 1;
         self.outcomes.push(Outcome::AuditPassed { volume_id, operator_id, obligation_id, payment });

@@ -33,6 +33,7 @@ impl Transition<'_> {
             return;
         }
         self.activate_capacity();
+        self.update_online_founders();
         let lapsing_ids = self.select_lapsing_founders();
         let mut voters = self.compute_next_voters(&lapsing_ids);
         if voters.is_empty() {

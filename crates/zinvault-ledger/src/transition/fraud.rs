@@ -31,7 +31,10 @@ impl Transition<'_> {
         let holder =
             self.state.get_operator(&holder_id).ok_or(BatchError::UnknownOperator { operator_id: holder_id })?;
         ensure!(!holder.is_expelled, BatchError::Stale);
-        let replica = self.state.get_volume(volume_id).and_then(|volume| volume.find_replica(&holder_id));
+        // A salvaged copy claims nothing in its gaps, so its audit does not make its root one to report.
+        let mut volume = self.state.get_volume(volume_id).cloned();
+        volume.iter_mut().for_each(|volume| volume.remove_salvaged_copy(&holder_id));
+        let replica = volume.as_ref().and_then(|volume| volume.find_replica(&holder_id));
         let was_recorded = |version: &ReplicaVersion| {
             let id = version.compute_id(&holder_id);
             self.new_ids.replaced_versions.contains_key(&id) || self.state.recent_ids.replaced_versions.contains(&id)

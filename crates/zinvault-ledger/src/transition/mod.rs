@@ -32,6 +32,7 @@ mod refresh;
 mod release;
 pub(crate) mod repair;
 mod replacements;
+mod salvage;
 mod saving;
 mod seal_records;
 pub(crate) mod seals;

@@ -42,6 +42,9 @@ impl Transition<'_> {
             OperatorAction::ReportStandby { volume_id, standby_id } => {
                 self.apply_standby_report(operator_id, volume_id, standby_id, signing_height)?
             }
+            OperatorAction::RecordSalvage(ref record) => {
+                self.apply_salvage_record(operator_id, record, signing_height)?
+            }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;

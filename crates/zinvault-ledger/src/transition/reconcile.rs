@@ -26,8 +26,9 @@ impl Transition<'_> {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
             group_ids.extend(volume.list_group_ids());
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
-            let is_expired = volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.timestamp_ms())
-                && volume.opened_ms + self.state.get_retention_at(volume.opened_ms) / 2 <= self.now_ms();
+            let is_expired =
+                volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.get_expiry_time_ms())
+                    && volume.opened_ms + self.state.get_retention_at(volume.opened_ms) / 2 <= self.now_ms();
             if !is_expired {
                 self.reconcile_volume(&mut volume);
             }
@@ -53,6 +54,7 @@ impl Transition<'_> {
             self.update_seal_deadlines(volume);
         } else {
             self.count_attestations(volume);
+            self.update_salvaged_copies(volume);
             self.fail_overdue_obligations(volume);
             self.update_faults(volume);
         }

@@ -78,7 +78,8 @@ impl Transition<'_> {
         }
     }
 
-    /// Spares stay until enough replacements have finished. Of the stalled ones, those with the most progress stay.
+    /// Spares stay until enough replacements have finished. Of the stalled ones, those with the most progress stay,
+    /// beside those with retained salvaged copies.
     fn find_surplus_repairer(&self, volume: &Volume) -> Option<usize> {
         let (outgoing_count, indices) = (volume.count_outgoing_holders(), REPLICA_COUNT..volume.replicas.len());
         let has_surplus = volume.repairers().len() > outgoing_count;
@@ -90,10 +91,10 @@ impl Transition<'_> {
             let is_ready = |index: &usize| volume.is_repair_finished(&volume.replicas[*index]) && !is_stalled(index);
             indices.rev().min_by_key(is_ready).filter(|_| has_surplus)
         } else {
-            indices
-                .filter(is_stalled)
-                .min_by_key(get_length)
-                .filter(|_| volume.count_stalled_repairers() > MAX_STALLED_COUNT)
+            let salvager_ids = Vec::from_iter(volume.list_retained_salvages().map(|copy| copy.operator_id));
+            let stalled =
+                indices.filter(is_stalled).filter(|it| !salvager_ids.contains(&volume.replicas[*it].operator_id));
+            stalled.clone().min_by_key(get_length).filter(|_| stalled.count() > MAX_STALLED_COUNT)
         }
     }
 
@@ -163,6 +164,7 @@ impl Transition<'_> {
 
     pub(crate) fn cancel_repair(&mut self, volume: &mut Volume, index: usize) {
         let mut repairer = volume.replicas.remove(index);
+        volume.remove_salvaged_copy(&repairer.operator_id);
         self.cancel_obligations(&mut repairer);
         self.remember_replaced_version(&repairer);
         self.outcomes.push(Outcome::RepairCancelled { volume_id: volume.id, operator_id: repairer.operator_id });

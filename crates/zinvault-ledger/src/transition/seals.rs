@@ -61,6 +61,9 @@ impl Transition<'_> {
         signing_height: Height,
     ) -> Result<(), BatchError> {
         let mut volume = self.load_volume(volume_id)?;
+        if volume.find_replica(&operator_id).is_none() && self.state.rules().accepts_standby_losses {
+            return self.apply_standby_loss(volume, operator_id, replica_root, signing_height);
+        }
         let index = volume.find_replica_index(&operator_id)?;
         let replica = &mut volume.replicas[index];
         let is_current = replica.version.sealed_chunk_count > 0 && signing_height >= replica.seal_height;
@@ -76,6 +79,7 @@ impl Transition<'_> {
         self.state.globals.producer_pool += self.take_accrued_escrow(replica, volume.expires_at_ms);
         replica.obligations.iter().for_each(|withdrawn| self.update_storage_estimate(replica, withdrawn, None));
         self.reset_copy(replica);
+        volume.remove_salvaged_copy(&operator_id);
         self.store_volume(volume);
         Ok(())
     }

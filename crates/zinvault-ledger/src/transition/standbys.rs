@@ -1,5 +1,7 @@
 //! A standby's way from its first record to its promotion or removal. See `journal/standbys.md`.
 
+use zinvault_seal::Hash;
+
 use super::Transition;
 use super::seals::compute_sealing_ms;
 use crate::error::{BatchError, ensure};
@@ -49,6 +51,28 @@ impl Transition<'_> {
         if old.sealed_chunk_count == 0 {
             standby.paid_until_ms = self.now_ms();
             self.outcomes.push(Outcome::StandbyStarted { volume_id, operator_id });
+        }
+        self.store_volume(volume);
+        Ok(())
+    }
+
+    /// Empties the copy of a standby that has lost it. The standby lapses, so it is replaced unless it seals a new one first.
+    pub(super) fn apply_standby_loss(
+        &mut self,
+        mut volume: Volume,
+        operator_id: OperatorId,
+        expected_root: Hash,
+        signing_height: Height,
+    ) -> Result<(), BatchError> {
+        let index = volume.find_standby_index(operator_id)?;
+        let standby = &mut volume.standbys.copies[index];
+        let is_current = standby.version.sealed_chunk_count > 0 && standby.version.replica_root == expected_root;
+        ensure!(is_current && signing_height >= standby.assigned_height, BatchError::Stale);
+        // Records and reports that were signed before this block are stale.
+        (standby.version, standby.assigned_height) = (Default::default(), self.height());
+        standby.reports.clear();
+        if standby.status == StandbyStatus::Active {
+            self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
         }
         self.store_volume(volume);
         Ok(())

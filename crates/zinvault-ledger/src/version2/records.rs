@@ -17,8 +17,14 @@ impl Batch {
         match version {
             1 => self.has_version2_encoding() && self.is_in_version1(),
             2 => self.has_version2_encoding() && !self.is_retired(),
+            3 => self.has_version3_encoding() && !self.is_retired(),
             _ => !self.is_retired(),
         }
+    }
+
+    /// Returns whether a release of version 3 can decode the batch.
+    fn has_version3_encoding(&self) -> bool {
+        !matches!(self, Self::Operator(signed) if !is_among_variants(&signed.body.action, 12))
     }
 
     /// Returns whether a release of version 2 can decode the batch. Later variants follow the counted ones.

@@ -18,6 +18,16 @@ use crate::volume::Volume;
 pub struct Exemption(Vec<Range<u64>>);
 
 impl Exemption {
+    fn from_ranges(mut ranges: Vec<Range<u64>>) -> Self {
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, merged| {
+            let is_overlapping = next.start <= merged.end;
+            merged.end = if is_overlapping { merged.end.max(next.end) } else { merged.end };
+            is_overlapping
+        });
+        Self(ranges)
+    }
+
     /// Returns whether no position is exempt.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -61,7 +71,10 @@ impl Exemption {
 impl State {
     /// Finds the positions that an answer to `obligation` may leave out.
     pub fn find_audit_exemption(&self, volume_id: VolumeId, obligation: &Obligation) -> Exemption {
-        self.find_exemption(volume_id, 0..obligation.version.sealed_chunk_count, obligation.height)
+        let withheld = self.find_exemption(volume_id, 0..obligation.version.sealed_chunk_count, obligation.height);
+        let salvage = self.get_volume(volume_id).and_then(|volume| volume.find_audited_salvage(obligation.id));
+        let gaps = salvage.into_iter().flat_map(|copy| copy.record.gaps.iter().cloned());
+        Exemption::from_ranges(withheld.0.into_iter().chain(gaps).collect())
     }
 
     /// Finds the located deals that overlap `positions` and that some state from `min_height` on has withheld.
@@ -72,14 +85,7 @@ impl State {
         let member_ids = shard.into_iter().flat_map(|shard| &shard.members).map(|member| member.volume_id);
         let deals = member_ids.chain([volume_id]).flat_map(|id| self.list_located_deals(id, positions.clone()));
         let withheld_deals = deals.filter(|deal| self.was_withheld_since(deal.file_id, deal.account_id, min_height));
-        let mut ranges = Vec::from_iter(withheld_deals.map(|deal| deal.positions.clone()));
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, merged| {
-            let is_overlapping = next.start <= merged.end;
-            merged.end = if is_overlapping { merged.end.max(next.end) } else { merged.end };
-            is_overlapping
-        });
-        Exemption(ranges)
+        Exemption::from_ranges(withheld_deals.map(|deal| deal.positions.clone()).collect())
     }
 }
 

@@ -70,7 +70,9 @@ fn version_changes_only_with_the_committed_activation_and_never_back() {
         block.signed_header.header.protocol_version = found;
         assert_eq!(verify_candidate(&chain.state, &block), Err(BlockError::WrongVersion { found, expected }));
     }
-    chain.activate_next_version();
+    while chain.state.protocol_version() < zinvault_ledger::version::PROTOCOL_VERSION {
+        chain.activate_next_version();
+    }
     chain.run_until(State::is_handover);
     assert_matches!(verify_activation(&chain, chain.sign_activation(0)), Err(BlockError::WrongVersion { .. }));
 }

@@ -180,3 +180,21 @@ fn stalled_chain_or_false_timestamps_suspend_nobody_and_expire_nothing() {
         assert_eq!(chain.produce_block_from(template, Vec::new()).applied.outcomes, []);
     }
 }
+
+#[test]
+fn false_timestamps_remove_no_volume_that_is_past_half_of_its_term() {
+    let is_volume_kept = |version| {
+        let mut chain =
+            start_chain_with(Parameters { retention_ms: 400_000, ..build_parameters() }.to_version(version), 7);
+        let (volume_id, _) = save_upload(&mut chain, 100);
+        chain.run_until(|state| state.ledger_time_ms() > 250_000);
+        let mut template = chain.run_lottery();
+        template.timestamp_ms += 1 << 38;
+        chain.produce_block_from(template, Vec::new());
+        run_for_intervals(&mut chain, 30);
+        let is_kept = chain.state.get_volume(volume_id).is_some();
+        chain.run_until(|state| state.get_volume(volume_id).is_none());
+        is_kept
+    };
+    assert_eq!([3, 4].map(is_volume_kept), [false, true]);
+}

@@ -40,47 +40,64 @@ pub(super) async fn heal_volume(
         summary.scanned_bytes = summary.scanned_bytes.max(version.chunk_count() * CHUNK_LENGTH as u64);
         let (scanned, shared) = (version.clone(), intact_version.clone());
         let damage = run_blocking(move || scanned.find_damage(shared.as_deref())).await?;
-        let heal_version = async {
-            for positions in damage.position_ranges {
-                heal_positions(replicas, &version, &create_source(), positions.clone()).await?;
-                summary.healed_chunk_count += positions.end - positions.start;
-            }
-            for deal_indices in damage.outboard_indices.chunks(WRITE_OUTBOARD_COUNT) {
-                heal_outboards(replicas, &version, &create_source(), deal_indices).await?;
-                summary.healed_metadata_count += deal_indices.len() as u64;
-            }
-            anyhow::Ok(())
-        };
-        // No peer may have the deals of an abandoned fork's version, which must not keep the others damaged.
-        match heal_version.await {
-            Ok(()) => intact_version = Some(version),
-            Err(error) => first_error = first_error.or(Some(error)),
+        // A part that no peer has, such as the deals of an abandoned fork, must not keep the others damaged.
+        let mut errors = Vec::new();
+        if !damage.position_ranges.is_empty() {
+            let result = heal_positions(replicas, &version, &create_source(), &damage.position_ranges).await;
+            errors.extend(result.map(|chunk_count| summary.healed_chunk_count += chunk_count).err());
+        }
+        for deal_indices in damage.outboard_indices.chunks(WRITE_OUTBOARD_COUNT) {
+            let result = heal_outboards(replicas, &version, &create_source(), deal_indices).await;
+            errors.extend(result.map(|()| summary.healed_metadata_count += deal_indices.len() as u64).err());
+        }
+        match errors.into_iter().next() {
+            None => intact_version = Some(version),
+            error => first_error = first_error.or(error),
         }
     }
     first_error.map_or(Ok(summary), Err)
 }
 
+/// Rewrites each segment in `damaged_ranges` that a source supplies, and returns the number of chunks.
 async fn heal_positions(
     replicas: &Arc<ReplicaStore>,
     version: &Arc<StoredVersion>,
     source: &VolumeSource,
-    positions: Range<u64>,
-) -> anyhow::Result<()> {
-    let mut stream = source.fetch_segments(list_segment_ranges(version, &positions));
-    let (mut first_position, mut plaintext) = (positions.start, Vec::new());
-    while first_position < positions.end {
-        let chunk_count = WRITE_CHUNK_COUNT.min((positions.end - first_position) as usize);
-        while plaintext.len() < chunk_count {
-            let segment = stream.next_segment().await?.context("the deals end before the damaged positions")?;
-            let segment_position = segment.entry.first_chunk + segment.segment_index * SEGMENT_CHUNK_COUNT;
-            let skipped_count = positions.start.saturating_sub(segment_position) as usize;
-            plaintext.extend_from_slice(&pad_to_chunks(&segment.content)[skipped_count..]);
+    damaged_ranges: &[Range<u64>],
+) -> anyhow::Result<u64> {
+    let (mut healed_count, mut first_error) = (0, None);
+    for positions in damaged_ranges {
+        let mut stream = source.fetch_segments(list_segment_ranges(version, positions));
+        let (mut first_position, mut plaintext) = (positions.start, Vec::new());
+        loop {
+            let result = stream.next_segment().await;
+            let segment = result.as_ref().ok().and_then(Option::as_ref).and_then(|segment| {
+                let start = segment.entry.first_chunk + segment.segment_index * SEGMENT_CHUNK_COUNT;
+                let mut chunks = pad_to_chunks(&segment.content);
+                chunks.truncate((positions.end - start) as usize);
+                chunks.drain(..positions.start.saturating_sub(start) as usize);
+                let start = start.max(positions.start);
+                (!version.has_gap(start..start + 1)).then_some((start, chunks))
+            });
+            if !plaintext.is_empty() && (segment.is_none() || plaintext.len() >= WRITE_CHUNK_COUNT) {
+                let (replicas, version, chunks) = (replicas.clone(), version.clone(), std::mem::take(&mut plaintext));
+                healed_count += chunks.len() as u64;
+                run_blocking(move || replicas.heal_chunks(&version, first_position, chunks)).await?;
+            }
+            if let Some((start, chunks)) = segment {
+                first_position = start - plaintext.len() as u64;
+                plaintext.extend(chunks);
+            }
+            match result {
+                Ok(Some(_)) => {}
+                Ok(None) => break,
+                Err(error) if error.is_unreadable() => first_error = first_error.or(Some(error)),
+                // No source answers, or none has the rest of the version.
+                Err(error) => return Err(error.into()),
+            }
         }
-        let (replicas, version, chunks) = (replicas.clone(), version.clone(), plaintext.drain(..chunk_count).collect());
-        run_blocking(move || replicas.heal_chunks(&version, first_position, chunks)).await?;
-        first_position += chunk_count as u64;
     }
-    Ok(())
+    first_error.map_or(Ok(healed_count), |error| Err(error.into()))
 }
 
 /// Lists the segments that overlap `positions`.
@@ -101,18 +118,19 @@ async fn heal_outboards(
     source: &VolumeSource,
     deal_indices: &[u32],
 ) -> anyhow::Result<()> {
-    let mut outboards = Vec::new();
+    let (mut outboards, mut result) = (Vec::new(), Ok(()));
     for &deal_index in deal_indices {
         let (entry, version) = (*version.deals().get(deal_index).context("the deal is not stored")?, version.clone());
         let outboard = if entry.end_chunk() <= version.chunk_count() {
-            run_blocking(move || version.compute_outboard(deal_index)).await?
+            run_blocking(move || version.compute_outboard(deal_index)).await.map_err(anyhow::Error::from)
         } else {
-            source.fetch_outboard(deal_index, entry).await?
+            source.fetch_outboard(deal_index, entry).await.map_err(anyhow::Error::from)
         };
-        outboards.push((deal_index, outboard));
+        result = result.and(outboard.map(|outboard| outboards.push((deal_index, outboard))));
     }
     let (replicas, version) = (replicas.clone(), version.clone());
-    Ok(run_blocking(move || replicas.heal_outboards(&version, &outboards)).await?)
+    run_blocking(move || replicas.heal_outboards(&version, &outboards)).await?;
+    result
 }
 
 #[cfg(test)]
@@ -147,5 +165,32 @@ mod tests {
         let volume = open_store(holder.directory.path(), DEFAULT_CACHE_BYTES).get_volume(0).unwrap().unwrap();
         assert_eq!(volume.versions()[0].root(), holder.version.root());
         assert!(volume.versions()[0].find_damage(None).unwrap().is_empty());
+    }
+
+    /// Files of 40 chunks share their stripes.
+    const FILE_SIZE: usize = 40 << 10;
+
+    fn list_unreadable_files(holder: &TestHolder) -> Vec<u32> {
+        let deal_indices = 0..holder.version.deals().deal_count();
+        deal_indices.filter(|index| holder.version.read_segment(*index, 0).is_err()).collect()
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn file_that_no_source_can_read_keeps_no_other_file_damaged() {
+        let files = seal_files(&[FILE_SIZE; 8], 1);
+        let (holder, peer) = (TestHolder::start(1, &files), TestHolder::start(2, &files));
+        [0, 1, 2, 7].into_iter().for_each(|index| holder.flip_pack_bit(index * FILE_SIZE));
+        peer.flip_pack_bit(FILE_SIZE);
+        assert!(heal_volume(&holder.replicas, 0, || holder.create_source(&[&peer.network])).await.is_err());
+        assert_eq!(list_unreadable_files(&holder), [1]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn saved_file_is_healed_in_a_stripe_with_a_released_deal() {
+        let files = seal_files(&[FILE_SIZE; 3], 1);
+        let (holder, peer) = (TestHolder::start(1, &files), TestHolder::start(2, &files[..2]));
+        holder.flip_pack_bit(2 * FILE_SIZE - 1);
+        drop(heal_volume(&holder.replicas, 0, || holder.create_source(&[&peer.network])).await);
+        assert!(holder.version.find_damage(None).unwrap().is_empty());
     }
 }

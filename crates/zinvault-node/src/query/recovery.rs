@@ -10,6 +10,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::count_segments;
 use zinvault_seal::merkle::{Accumulator, MerkleTree};
+use zinvault_store::index::IndexEntry;
 use zinvault_wire::{
     DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest, Segment,
     SegmentRequest, WireError,
@@ -65,7 +66,16 @@ impl Recovery {
         state: &State,
         volume: &Volume,
     ) -> Result<Arc<RemoteVolume>, WireError> {
-        let prefix = volume.saved_prefix;
+        self.open_prefix(context, state, volume, volume.saved_prefix).await
+    }
+
+    async fn open_prefix(
+        &self,
+        context: &NodeContext,
+        state: &State,
+        volume: &Volume,
+        prefix: VolumePrefix,
+    ) -> Result<Arc<RemoteVolume>, WireError> {
         if let Some(cached) = self.volumes.lock().iter().find(|cached| cached.prefix == prefix) {
             return Ok(cached.clone());
         }
@@ -85,6 +95,23 @@ impl Recovery {
     }
 }
 
+/// Selects the newest of `candidates` that are saved, each with its volume and a prefix that contains it.
+///
+/// That is the prefix of the volume's parity group if possible, since the group cannot decode later entries.
+pub(super) fn select_saved_deals<'a>(
+    state: &'a State,
+    candidates: &'a [IndexEntry],
+) -> Vec<(&'a IndexEntry, &'a Volume, VolumePrefix)> {
+    let find_prefix = |candidate: &'a IndexEntry| {
+        let volume = state.get_volume(candidate.volume_id)?;
+        let members = volume.parity.coverage.and_then(|coverage| state.find_group_members(coverage.group_id));
+        let member = members.into_iter().flatten().find(|member| member.volume_id == volume.id);
+        let mut prefixes = member.map(|member| member.prefix).into_iter().chain([volume.saved_prefix]);
+        Some((candidate, volume, prefixes.find(|prefix| candidate.deal_index < prefix.deal_count)?))
+    };
+    candidates.iter().rev().filter_map(find_prefix).take(MAX_TRIED_VOLUMES).collect()
+}
+
 pub(super) async fn handle_segment(
     service: Arc<QueryService>,
     request: RecoverSegmentRequest,
@@ -96,10 +123,9 @@ pub(super) async fn handle_segment(
         move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);
     let (candidates, view) = (service.run_query(look_up).await?, context.chain.get_view());
     let mut result = Err(build_error(format_args!("no saved deal of file {file_id} is indexed")));
-    for candidate in candidates.iter().rev().take(MAX_TRIED_VOLUMES) {
-        let Some(volume) = view.finalized.state.get_volume(candidate.volume_id) else { continue };
+    for (candidate, volume, prefix) in select_saved_deals(&view.finalized.state, &candidates) {
         let fetch_segment = async {
-            let remote = recovery.open_volume(context, &view.finalized.state, volume).await?;
+            let remote = recovery.open_prefix(context, &view.finalized.state, volume, prefix).await?;
             let entry = remote.entries.get(candidate.deal_index as usize).filter(|entry| entry.file_id == file_id);
             let entry = entry.ok_or_else(|| build_error(format_args!("volume {} lacks file {file_id}", volume.id)))?;
             access.check_chunks(volume.id, entry, entry.first_chunk..entry.end_chunk())?;

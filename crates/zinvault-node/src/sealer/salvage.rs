@@ -1,13 +1,17 @@
 //! Copies the files that follow a segment which no source can read, so that they outlast the damaged copy.
 //!
-//! The result is a version with gaps. It serves reads and later repairs, and is never recorded on the ledger.
+//! The result is a version with gaps. It serves reads and later repairs, and the ledger records it as a salvaged copy.
 
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::{StreamExt, stream};
 use zinvault_holder::sealing::WorkClass;
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::deal::VolumePrefix;
+use zinvault_ledger::salvage::{MAX_GAP_COUNT, SalvageRecord};
 use zinvault_seal::content::get_outboard_length;
+use zinvault_store::replica::StoredVolume;
 
 use super::sealing_job::{SealingJob, list_peer_ranges, receive_buffers};
 use super::sealing_plan::{PlannedSegment, SealingPlan, SegmentSource};
@@ -29,6 +33,19 @@ enum SalvagedSegment {
 /// Returns whether `error` says that no source supplied some data, and that one has it but cannot read it.
 pub(super) fn is_source_damaged(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(TransferError::is_unreadable)
+}
+
+/// Describes the newest version with gaps, if it reaches the end of `prefix`. Gaps beyond the limit of a record merge.
+pub(super) fn build_salvage_record(stored: &StoredVolume, prefix: VolumePrefix) -> Option<SalvageRecord> {
+    let salvaged = stored.versions().iter().rfind(|version| version.has_gaps())?;
+    let mut gaps = salvaged.list_gaps();
+    let end = gaps.last()?.end;
+    gaps.truncate(MAX_GAP_COUNT);
+    gaps.last_mut()?.end = end;
+    let version = ReplicaVersion { replica_root: salvaged.root(), sealed_chunk_count: prefix.chunk_count, prefix };
+    let is_whole = salvaged.chunk_count() == prefix.chunk_count && salvaged.deals().starts_with(&prefix);
+    let has_chunks = gaps[0] != (0..prefix.chunk_count);
+    (is_whole && has_chunks).then_some(SalvageRecord { volume_id: salvaged.volume_id(), version, gaps })
 }
 
 impl SealingJob {

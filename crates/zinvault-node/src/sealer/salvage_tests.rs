@@ -8,9 +8,10 @@ use zinvault_holder::sealing::{SealingTask, TaskKind, plan_sealing_tasks};
 use zinvault_seal::Hash;
 use zinvault_store::replica::StoredVersion;
 
-use super::Parameters;
+use super::salvage::build_salvage_record;
 use super::sealing_job::SealingJob;
 use super::test_utils::SealerFixture;
+use super::{Parameters, Sealer};
 
 const FILE_SIZE: usize = 100 << 10;
 
@@ -77,11 +78,14 @@ async fn files_after_a_damaged_one_are_copied_and_the_gap_is_filled_later() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: copies of a volume with a lost file are not recorded")]
-async fn files_after_a_damaged_one_get_a_seal_record() {
-    let recorded = DamagedVolume::start().await.run_repair().await;
-    assert!(
-        recorded.is_some_and(|it| it.read_segment(2, 0).is_ok()),
-        "known issue: copies of a volume with a lost file are not recorded"
-    );
+async fn salvage_record_has_only_the_damaged_file_as_a_gap_and_proves_the_others() {
+    let volume = DamagedVolume::start().await;
+    volume.run_repair().await;
+    let (Sealer { context, operator_id, .. }, volume_id) = (&*volume.replacement.sealer, volume.replacement.volume_id);
+    let (stored, state) = (context.replicas.get_volume(volume_id).unwrap().unwrap(), &volume.view.tip.state);
+    let record = build_salvage_record(&stored, state.get_volume(volume_id).unwrap().prefix).unwrap();
+    assert_eq!(record.gaps, vec![100..200; 1]);
+    for proof in stored.find_version(&record.version).unwrap().build_chunk_proofs(3, &[0, 99, 200, 299]).unwrap() {
+        proof.verify(state.network_id(), operator_id, &record.version, state.parameters().seal_rounds()).unwrap();
+    }
 }

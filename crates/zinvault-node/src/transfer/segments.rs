@@ -45,13 +45,22 @@ pub struct FetchedSegment {
     pub outboard: Option<Vec<u8>>,
 }
 
+/// A failed batch is requested again in this many parts, since each source may lack a different segment.
+const SPLIT_PART_COUNT: usize = 8;
+
 type BatchResult = Result<Vec<FetchedSegment>, TransferError>;
+
+struct RunningBatch {
+    /// With empty contents.
+    segments: Vec<FetchedSegment>,
+    task: AbortOnDropHandle<(BatchResult, Duration)>,
+}
 
 /// Yields the segments of a list of ranges in order. Requests proceed in the background until it is dropped.
 pub struct SegmentStream {
     source: VolumeSource,
     unrequested: VecDeque<SegmentRange>,
-    in_flight: VecDeque<AbortOnDropHandle<(BatchResult, Duration)>>,
+    in_flight: VecDeque<RunningBatch>,
     ready: std::vec::IntoIter<FetchedSegment>,
     /// The shortest response time so far, which excludes the queueing that the window itself causes.
     round_trip: Option<Duration>,
@@ -101,17 +110,25 @@ impl SegmentStream {
         self.fill_window(FAST_LINK_WINDOW);
     }
 
-    /// Returns the next segment, or `None` after the last one. Drop the stream after an error or a cancellation.
+    /// Returns the next segment, or `None` after the last one. Drop the stream after a cancellation.
+    ///
+    /// An error that [`TransferError::is_unreadable`] stands for one segment. Drop the stream after any other.
     pub async fn next_segment(&mut self) -> Result<Option<FetchedSegment>, TransferError> {
-        if self.ready.as_slice().is_empty()
-            && let Some(task) = self.in_flight.pop_front()
+        while self.ready.as_slice().is_empty()
+            && let Some(RunningBatch { segments, task }) = self.in_flight.pop_front()
         {
             let (result, duration) = match task.await {
                 Ok(output) => output,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 Err(_runtime_shutdown) => std::future::pending().await,
             };
-            self.ready = result?.into_iter();
+            if segments.len() > 1 && result.as_ref().is_err_and(TransferError::is_incomplete_copy) {
+                for part in segments.chunks(segments.len().div_ceil(SPLIT_PART_COUNT)).rev() {
+                    self.in_flight.push_front(self.start_batch(part.to_vec()));
+                }
+                continue;
+            }
+            self.ready = result.inspect_err(|_| self.fill_window(MIN_WINDOW))?.into_iter();
             self.round_trip = Some(self.round_trip.map_or(duration, |shortest| shortest.min(duration)));
             self.fill_window(if duration < FAST_RESPONSE_TIME { FAST_LINK_WINDOW } else { MIN_WINDOW });
         }
@@ -121,12 +138,18 @@ impl SegmentStream {
     fn fill_window(&mut self, min_window: usize) {
         let window = self.round_trip.unwrap_or_default().div_duration_f32(REQUEST_SPACING) as usize;
         while self.in_flight.len() < window.clamp(min_window, MAX_WINDOW) && !self.unrequested.is_empty() {
-            let (source, batch) = (self.source.clone(), self.take_batch());
-            self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let start = Instant::now();
-                (source.fetch_batch(batch).await, start.elapsed())
-            })));
+            let batch = self.take_batch();
+            self.in_flight.push_back(self.start_batch(batch));
         }
+    }
+
+    fn start_batch(&self, segments: Vec<FetchedSegment>) -> RunningBatch {
+        let (source, batch) = (self.source.clone(), segments.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let start = Instant::now();
+            (source.fetch_batch(batch).await, start.elapsed())
+        }));
+        RunningBatch { segments, task }
     }
 
     /// Takes as many segments as one response can hold, with empty contents.

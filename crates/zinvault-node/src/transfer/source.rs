@@ -36,12 +36,14 @@ const PAGE_WINDOW: usize = 8;
 const DIAL_WAIT_DIVISOR: u32 = 8;
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+const NOT_STORED: PeerError = PeerError::Refused(Refusal::NotStored);
+
 /// Why no holder supplied the requested data.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum TransferError {
     #[error("volume {volume_id} has no other holder to fetch from")]
     NoPeers { volume_id: VolumeId },
-    #[error("all {peer_count} other holders of volume {volume_id} failed, the last one with: {last_error}")]
+    #[error("all {peer_count} other holders of volume {volume_id} failed, one of them with: {last_error}")]
     AllPeersFailed { volume_id: VolumeId, peer_count: usize, last_error: PeerError },
     #[error("a holder of volume {volume_id} cannot read the requested data, and no other source supplied it")]
     Unreadable { volume_id: VolumeId },
@@ -51,6 +53,11 @@ impl TransferError {
     /// Returns whether a source has the data but cannot read it.
     pub(crate) fn is_unreadable(&self) -> bool {
         matches!(self, Self::Unreadable { .. })
+    }
+
+    /// Returns whether a source answered, and may have a part of the requested data.
+    pub(super) fn is_incomplete_copy(&self) -> bool {
+        self.is_unreadable() || matches!(self, Self::AllPeersFailed { last_error: NOT_STORED, .. })
     }
 }
 
@@ -245,6 +252,7 @@ impl VolumeSource {
                     failure = if failure.is_unreadable() || last_error == PeerError::Refused(Refusal::Unreadable) {
                         TransferError::Unreadable { volume_id }
                     } else {
+                        let last_error = if failure.is_incomplete_copy() { NOT_STORED } else { last_error };
                         TransferError::AllPeersFailed { volume_id, peer_count: tried_indices.len(), last_error }
                     };
                 }

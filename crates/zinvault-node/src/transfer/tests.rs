@@ -54,6 +54,13 @@ impl TestHolder {
         Self { directory, network, replicas, version: writer.commit().unwrap() }
     }
 
+    pub fn flip_pack_bit(&self, offset: usize) {
+        let path = self.directory.path().join("replicas/0.0.pack");
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[offset] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+
     pub fn create_source(&self, peers: &[&Network]) -> VolumeSource {
         introduce_peers(&self.network, peers);
         VolumeSource::from_keys(&self.network, 0, peers.iter().map(|peer| peer.local_key()), TIMEOUT)
@@ -111,6 +118,19 @@ async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() 
         assert!(content == file.content);
     }
     assert!(stream.next_segment().await.unwrap().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_arrives_although_each_holder_has_another_damaged_file_in_it() {
+    let files = seal_files(&[10 << 10; 20], 1);
+    let [first, second] = [1, 2].map(|seed_byte| TestHolder::start(seed_byte, &files));
+    first.flip_pack_bit(15 << 10);
+    second.flip_pack_bit(25 << 10);
+    let source = TestHolder::start(3, &[]).create_source(&[&first.network, &second.network]);
+    let mut stream = source.fetch_segments(list_ranges(&first.version));
+    for file in &files {
+        assert!(stream.next_segment().await.unwrap().unwrap().content == file.content);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

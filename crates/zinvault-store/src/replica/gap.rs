@@ -26,6 +26,25 @@ impl StoredVersion {
         !positions.is_empty() && self.list_extents(positions).any(|extent| extent.salt == GAP_SALT)
     }
 
+    /// Lists the gaps in increasing order. A file that lacks its outboard cannot be proven, and is a gap as a whole.
+    pub fn list_gaps(&self) -> Vec<Range<u64>> {
+        let mut gaps = Vec::<Range<u64>>::new();
+        for extent in self.list_extents(0..self.chunk_count()).filter(|extent| extent.salt == GAP_SALT) {
+            let mut gap = extent.first_position..extent.end_position();
+            if let Some((deal_index, entry)) = self.deals().find_by_position(gap.end - 1)
+                && entry.end_chunk() > gap.end
+                && self.read_outboard(deal_index).is_err()
+            {
+                gap.end = entry.end_chunk().min(self.chunk_count());
+            }
+            match gaps.last_mut() {
+                Some(last) if gap.start <= last.end => last.end = last.end.max(gap.end),
+                _ => gaps.push(gap),
+            }
+        }
+        gaps
+    }
+
     /// Returns whether the version has any gap.
     pub fn has_gaps(&self) -> bool {
         self.has_gap(0..self.chunk_count())

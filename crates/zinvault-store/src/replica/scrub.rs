@@ -92,16 +92,19 @@ impl StoredVersion {
 }
 
 impl ReplicaStore {
-    /// Durably restores whole stripes of `version` from their padded `plaintext`, which starts at `first_position`.
+    /// Durably restores chunks of `version` from their padded `plaintext`, which starts at `first_position`.
     ///
     /// The chunks are sealed on the calling thread under their original salts, so the replica root stays the same.
+    /// Only whole stripes can be compared with that root, so the caller must have verified `plaintext`.
     pub fn heal_chunks(&self, version: &StoredVersion, first_position: u64, plaintext: Vec<Chunk>) -> StoreResult<()> {
         let mut chunks = plaintext;
         let positions = first_position..first_position + chunks.len() as u64;
         version.check_positions(&positions)?;
         let seal_rounds = version.files.config().seal_rounds;
         let leaves = seal_runs(&mut version.split_into_runs(first_position, &mut chunks)?, seal_rounds);
-        ensure_argument(version.list_mismatched_stripes(first_position, &leaves).next().is_none(), || {
+        let start = first_position.next_multiple_of(STRIPE_CHUNK_COUNT).min(positions.end);
+        let mut mismatches = version.list_mismatched_stripes(start, &leaves[(start - first_position) as usize..]);
+        ensure_argument(mismatches.all(|stripe| stripe.end > positions.end), || {
             format!("the plaintext for positions {positions:?} does not seal to replica root {}", version.root())
         })?;
         let slot = self.get_slot(version.volume_id())?;

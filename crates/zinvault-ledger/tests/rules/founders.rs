@@ -1,0 +1,61 @@
+//! The starting weight of founders that return or exit.
+
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::*;
+
+use crate::support::*;
+
+/// Starts a chain whose first founder has died and is suspended.
+fn start_with_dead_founder(version: u8) -> TestChain {
+    let parameters = Parameters { epoch_ms: 8_000, ..build_parameters() }.to_version(version);
+    let (mut chain, dead_id) = (start_chain_with(parameters, 4), derive_operator_id(0));
+    chain.offline_ids.insert(dead_id);
+    chain.run_block(vec![sign_heartbeat_requests(&chain, derive_operator_id(1), &[dead_id])]);
+    chain.run_until(|state| state.get_operator(&dead_id).unwrap().is_suspended);
+    chain
+}
+
+#[test]
+fn replaced_founder_has_its_weight_while_it_is_online() {
+    let has_weight_after_return = |version| {
+        let (mut chain, founder_id) = (start_with_dead_founder(version), derive_operator_id(0));
+        chain.run_until(|state| get_weight(state, founder_id) < state.parameters().compute_founder_weight() / 2);
+        chain.offline_ids.clear();
+        run_for_intervals(&mut chain, 200);
+        let has_weight = get_weight(&chain.state, founder_id) >= chain.state.parameters().compute_founder_weight();
+        // It has no copy that a checker could miss.
+        chain.offline_ids.insert(founder_id);
+        run_for_intervals(&mut chain, 90);
+        assert_eq!(get_weight(&chain.state, founder_id), 0);
+        has_weight
+    };
+    assert_eq!([3, 4].map(has_weight_after_return), [false, true]);
+}
+
+fn has_live_quorum(state: &State, chain: &TestChain) -> bool {
+    let dead_weight: u64 = chain.offline_ids.iter().map(|id| get_weight(state, *id)).sum();
+    3 * dead_weight < state.voters().compute_total_weight()
+}
+
+#[test]
+fn exit_of_a_founder_waits_while_the_quorum_needs_its_weight() {
+    let keeps_quorum = |version| {
+        let parameters = build_parameters().to_version(version);
+        let mut chain = start_chain_with(parameters, 4);
+        let [dead_id, operator_id] = [0, 1].map(derive_operator_id);
+        let owner_id = get_operator(&chain, operator_id).owner_id;
+        chain.run_block(vec![chain.sign_account_action(owner_id, AccountAction::ExitOperator { operator_id })]);
+        chain.run_until(|state| !has_copies(state, operator_id));
+        assert!(get_operator(&chain, operator_id).has_founder_weight);
+        chain.offline_ids.insert(dead_id);
+        chain.run_block(vec![sign_heartbeat_requests(&chain, operator_id, &[dead_id])]);
+        let blocks = run_for_intervals(&mut chain, 120);
+        let keeps_quorum = blocks.iter().all(|built| has_live_quorum(&built.applied.state, &chain));
+        chain.offline_ids.clear();
+        chain.run_until(|state| get_weight(state, operator_id) == 0);
+        keeps_quorum
+    };
+    assert_eq!([3, 4].map(keeps_quorum), [false, true]);
+}
