@@ -6,18 +6,20 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::{StreamExt, stream};
-use zinvault_holder::sealing::WorkClass;
+use zinvault_holder::sealing::{SealingTask, WorkClass};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::salvage::{MAX_GAP_COUNT, SalvageRecord};
+use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::get_outboard_length;
 use zinvault_store::replica::StoredVolume;
 
 use super::sealing_job::{SealingJob, list_peer_ranges, receive_buffers};
 use super::sealing_plan::{PlannedSegment, SealingPlan, SegmentSource};
 use super::work_unit::{SealedUnit, WorkUnit};
+use crate::chain::read_final_headers;
 use crate::run_blocking;
-use crate::transfer::{TransferError, VolumeSource};
+use crate::transfer::{TransferError, VolumeSource, verify_saved_proofs};
 
 /// The segments in flight. Each has a request of its own, so that a damaged one fails no other.
 const SEGMENT_WINDOW: usize = 32;
@@ -35,6 +37,16 @@ pub(super) fn is_source_damaged(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(TransferError::is_unreadable)
 }
 
+/// The context of an error that precedes the first segment.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot plan the copy")]
+pub(super) struct PlanningFailure;
+
+/// Returns whether `error` says that sources answer, but that none has all deal entries.
+pub(super) fn are_entries_missing(error: &anyhow::Error) -> bool {
+    error.is::<PlanningFailure>() && error.downcast_ref().is_some_and(TransferError::is_incomplete_copy)
+}
+
 /// Describes the newest version with gaps, if it reaches the end of `prefix`. Gaps beyond the limit of a record merge.
 pub(super) fn build_salvage_record(stored: &StoredVolume, prefix: VolumePrefix) -> Option<SalvageRecord> {
     let salvaged = stored.versions().iter().rfind(|version| version.has_gaps())?;
@@ -49,6 +61,22 @@ pub(super) fn build_salvage_record(stored: &StoredVolume, prefix: VolumePrefix) 
 }
 
 impl SealingJob {
+    /// Copies the longest start of the volume that a source has. Only a receipt proof shows that its entries are true.
+    pub(super) async fn salvage_proven_prefix(&self, volume: &Volume, source: &VolumeSource) {
+        let proofs = self.cancellation.run_until_cancelled(source.list_last_stored_proofs()).await;
+        for proof in proofs.into_iter().flatten().filter(|it| it.outcome_height <= self.view.finalized.block.height) {
+            let (context, volume_id, target) = (self.sealer.context.clone(), volume.id, proof.saved.prefix);
+            let verify = move || verify_saved_proofs(volume_id, &[proof], |it| read_final_headers(&context, it));
+            if run_blocking(verify).await.is_ok() {
+                let task = SealingTask { target, ticket_positions: 0..0, ..self.task.clone() };
+                match (Self { task, ..self.clone() }).extend_copy(volume, source).await {
+                    Ok(_) => return,
+                    Err(error) => tracing::debug!(volume_id, "cannot copy a proven prefix: {error:#}"),
+                }
+            }
+        }
+    }
+
     /// Stores every segment of `plan` that a source can read. `plan` must reuse the chunks of an earlier salvage.
     pub(super) async fn salvage_segments(
         &self,

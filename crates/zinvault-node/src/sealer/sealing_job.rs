@@ -24,7 +24,7 @@ use super::Sealer;
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
-use super::salvage::{build_salvage_record, is_source_damaged};
+use super::salvage::{PlanningFailure, are_entries_missing, build_salvage_record, is_source_damaged};
 use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
@@ -40,6 +40,7 @@ pub(crate) struct Progress {
     pub ticket: Option<UploadTicket>,
 }
 
+#[derive(Clone)]
 pub(super) struct SealingJob {
     pub sealer: Arc<Sealer>,
     /// The tip whose state gave the task, and whose challenge is the salt.
@@ -65,24 +66,32 @@ impl SealingJob {
         if self.is_retry || volume.needs_decoding() {
             source = source.with_parity(&self.sealer.context, &self.view.tip.state, volume, true);
         }
-        let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, &source, !self.is_retry)).await
+        let result = self.extend_copy(volume, &source).await;
+        if self.is_retry && self.task.kind.is_repair() && result.as_ref().is_err_and(are_entries_missing) {
+            self.salvage_proven_prefix(volume, &source).await;
+        }
+        result
+    }
+
+    /// Extends the copy to the task's target, or else as far as `source` allows.
+    pub(super) async fn extend_copy(&self, volume: &Volume, source: &VolumeSource) -> anyhow::Result<u64> {
+        let Some(plan) = self.cancellation.run_until_cancelled(self.build_plan(volume, source, !self.is_retry)).await
         else {
             return Ok(0);
         };
-        let SealingPlan { base, segments } = plan?;
+        let SealingPlan { base, segments } = plan.context(PlanningFailure)?;
         let needs_peers = segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers));
         let max_file_bytes = segments.iter().map(|segment| segment.entry.size).max().unwrap_or(0);
         let class = WorkClass::select(self.view.tip.state.parameters(), self.task.kind, needs_peers, max_file_bytes);
         let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, self.task.kind));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();
-        let result = self
-            .write_units(base, &segments, commit_interval, self.seal_units(&source, &segments, class).boxed())
-            .await;
+        let result =
+            self.write_units(base, &segments, commit_interval, self.seal_units(source, &segments, class).boxed()).await;
         // Only a retry has asked every source, parity included.
         if self.is_retry && self.task.kind.is_repair() && result.as_ref().is_err_and(is_source_damaged) {
             let salvage =
-                async { self.salvage_segments(&source, self.build_plan(volume, &source, true).await?, class).await };
+                async { self.salvage_segments(source, self.build_plan(volume, source, true).await?, class).await };
             self.cancellation.run_until_cancelled(salvage).await.transpose()?;
             let (replicas, volume_id, prefix) = (self.sealer.context.replicas.clone(), volume.id, volume.saved_prefix);
             let build_record = move || build_salvage_record(&*replicas.get_volume(volume_id).ok()??, prefix);

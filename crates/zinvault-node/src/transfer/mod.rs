@@ -8,6 +8,7 @@ mod parity;
 mod request;
 mod segments;
 mod server;
+mod short_copies;
 mod source;
 #[cfg(test)]
 pub(crate) mod tests;

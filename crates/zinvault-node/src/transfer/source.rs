@@ -56,7 +56,7 @@ impl TransferError {
     }
 
     /// Returns whether a source answered, and may have a part of the requested data.
-    pub(super) fn is_incomplete_copy(&self) -> bool {
+    pub(crate) fn is_incomplete_copy(&self) -> bool {
         self.is_unreadable() || matches!(self, Self::AllPeersFailed { last_error: NOT_STORED, .. })
     }
 }
@@ -217,6 +217,10 @@ impl VolumeSource {
             Ok(proofs)
         })
         .await
+    }
+
+    pub(super) fn count_peers(&self) -> usize {
+        self.peers.lock().len()
     }
 
     pub(super) async fn request<T: BorshDeserialize>(&self, peer_index: usize, query: Query) -> Result<T, PeerError> {

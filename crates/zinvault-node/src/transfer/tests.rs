@@ -4,6 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::saved::{Saved, SavedProof};
+use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::TestChain;
+use zinvault_ledger::transition::build_saved_proofs;
 use zinvault_net::{Network, NetworkConfig, Protocol};
 use zinvault_seal::Hash;
 use zinvault_seal::content::count_segments;
@@ -131,6 +136,25 @@ async fn batch_arrives_although_each_holder_has_another_damaged_file_in_it() {
     for file in &files {
         assert!(stream.next_segment().await.unwrap().unwrap().content == file.content);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others() {
+    let files = seal_files(&[100; 7], 1);
+    let (repairer, short) = (TestHolder::start(1, &files), TestHolder::start(2, &files[..5]));
+    let mut chain = TestChain::new(Parameters::dev(), 3, 0);
+    let blocks = chain.run_until(State::is_idle);
+    let template = blocks.iter().flat_map(|it| build_saved_proofs(1, &it.applied.outcomes)).next().unwrap();
+    let proofs = Vec::from_iter((1..=7).map(|deal_count| {
+        let prefix = repairer.version.deals().get_prefix(deal_count).unwrap();
+        let saved = Saved { volume_id: 0, prefix, saved_chunk_count: prefix.chunk_count, ..template.saved.clone() };
+        SavedProof { saved, ..template.clone() }
+    }));
+    short.replicas.add_saved_proofs(0, &proofs).unwrap();
+    let source = repairer.create_source(&[&short.network]);
+    let error = source.fetch_deal_entries(Default::default(), proofs[6].saved.prefix).await.unwrap_err();
+    assert!(error.is_incomplete_copy());
+    assert_eq!(source.list_last_stored_proofs().await, proofs[4..5]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,14 @@
+# A lost log record blocks the repair of the earlier files
+
+A model tester of storage and repair zeroed the last record in the volume log of a volume's only copy. The earlier files stayed
+readable, but no replacement copied them, and they were lost with that holder.
+
+A repair first fetches the deal entries, and could verify only the whole list against the ledger. It now falls back to the longest
+prefix that a source stores and that one of its receipt proofs names, and seals that.
+
+Test: `copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others` in `zinvault-node` covers the search. The whole repair was
+checked with the tester's script on real processes.
+
+Still open: the ledger knows no such prefix, so the copies are not recorded, audited or listed in a file's status.
+
+Cost: each second attempt at such a repair fetches the sources' proofs and the entries again.
