@@ -23,12 +23,17 @@ const FAILURE_TIME_MS: u64 = 180_000;
 /// The bytes per second and per founder that repair a tenth of the copies in nine minutes.
 const BASELINE_REPAIR_RATE: u64 = 40_000_000;
 
+/// The repair times of `short_volume_ids` and of `refused_volume_ids`.
+const REPAIR_FIGURES: [&str; 2] = ["repair_s", "refused_repair_s"];
+
 /// Stops a tenth of the operators, and measures the time until the last repair is final.
 struct MassFailure {
     /// The first founders, which survive and count as no source.
     saboteur_count: usize,
     /// The volumes that have lost a holder and have an honest one left.
     short_volume_ids: Vec<VolumeId>,
+    /// The other volumes that have lost a holder, and that honest operators can still copy or decode.
+    refused_volume_ids: Vec<VolumeId>,
 }
 
 impl MassFailure {
@@ -63,11 +68,15 @@ impl Actor for MassFailure {
             world.nodes[index].is_destroyed = true;
         }
         let (mut repair_bytes, mut orphaned_count, mut lost_volume_count, mut lost_file_count) = (0, 0, 0, 0);
-        let has_copy = |volume: &Volume| {
-            let mut nodes = volume.list_source_ids().into_iter().map(|id| &world.nodes[world.get_operator_index(&id)]);
-            nodes.any(|node| {
-                node.is_running() && node.disk.files.sealed_prefixes.contains(&volume.saved_prefix.deal_root)
-            })
+        // Only the nodes from `first_index` on count as sources.
+        let is_recoverable = |volume: &Volume, first_index| {
+            let has_copy = |volume: &Volume| {
+                let indices = volume.list_source_ids().into_iter().map(|id| world.get_operator_index(&id));
+                indices.filter(|index| *index >= first_index).map(|index| &world.nodes[index]).any(|node| {
+                    node.is_running() && node.disk.files.sealed_prefixes.contains(&volume.saved_prefix.deal_root)
+                })
+            };
+            has_copy(volume) || world.final_state.can_decode(volume, has_copy)
         };
         for volume in world.final_state.list_volumes() {
             let is_dead = |holder_id: &_| !world.nodes[world.get_operator_index(holder_id)].is_running();
@@ -76,15 +85,22 @@ impl Actor for MassFailure {
             match volume.holder_ids().into_iter().filter(is_dead).count() {
                 0 => {}
                 REPLICA_COUNT if !has_client_files(volume) => {}
-                REPLICA_COUNT if has_copy(volume) || world.final_state.can_decode(volume, has_copy) => {
+                REPLICA_COUNT if is_recoverable(volume, 0) => {
                     orphaned_count += 1;
-                    self.short_volume_ids.extend((self.saboteur_count == 0).then_some(volume.id));
+                    if self.saboteur_count == 0 {
+                        self.short_volume_ids.push(volume.id);
+                    } else if is_recoverable(volume, self.saboteur_count) {
+                        self.refused_volume_ids.push(volume.id);
+                    }
                 }
                 REPLICA_COUNT => {
                     lost_volume_count += 1;
                     lost_file_count += volume.saved_prefix.deal_count;
                 }
-                _ if !volume.holder_ids().iter().any(is_source) => {}
+                _ if !volume.holder_ids().iter().any(is_source) => {
+                    let is_counted = has_client_files(volume) && is_recoverable(volume, self.saboteur_count);
+                    self.refused_volume_ids.extend(is_counted.then_some(volume.id));
+                }
                 dead_count => {
                     repair_bytes += dead_count as u64 * volume.prefix.chunk_count * CHUNK_BYTES;
                     self.short_volume_ids.push(volume.id);
@@ -93,6 +109,7 @@ impl Actor for MassFailure {
         }
         let figures = [("repaired_tb", repair_bytes as f64 / 1e12), ("lost_volumes", f64::from(lost_volume_count))];
         world.metrics.extra_figures.extend(figures);
+        world.metrics.set_figure("refused_volumes", self.refused_volume_ids.len() as f64);
         world.metrics.set_figure("lost_files", lost_file_count.into());
         world.metrics.set_figure("recoverable_volumes", f64::from(orphaned_count));
         world.metrics.set_figure("storage_factor", compute_storage_factor(&world.final_state));
@@ -104,25 +121,24 @@ impl Actor for MassFailure {
 
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
         self.record_phases(world, block.state());
-        let is_short = |&volume_id: &VolumeId| {
-            let volume = block.state().get_volume(volume_id).filter(|volume| volume.prefix.deal_count > 0);
-            volume.is_some_and(|volume| count_live_copies(world, volume) < REPLICA_COUNT)
-        };
-        if self.short_volume_ids.iter().any(is_short) {
-            world.metrics.extra_figures.remove("repair_s");
-        } else {
-            let repair_s = to_seconds(world.now_ms() - FAILURE_TIME_MS);
-            world.metrics.extra_figures.entry("repair_s").or_insert(repair_s);
+        for (name, volume_ids) in REPAIR_FIGURES.into_iter().zip([&self.short_volume_ids, &self.refused_volume_ids]) {
+            let mut volumes = volume_ids.iter().filter_map(|&volume_id| block.state().get_volume(volume_id));
+            if volumes.any(|it| it.prefix.deal_count > 0 && count_live_copies(world, it) < REPLICA_COUNT) {
+                world.metrics.extra_figures.remove(name);
+            } else {
+                let repair_s = to_seconds(world.now_ms() - FAILURE_TIME_MS);
+                world.metrics.extra_figures.entry(name).or_insert(repair_s);
+            }
         }
     }
 
     fn finish_run(&mut self, world: &mut World) {
-        let repair_s = world.metrics.extra_figures.get("repair_s").copied();
-        if repair_s.is_none_or(|repair_s| repair_s > to_seconds(REPAIR_DEADLINE_MS)) {
-            world.report_violation(
-                Property::Durability,
-                format!("repair_s is {repair_s:?}, expected at most 15 minutes"),
-            );
+        for name in REPAIR_FIGURES {
+            let repair_s = world.metrics.extra_figures.get(name).copied();
+            if repair_s.is_none_or(|repair_s| repair_s > to_seconds(REPAIR_DEADLINE_MS)) {
+                let description = format!("{name} is {repair_s:?}, expected at most 15 minutes");
+                world.report_violation(Property::Durability, description);
+            }
         }
     }
 }
@@ -151,12 +167,14 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: 
         simulation.add_actor(saboteurs);
     }
     simulation.run_for(FAILURE_TIME_MS);
-    simulation.add_actor(MassFailure { saboteur_count, short_volume_ids: Vec::new() });
+    simulation.add_actor(MassFailure { saboteur_count, short_volume_ids: Vec::new(), refused_volume_ids: Vec::new() });
     if let Hindrance::Reorgs = hindrance {
         simulation.add_actor(ForcedReorgs::default());
     }
     simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {
-        world.metrics.pending_upload_count == 0 && world.metrics.extra_figures.contains_key("repair_s")
+        let [is_repaired, is_refused_repaired] = REPAIR_FIGURES.map(|it| world.metrics.extra_figures.contains_key(it));
+        let is_late = world.now_ms() > FAILURE_TIME_MS + REPAIR_DEADLINE_MS;
+        world.metrics.pending_upload_count == 0 && is_repaired && (is_refused_repaired || is_late)
     });
     if let Some(description) = find_pending_uploads(&simulation.world) {
         simulation.world.report_violation(Property::Progress, description);
