@@ -88,7 +88,10 @@ impl Devnet {
 
     /// Lists the records in the blocks of the first node.
     pub fn list_records(&self) -> Vec<Value> {
-        let blocks = (1..=self.get_tip_height(0)).map(|height| self.get_node_json(0, &format!("/v1/blocks/{height}")));
+        let is_running = |index: &usize| self.get_node_json(*index, "/v1/status").is_some();
+        let index = (0..self.cluster.nodes.len()).find(is_running).expect("a node is running");
+        let blocks =
+            (1..=self.get_tip_height(index)).map(|height| self.get_node_json(index, &format!("/v1/blocks/{height}")));
         blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone()).collect()
     }
 
