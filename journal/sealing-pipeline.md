@@ -67,4 +67,4 @@ Each byte was sealed 5.03 times. All processes together used 1.25 times the CPU 
 AVX2 seals 5 MB/s a core at four rounds, so these 32 cores carry about 6,000 such files a minute. At 11,000 a minute for 16 s, the p99
 was 38 s (measured). Operators admit by their declared rate, here four times their share of the machine, until a task has been late. The
 backlog then outlasts the ledger's timeouts: 6 volumes released their deals, 18% more bytes were recorded than sent, and standbys changed
-status 13 times. That repeated work makes the tail. It is not fixed.
+status 13 times. That repeated work makes the tail. [Admission by measured progress](overload-repeats-work.md) addresses it.

@@ -1,16 +1,17 @@
 //! Admission control: a holder acknowledges only what its accounts can pay and what it can store and seal in time.
 //!
-//! Files have two classes with a budget each. Ordinary files are limited to what the holder seals within one
+//! Files have two classes with a budget each. Ordinary files are limited to what the holder declares that it seals in one
 //! admission window. *Bulk* files may take several windows. Within a class, an account
 //! may reserve a multiple of the capacity that is still free, so a busy account always leaves room for a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::{AccountId, CHUNK_BYTES, Credits, DealId, OperatorId, Tick};
-use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::ids::{AccountId, Credits, DealId, Height, OperatorId, Tick, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::DEAL_OVERHEAD_BYTES;
+
+use crate::backlog::{list_unsealed_appends, list_waiting_volumes};
 
 /// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
@@ -20,10 +21,14 @@ const BULK_WINDOW_COUNT: u64 = 8;
 const MIN_WINDOW_BLOCKS: u64 = 6;
 /// An acknowledged deal that is not recorded within these many ticks probably lacks another holder's acknowledgement.
 const RESERVATION_LIFETIME_TICKS: u64 = 3;
+/// A deal is *delayed* if the block that records it is at least this many after its acknowledgement.
+const DELAYED_BLOCK_COUNT: u64 = 8;
 
-/// Returns the sealing time that a holder's ordinary uploads may add up to. It does not vary with the block rate.
-pub fn get_admission_window_ms(parameters: &Parameters) -> u64 {
-    (parameters.time_unit_ms() / 5).saturating_mul(3)
+/// Computes what an operator seals in one admission window at its declared rate.
+pub(crate) fn compute_window_bytes(state: &State, operator_id: &OperatorId) -> u64 {
+    let window_ms = (state.parameters().time_unit_ms() / 5).saturating_mul(3);
+    let window_ms = window_ms.max(state.pace().block_interval_ms().saturating_mul(MIN_WINDOW_BLOCKS));
+    state.get_operator(operator_id).map_or(0, |it| (it.profile.sealing_rate / 1000).saturating_mul(window_ms))
 }
 
 /// Why a holder refuses a deal that the ledger would accept.
@@ -54,28 +59,16 @@ pub struct Capacity {
 
 impl Capacity {
     /// Computes the capacity of a holder with unlimited disk space.
-    ///
-    /// It seals at its declared rate, or at `rate_limit` bytes a second if that is lower.
-    pub fn new(state: &State, operator_id: &OperatorId, rate_limit: u64) -> Self {
+    pub fn new(state: &State, operator_id: &OperatorId) -> Self {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
-        let rate = operator.profile.sealing_rate.min(rate_limit);
-        let window_ms = get_admission_window_ms(state.parameters())
-            .max(state.pace().block_interval_ms().saturating_mul(MIN_WINDOW_BLOCKS));
-        let window_bytes = (rate / 1000).saturating_mul(window_ms);
-        let mut backlog_bytes = [0u64, 0];
-        let held_volumes = state.list_unsealed_volumes(operator_id).filter(|it| it.holder_ids().contains(operator_id));
-        for volume in held_volumes.chain(state.list_incomplete_standby_volumes(operator_id)) {
-            let sealed_chunk_count = volume.find_recorded_version(operator_id).unwrap_or_default().sealed_chunk_count;
+        let (window_bytes, mut backlog_bytes) = (compute_window_bytes(state, operator_id), [0u64, 0]);
+        for volume in list_waiting_volumes(state, *operator_id) {
             let mut volume_bytes = 0u64;
-            for append in &volume.appends {
-                let count_bytes =
-                    |start: u64| append.prefix.chunk_count.saturating_sub(start).saturating_mul(CHUNK_BYTES);
-                let unsealed_bytes = count_bytes(append.first_chunk.max(sealed_chunk_count));
-                let mean_size = count_bytes(append.first_chunk).div_ceil(append.deal_ids.len().max(1) as u64);
-                volume_bytes = volume_bytes.saturating_add(unsealed_bytes);
+            for unsealed in list_unsealed_appends(volume, *operator_id) {
+                volume_bytes = volume_bytes.saturating_add(unsealed.cost_bytes);
                 // A bulk file must not exhaust the ordinary budget.
-                if !state.parameters().is_bulk_file(mean_size) {
-                    backlog_bytes[0] = backlog_bytes[0].saturating_add(unsealed_bytes);
+                if !state.parameters().is_bulk_file(unsealed.mean_file_bytes) {
+                    backlog_bytes[0] = backlog_bytes[0].saturating_add(unsealed.cost_bytes);
                 }
             }
             backlog_bytes[1] = backlog_bytes[1].saturating_add(volume_bytes.min(window_bytes));
@@ -97,7 +90,7 @@ impl Capacity {
     }
 }
 
-fn select_class<T>([ordinary, bulk]: [T; 2], is_bulk: bool) -> T {
+pub(crate) fn select_class<T>([ordinary, bulk]: [T; 2], is_bulk: bool) -> T {
     if is_bulk { bulk } else { ordinary }
 }
 
@@ -108,23 +101,45 @@ struct Reservation {
     is_bulk: bool,
     cost_bytes: u64,
     transfer_count: u32,
-    acknowledged_tick: Option<Tick>,
+    /// The tip's tick and height at the last acknowledgement.
+    acknowledged_at: Option<(Tick, Height)>,
+    /// Set once this operator has admitted the deal as an entry holder.
+    volume_id: Option<VolumeId>,
 }
 
 /// Sums over reservations.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 struct Totals {
+    deal_count: u64,
     price: Credits,
     size: u64,
     cost_bytes: [u64; 2],
+    acknowledged_bytes: [u64; 2],
+}
+
+/// A volume's deals that no block has recorded.
+#[derive(Debug, Clone, Copy)]
+pub struct UnrecordedDeals {
+    /// Of both classes.
+    pub deal_count: u64,
+    pub admitted_bytes: u64,
+    /// The part that the holders have acknowledged.
+    pub acknowledged_bytes: u64,
+    /// What the asking account has reserved at this holder, in any volume and beside the deal that it asks for.
+    pub account_bytes: u64,
 }
 
 impl Totals {
     fn combine_with(&mut self, reservation: &Reservation, operation: fn(u64, u64) -> u64) {
+        self.deal_count = operation(self.deal_count, 1);
         self.price = operation(self.price, reservation.price);
         self.size = operation(self.size, reservation.deal.size);
         let cost_bytes = select_class(self.cost_bytes.each_mut(), reservation.is_bulk);
         *cost_bytes = operation(*cost_bytes, reservation.cost_bytes);
+        if reservation.acknowledged_at.is_some() {
+            let acknowledged_bytes = select_class(self.acknowledged_bytes.each_mut(), reservation.is_bulk);
+            *acknowledged_bytes = operation(*acknowledged_bytes, reservation.cost_bytes);
+        }
     }
 }
 
@@ -133,6 +148,7 @@ impl Totals {
 pub struct ReservationTable {
     reservations: BTreeMap<DealId, Reservation>,
     account_totals: BTreeMap<AccountId, Totals>,
+    volume_totals: BTreeMap<VolumeId, Totals>,
     totals: Totals,
 }
 
@@ -148,28 +164,51 @@ impl ReservationTable {
         let deal_id = deal.compute_id();
         let is_bulk = deal.size > capacity.bulk_threshold;
         let cost_bytes = deal.body_length().saturating_add(DEAL_OVERHEAD_BYTES).min(capacity.budget_bytes[0]);
-        let mut reservation =
-            Reservation { deal: *deal, price, is_bulk, cost_bytes, transfer_count: 1, acknowledged_tick: None };
+        let mut reservation = Reservation {
+            deal: *deal,
+            price,
+            is_bulk,
+            cost_bytes,
+            transfer_count: 1,
+            acknowledged_at: None,
+            volume_id: None,
+        };
         // The id does not cover the size, so only a deal of the same size is a retry.
         if self.reservations.get(&deal_id).is_none_or(|existing| existing.deal.body_length() != deal.body_length()) {
             self.check_limits(&reservation, balance, capacity)?;
         }
         if let Some(existing) = self.remove_reservation(&deal_id) {
-            let (transfer_count, acknowledged_tick) =
-                (existing.transfer_count.saturating_add(1), existing.acknowledged_tick);
+            let (transfer_count, acknowledged_at, volume_id) =
+                (existing.transfer_count.saturating_add(1), existing.acknowledged_at, existing.volume_id);
             let larger = std::cmp::max_by_key(existing, reservation, |reservation| reservation.deal.body_length());
-            reservation = Reservation { transfer_count, acknowledged_tick, ..larger };
+            reservation = Reservation { transfer_count, acknowledged_at, volume_id, ..larger };
         }
         self.update_totals(&reservation, u64::wrapping_add);
         self.reservations.insert(deal_id, reservation);
         Ok(deal_id)
     }
 
-    /// Keeps the reservation after its transfers have ended. `tick` is that of the tip.
-    pub fn mark_acknowledged(&mut self, deal_id: &DealId, tick: Tick) {
-        if let Some(reservation) = self.reservations.get_mut(deal_id) {
-            reservation.acknowledged_tick = Some(tick);
+    /// Counts the reserved deal for `volume_id`, whose entry holder this operator is.
+    pub fn assign_volume(&mut self, deal_id: &DealId, volume_id: VolumeId) {
+        self.update_reservation(deal_id, |reservation| reservation.volume_id = Some(volume_id));
+    }
+
+    /// Returns the cost of the deals of one class that are assigned to `volume_id`. `deal` is the one to be admitted.
+    pub fn get_volume_bytes(&self, volume_id: VolumeId, deal: &Deal, is_bulk: bool) -> UnrecordedDeals {
+        let totals = self.volume_totals.get(&volume_id).copied().unwrap_or_default();
+        let account_bytes =
+            self.account_totals.get(&deal.account_id).map_or(0, |it| select_class(it.cost_bytes, is_bulk));
+        UnrecordedDeals {
+            account_bytes: account_bytes.saturating_sub(deal.body_length().saturating_add(DEAL_OVERHEAD_BYTES)),
+            deal_count: totals.deal_count,
+            admitted_bytes: select_class(totals.cost_bytes, is_bulk),
+            acknowledged_bytes: select_class(totals.acknowledged_bytes, is_bulk),
         }
+    }
+
+    /// Keeps the reservation after its transfers have ended. `tick` and `height` are those of the tip.
+    pub fn mark_acknowledged(&mut self, deal_id: &DealId, tick: Tick, height: Height) {
+        self.update_reservation(deal_id, |reservation| reservation.acknowledged_at = Some((tick, height)));
     }
 
     /// Returns whether the deal is in transfer, or is acknowledged and not yet recorded.
@@ -181,21 +220,36 @@ impl ReservationTable {
     pub fn finish_transfer(&mut self, deal_id: &DealId) {
         let Some(reservation) = self.reservations.get_mut(deal_id) else { return };
         reservation.transfer_count = reservation.transfer_count.saturating_sub(1);
-        if reservation.transfer_count == 0 && reservation.acknowledged_tick.is_none() {
+        if reservation.transfer_count == 0 && reservation.acknowledged_at.is_none() {
             self.remove_reservation(deal_id);
         }
     }
 
-    /// Releases, at a new tip of `tick`, the deals that are stale or that `is_settled` reports as recorded or invalid.
-    pub fn release_settled_deals(&mut self, tick: Tick, is_settled: impl Fn(&Deal) -> bool) {
+    /// Releases, at a new tip, the deals that are stale or that `is_settled` reports as recorded or invalid.
+    ///
+    /// Returns the assigned volumes whose settled deals were all delayed. One account's deals thus cannot mark a busy one.
+    pub fn release_settled_deals(
+        &mut self,
+        tick: Tick,
+        height: Height,
+        is_settled: impl Fn(&Deal) -> bool,
+    ) -> BTreeSet<VolumeId> {
+        let mut are_all_delayed = BTreeMap::new();
         let should_release = |_: &DealId, reservation: &mut Reservation| {
-            let is_stale = |acknowledged_tick| tick.saturating_sub(acknowledged_tick) >= RESERVATION_LIFETIME_TICKS;
-            (reservation.transfer_count == 0 && reservation.acknowledged_tick.is_some_and(is_stale))
-                || is_settled(&reservation.deal)
+            if !is_settled(&reservation.deal) {
+                let is_stale = |(start_tick, _)| tick.saturating_sub(start_tick) >= RESERVATION_LIFETIME_TICKS;
+                return reservation.transfer_count == 0 && reservation.acknowledged_at.is_some_and(is_stale);
+            }
+            if let Some((volume_id, (_, start_height))) = reservation.volume_id.zip(reservation.acknowledged_at) {
+                *are_all_delayed.entry(volume_id).or_insert(true) &=
+                    height.saturating_sub(start_height) >= DELAYED_BLOCK_COUNT;
+            }
+            true
         };
         for (_, reservation) in self.reservations.extract_if(.., should_release).collect::<Vec<_>>() {
             self.update_totals(&reservation, u64::wrapping_sub);
         }
+        are_all_delayed.into_iter().filter_map(|(volume_id, is_delayed)| is_delayed.then_some(volume_id)).collect()
     }
 
     fn check_limits(&self, new: &Reservation, balance: Credits, capacity: &Capacity) -> Result<(), AdmissionError> {
@@ -223,17 +277,37 @@ impl ReservationTable {
         Ok(())
     }
 
+    fn update_reservation(&mut self, deal_id: &DealId, update: impl FnOnce(&mut Reservation)) {
+        if let Some(mut reservation) = self.remove_reservation(deal_id) {
+            update(&mut reservation);
+            self.update_totals(&reservation, u64::wrapping_add);
+            self.reservations.insert(*deal_id, reservation);
+        }
+    }
+
     fn remove_reservation(&mut self, deal_id: &DealId) -> Option<Reservation> {
         self.reservations.remove(deal_id).inspect(|reservation| self.update_totals(reservation, u64::wrapping_sub))
     }
 
     fn update_totals(&mut self, reservation: &Reservation, operation: fn(u64, u64) -> u64) {
         self.totals.combine_with(reservation, operation);
-        let account_totals = self.account_totals.entry(reservation.deal.account_id).or_default();
-        account_totals.combine_with(reservation, operation);
-        if *account_totals == Totals::default() {
-            self.account_totals.remove(&reservation.deal.account_id);
+        update_entry(&mut self.account_totals, reservation.deal.account_id, reservation, operation);
+        if let Some(volume_id) = reservation.volume_id {
+            update_entry(&mut self.volume_totals, volume_id, reservation, operation);
         }
+    }
+}
+
+fn update_entry<K: Ord + Copy>(
+    map: &mut BTreeMap<K, Totals>,
+    key: K,
+    reservation: &Reservation,
+    operation: fn(u64, u64) -> u64,
+) {
+    let totals = map.entry(key).or_default();
+    totals.combine_with(reservation, operation);
+    if *totals == Totals::default() {
+        map.remove(&key);
     }
 }
 
@@ -303,12 +377,12 @@ mod tests {
         let mut table = ReservationTable::default();
         for sequence in 0..2 {
             let deal_id = table.reserve_deal(&build_deal(0, sequence, FILE_SIZE), 1, 2, &CAPACITY).unwrap();
-            table.mark_acknowledged(&deal_id, 10);
+            table.mark_acknowledged(&deal_id, 10, 0);
             table.finish_transfer(&deal_id);
         }
-        table.release_settled_deals(11, |deal| deal.sequence == 0);
+        table.release_settled_deals(11, 1, |deal| deal.sequence == 0);
         assert_eq!(table.totals.size, FILE_SIZE);
-        table.release_settled_deals(10 + RESERVATION_LIFETIME_TICKS, |_| false);
+        table.release_settled_deals(10 + RESERVATION_LIFETIME_TICKS, 2, |_| false);
         assert_eq!((table.totals, table.account_totals.len()), (Totals::default(), 0));
     }
 

@@ -20,8 +20,6 @@ pub(crate) struct Context {
     pub view: Arc<ChainView>,
     /// The Unix time less the monotonic time, wrapping, as of the latest view.
     pub unix_offset_ms: u64,
-    /// The bytes a second above which sealing has recently been late.
-    pub sealing_rate_limit: u64,
     pub free_disk_bytes: u64,
     pub actions: VecDeque<Action>,
     /// The earliest time that [`Self::is_due`] has found in the future since the duties last began to advance.

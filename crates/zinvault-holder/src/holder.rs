@@ -61,7 +61,6 @@ impl Holder {
             now_ms,
             unix_offset_ms: view.tip.state.timestamp_ms().wrapping_sub(now_ms),
             view,
-            sealing_rate_limit: u64::MAX,
             free_disk_bytes: 0,
             actions: VecDeque::new(),
             timeout_ms: now_ms,

@@ -101,10 +101,9 @@ pub enum Event {
     VersionSealed(SealedVersion),
     /// A failed repair has durably stored all of the volume that a source can read.
     VersionSalvaged(SalvageRecord),
-    /// `result` has the bytes of ordinary uploads that the task sealed, or the cause of its failure.
     SealingFinished {
         volume_id: VolumeId,
-        result: Result<u64, String>,
+        result: Result<(), String>,
     },
     RefreshWindowFailed {
         challenge: Hash,

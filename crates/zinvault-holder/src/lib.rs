@@ -18,6 +18,7 @@
 pub mod admission;
 pub mod attestation;
 pub mod audit;
+mod backlog;
 pub mod batching;
 mod context;
 mod holder;

@@ -230,8 +230,9 @@ define_layouts! {
             history: Default::default(),
             departed_chunk_count: 0,
             salvaged_copies: Vec::new(),
+            standby_grace_count: 0,
         }
-        version4 adds { salvaged_copies }
+        version4 adds { standby_grace_count, salvaged_copies }
     }
 
     Append {

@@ -89,6 +89,8 @@ define_rules! {
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 
+    /// How often in one volume a standby that has missed a timeout may catch up instead of being replaced.
+    pub(crate) max_standby_graces: u8 = 0 => 0 => 2;
     /// Whether a standby may report the loss of its copy.
     pub accepts_standby_losses: bool = false => false => true;
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].

@@ -30,7 +30,7 @@ pub struct Standby {
     /// What the last seal record states.
     pub version: ReplicaVersion,
     pub assigned_height: Height,
-    /// The ledger time by which the copy must reach the volume's saved length.
+    /// The ledger time by which the copy must reach the volume's saved length. A lapsed one is not replaced before.
     pub catch_up_deadline_ms: Option<u64>,
     /// The ledger time up to which the copy has been paid.
     pub paid_until_ms: u64,
@@ -186,9 +186,14 @@ impl Volume {
         if is_exempt || parameters.protocol_version() == 1 { 0 } else { parameters.standby_count as usize }
     }
 
+    /// Lists the active standbys, and the lapsed ones that still have time to catch up.
+    fn list_expected_standbys(&self) -> impl Iterator<Item = &Standby> {
+        self.standbys.copies.iter().filter(|standby| standby.covers(0) || standby.catch_up_deadline_ms.is_some())
+    }
+
     pub(crate) fn find_standby_request(&self, parameters: &Parameters) -> Option<StandbyRequest> {
         let (active_count, is_background) =
-            (self.list_good_standbys(0).count(), !self.is_open() && !self.has_waiting_receipts());
+            (self.list_expected_standbys().count(), !self.is_open() && !self.has_waiting_receipts());
         (active_count < self.count_required_standbys(parameters) && self.has_live_source()).then_some(StandbyRequest {
             is_background,
             active_count,
@@ -199,6 +204,6 @@ impl Volume {
     /// Lists the ledger times of the standbys' deadlines and payments.
     pub(crate) fn list_standby_timers(&self, parameters: &Parameters) -> impl Iterator<Item = u64> {
         let period_ms = parameters.audit_period_ms;
-        self.list_good_standbys(0).map(move |it| it.catch_up_deadline_ms.unwrap_or(it.paid_until_ms + period_ms))
+        self.list_expected_standbys().map(move |it| it.catch_up_deadline_ms.unwrap_or(it.paid_until_ms + period_ms))
     }
 }

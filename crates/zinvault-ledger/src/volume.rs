@@ -95,6 +95,9 @@ pub struct Volume {
     /// At most one for each replacement, oldest first.
     #[borsh(skip)]
     pub salvaged_copies: Vec<SalvagedCopy>,
+    /// How often a late standby was given time to catch up instead of being replaced.
+    #[borsh(skip)]
+    pub standby_grace_count: u8,
 }
 
 impl Volume {
@@ -121,6 +124,7 @@ impl Volume {
             departed_chunk_count: 0,
             standbys: VolumeStandbys::default(),
             salvaged_copies: Vec::new(),
+            standby_grace_count: 0,
         }
     }
 

@@ -21,3 +21,17 @@ fn twice_the_sealing_capacity_is_delayed_and_nothing_is_released() {
     assert!(report.violations == 0 && report.receipt_max_s > 25.0);
     assert_eq!(report.extra_figures["released_deal_share"], 0.0);
 }
+
+#[test]
+fn operators_that_declare_eight_times_their_sealing_rate_release_nothing() {
+    let load = Load { phases: vec![(60_000, 0), (40_000, 12_000)], mean_file_bytes: 280_000 };
+    let mut simulation = Simulation::new(WorldConfig { link_delay_ms: 0..=200, ..WorldConfig::new(0, 10, 10) });
+    simulation.world.nodes.iter_mut().for_each(|node| node.sealing_rate /= 8);
+    let clients = Clients::new(&mut simulation.world, &load);
+    simulation.add_actor(clients);
+    simulation.run_for(load.compute_duration_ms());
+    check_recovery(&mut simulation);
+    let report = Report::from(simulation.into_metrics());
+    println!("{report:#?}");
+    assert_eq!((report.violations, report.extra_figures["released_deal_share"]), (0, 0.0));
+}

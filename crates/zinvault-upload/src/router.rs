@@ -149,12 +149,17 @@ impl Router {
         let Attempts { failed_targets, busy_targets, wait_count, was_released, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
-        let is_failing = |target: &Target| {
-            let record = self.get_record(target);
-            failed_targets.contains(target) || record.health.is_backing_off(now_ms) || now_ms < record.loss_end_ms
-        };
         let is_bulk = parameters.is_bulk_file(deal.size);
         let mut volumes = self.rank_volumes(deal, is_bulk, *was_released);
+        let has_lost_upload = |target: &Target| now_ms < self.get_record(target).loss_end_ms;
+        // If most volumes have lost uploads, the network was the cause, and the few others cannot carry the load alone.
+        let loss_count = volumes.iter().filter(|&&volume| has_lost_upload(&volume.into())).count();
+        let avoids_losses = loss_count <= volumes.len().div_ceil(2);
+        let is_failing = |target: &Target| {
+            failed_targets.contains(target)
+                || self.get_record(target).health.is_backing_off(now_ms)
+                || avoids_losses && has_lost_upload(target)
+        };
         if volumes.first().is_some_and(|&first| is_failing(&first.into())) || busy_targets.len() >= MAX_REFUSAL_COUNT {
             volumes.sort_by_key(|volume| volume.role != VolumeRole::Spare);
         }

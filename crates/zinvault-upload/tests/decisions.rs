@@ -172,6 +172,14 @@ fn an_entry_holder_that_loses_an_upload_is_avoided() {
 }
 
 #[test]
+fn no_entry_holder_is_avoided_once_most_have_lost_uploads() {
+    let mut fixture = Fixture::with_order(1);
+    let volume_indices = Vec::from_iter((0..6).map(|_| fixture.run_pass([]).1[0]));
+    assert_eq!(std::collections::BTreeSet::from_iter(&volume_indices).len(), 6);
+    assert_eq!(fixture.run_pass([]).1[0], volume_indices[0]);
+}
+
+#[test]
 fn a_silent_entry_holder_costs_a_small_file_two_seconds() {
     let mut fixture = Fixture::with_order(0);
     let mut pass = fixture.start_pass();

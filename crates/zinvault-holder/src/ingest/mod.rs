@@ -8,6 +8,7 @@ mod co_holders;
 mod relay;
 mod replication;
 mod reservations;
+mod sealer_limits;
 mod volume_selection;
 
 use std::collections::BTreeMap;
@@ -190,7 +191,11 @@ impl Ingest<'_> {
             return Err(WireError::new_busy(RetryScope::Network, self.context.time_unit_ms() / 5, reason));
         }
         self.update_for_tip();
-        self.select_destination(deal, requested_id, is_connected)
+        let destination = self.select_destination(deal, requested_id, is_connected)?;
+        if let Destination::Volume(volume_id) = destination {
+            self.state.reservations.table.assign_volume(&deal_id, volume_id);
+        }
+        Ok(destination)
     }
 
     /// Does [`Self::admit_upload`] for a sender that asks first. The answer and the reservation hold for a few seconds.
@@ -245,7 +250,7 @@ impl Ingest<'_> {
     pub fn acknowledge_offer(&mut self, offer: &DealOffer, deal_ids: &[Option<DealId>]) -> Acknowledgement {
         let Context { view, operator_id, signer, .. } = &*self.context;
         for deal_id in deal_ids.iter().flatten() {
-            self.state.reservations.table.mark_acknowledged(deal_id, view.tip.state.tick());
+            self.state.reservations.table.mark_acknowledged(deal_id, view.tip.state.tick(), view.tip.block.height);
         }
         let accepted: Vec<bool> = deal_ids.iter().map(Option::is_some).collect();
         let deals_hash = DealBatch::hash_deals(offer.volume_id, &offer.deals);
@@ -266,7 +271,7 @@ impl Ingest<'_> {
         self.state.reservations.reserve_deal(self.context, &keyed.deal, false)
     }
 
-    /// Runs only when an upload needs it, so that an idle holder does no work for a block.
+    /// Runs only when an upload needs it, so that an idle holder does little work for a block.
     fn update_for_tip(&mut self) {
         self.state.reservations.update_for_tip(self.context);
         let (state, now_ms) = (self.context.tip(), self.context.now_ms);

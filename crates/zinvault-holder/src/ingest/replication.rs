@@ -98,7 +98,7 @@ impl Ingest<'_> {
             }
             IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed: false } => {
                 let queue = self.state.replications.queues.entry(volume_id).or_default();
-                if queue.uploads.len() >= MAX_OFFERED_DEALS
+                if queue.uploads.len() >= MAX_OFFERED_DEALS.min(self.context.parameters().max_block_deals as usize)
                     || queue.byte_count.saturating_add(deal.deal.body_length()) > MAX_GROUP_BYTES
                 {
                     self.start_queued_group(volume_id);
@@ -119,6 +119,7 @@ impl Ingest<'_> {
     }
 
     pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
+        self.state.reservations.update_for_tip(self.context);
         self.state.co_holders.report_silent_holders(self.context, outbox);
         let (now_ms, mut due_ids) = (self.context.now_ms, Vec::new());
         self.state.replications.queues.retain(|&volume_id, queue| {

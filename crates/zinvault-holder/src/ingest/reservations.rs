@@ -1,11 +1,14 @@
-//! Applies the admission rules to the current tip, sealing rate and free disk space.
+//! Applies the admission rules to the current tip and free disk space.
 
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::error::DealError;
 use zinvault_ledger::ids::DealId;
+use zinvault_ledger::upload_order::UploadVolume;
+use zinvault_ledger::volume::Volume;
 use zinvault_seal::Hash;
 use zinvault_wire::{ErrorCode, Retry, RetryScope, WireError};
 
+use super::sealer_limits::SealerLimits;
 use crate::admission::{AdmissionError, Capacity, ReservationTable};
 use crate::context::Context;
 
@@ -13,7 +16,9 @@ use crate::context::Context;
 #[derive(Default)]
 pub(super) struct Reservations {
     tip_hash: Hash,
-    capacity: Capacity,
+    /// Computed when an upload needs it.
+    capacity: Option<Capacity>,
+    sealer_limits: SealerLimits,
     pub table: ReservationTable,
 }
 
@@ -21,9 +26,24 @@ impl Reservations {
     pub fn update_for_tip(&mut self, context: &Context) {
         let state = context.tip();
         if std::mem::replace(&mut self.tip_hash, state.tip_hash()) != state.tip_hash() {
-            self.capacity = Capacity::new(state, &context.operator_id, context.sealing_rate_limit);
-            self.table.release_settled_deals(state.tick(), |deal| state.check_deal(deal).is_err());
+            self.capacity = None;
+            let delayed_ids =
+                self.table.release_settled_deals(state.tick(), state.height(), |deal| state.check_deal(deal).is_err());
+            self.sealer_limits.handle_tip(context, &delayed_ids);
         }
+    }
+
+    /// Refuses `deal` if a holder or a standby of `volume` has enough to seal.
+    pub fn check_sealers(
+        &mut self,
+        context: &Context,
+        order: &[UploadVolume],
+        volume: &Volume,
+        deal: &Deal,
+    ) -> Result<(), WireError> {
+        let unrecorded_bytes =
+            self.table.get_volume_bytes(volume.id, deal, context.parameters().is_bulk_file(deal.size));
+        self.sealer_limits.check_deal(context, order, volume, deal, unrecorded_bytes)
     }
 
     pub fn reserve_deal(&mut self, context: &Context, deal: &Deal, is_entry_holder: bool) -> Result<DealId, WireError> {
@@ -31,7 +51,8 @@ impl Reservations {
         self.update_for_tip(context);
         let price = context.tip().check_deal(deal).map_err(convert_deal_error)?;
         let balance = context.tip().get_account(&deal.account_id).map_or(0, |account| account.balance);
-        let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..self.capacity };
+        let capacity = *self.capacity.get_or_insert_with(|| Capacity::new(context.tip(), &context.operator_id));
+        let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..capacity };
         let capacity = capacity.scale_for_role(is_entry_holder);
         self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
     }

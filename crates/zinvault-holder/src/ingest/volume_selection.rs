@@ -4,17 +4,18 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::OperatorKeys;
-use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, UploadVolume, VolumeHealth, VolumeRole};
+use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, UploadVolume, VolumeRole};
 use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
 use super::Ingest;
+use crate::backlog::count_waited_intervals;
 use crate::context::Context;
 
 /// A closed volume takes the uploads of senders whose order is up to this many blocks old.
 const MAX_CLOSED_BLOCKS: u64 = 8;
-/// If one in this many open volumes is skipped, one that lags is a sign of overload.
-const OVERLOAD_VOLUME_DIVISOR: usize = 4;
+/// A volume takes no small files while a deal has been unsaved for this many block intervals.
+const MAX_UNSAVED_INTERVAL_COUNT: u64 = 16;
 /// Without an upload order, bulk files prefer the oldest one in this many open volumes.
 const UNORDERED_BULK_DIVISOR: usize = 4;
 
@@ -84,6 +85,7 @@ impl Ingest<'_> {
         // In a small network, the active volumes may be the only ones whose holders are all up.
         let is_reserved_for_small_files = self.state.order.len() == MAX_OPEN_VOLUMES
             && matches!(listed, Some(UploadVolume { is_bulk: false, role: VolumeRole::Active, .. }));
+        self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal)?;
         if !is_bulk {
             self.check_lag(volume)?;
             self.state.replications.admit_file(self.context, volume.id, deal.size)?;
@@ -94,25 +96,18 @@ impl Ingest<'_> {
         Ok(Destination::Volume(volume.id))
     }
 
+    /// Covers what the limits on sealers do not, such as missing attestations.
     fn check_lag(&self, volume: &Volume) -> Result<(), WireError> {
-        let (state, order) = (self.context.tip(), &self.state.order);
-        let is_skipped = order.iter().any(|listed| listed.volume_id == volume.id && listed.role == VolumeRole::Skipped);
-        let is_lagging = match state.assess_volume(volume) {
-            VolumeHealth::Lagging => true,
-            // The holders are connected, so only the heartbeat is late.
-            VolumeHealth::Silent => false,
-            VolumeHealth::Healthy | VolumeHealth::Suspect(_) => is_skipped,
-        };
-        if !is_lagging {
+        let state = self.context.tip();
+        if volume
+            .appends
+            .first()
+            .is_none_or(|oldest| count_waited_intervals(state, oldest) < MAX_UNSAVED_INTERVAL_COUNT)
+        {
             return Ok(());
         }
-        let skipped_count = order.iter().filter(|listed| listed.role == VolumeRole::Skipped).count();
-        let is_overload = skipped_count > order.len() / OVERLOAD_VOLUME_DIVISOR;
-        Err(WireError::new_busy(
-            if is_overload { RetryScope::Holder } else { RetryScope::Volume },
-            state.pace().block_interval_ms(),
-            format!("the holders of volume {} are behind with earlier deals", volume.id),
-        ))
+        let message = format!("the holders of volume {} are behind with earlier deals", volume.id);
+        Err(WireError::new_busy(RetryScope::Volume, state.pace().block_interval_ms(), message))
     }
 
     fn check_co_holders(
@@ -145,9 +140,19 @@ impl Ingest<'_> {
         volumes.retain(|(_, volume)| self.check_co_holders(volume, is_bulk, &is_connected).is_ok());
         let rotation = (state.tick() as usize).checked_rem(volumes.len()).unwrap_or(0);
         volumes.rotate_left(rotation);
-        let best = (volumes.into_iter())
-            .min_by_key(|&(index, volume)| (is_bulk && index >= bulk_volume_count, state.assess_volume(volume)));
-        let message = "the operator has no open volume whose other holders are available";
-        best.map(|(_, volume)| volume.id).ok_or_else(|| WireError::new(ErrorCode::NoWritableVolume, message))
+        volumes.sort_by_cached_key(|&(index, volume)| {
+            (is_bulk && index >= bulk_volume_count, state.assess_volume(volume))
+        });
+        let mut refusal = WireError::new(
+            ErrorCode::NoWritableVolume,
+            "the operator has no open volume whose other holders are available",
+        );
+        for (_, volume) in volumes {
+            match self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal) {
+                Ok(()) => return Ok(volume.id),
+                Err(error) => refusal = error,
+            }
+        }
+        Err(refusal)
     }
 }

@@ -4,7 +4,6 @@
 //! of urgency (`scheduler`), seals one `refresh` window, and signs `records` for the durable results.
 
 mod plan;
-mod rate;
 mod records;
 mod refresh;
 mod scheduler;
@@ -21,7 +20,6 @@ use zinvault_ledger::records::SealRecord;
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
 };
-pub use self::rate::RateEstimator;
 use self::records::SealRecords;
 pub(crate) use self::records::sign_seal_batch;
 pub use self::records::{SealedVersion, TicketOffer, UploadTicket};
@@ -40,9 +38,6 @@ pub(crate) struct Sealing {
     records: SealRecords,
     pub refresh: Refresh,
     pub stall_monitor: StallMonitor,
-    rate_estimator: RateEstimator,
-    /// The upload bytes sealed in this round, and the longest time that one volume took.
-    upload_sample: (u64, u64),
 }
 
 impl Sealing {
@@ -54,8 +49,6 @@ impl Sealing {
             records: SealRecords::default(),
             refresh: Refresh::default(),
             stall_monitor: StallMonitor::new(context),
-            rate_estimator: RateEstimator::new(context.parameters()),
-            upload_sample: (0, 0),
         }
     }
 
@@ -75,15 +68,9 @@ impl Sealing {
         self.versions.insert(version.volume_id, version);
     }
 
-    pub fn handle_task_result(&mut self, context: &Context, volume_id: VolumeId, result: Result<u64, String>) {
-        let upload_bytes = result.as_ref().copied().unwrap_or(0);
-        let Some((task, duration_ms)) = self.scheduler.handle_result(context, volume_id, result.map(drop)) else {
-            return;
-        };
-        self.stall_monitor.record_finished_task(&task);
-        if upload_bytes > 0 && task.kind == TaskKind::Upload {
-            let (sealed_bytes, max_duration_ms) = self.upload_sample;
-            self.upload_sample = (sealed_bytes.saturating_add(upload_bytes), max_duration_ms.max(duration_ms));
+    pub fn handle_task_result(&mut self, context: &Context, volume_id: VolumeId, result: Result<(), String>) {
+        if let Some(task) = self.scheduler.handle_result(context, volume_id, result) {
+            self.stall_monitor.record_finished_task(&task);
         }
     }
 
@@ -121,10 +108,5 @@ impl Sealing {
         self.versions.retain(|volume_id, _| self.scheduler.is_running(*volume_id));
         self.refresh.start_round(context, &previous_view);
         self.records.start_round(context, &previous_view);
-        let (sealed_bytes, duration_ms) = std::mem::take(&mut self.upload_sample);
-        if let Some(operator) = context.tip().get_operator(&context.operator_id) {
-            context.sealing_rate_limit =
-                self.rate_estimator.record_block(sealed_bytes, duration_ms, operator.profile.sealing_rate);
-        }
     }
 }

@@ -20,7 +20,6 @@ const REDUNDANT_REPAIR_SLOTS: usize = 2;
 
 struct RunningTask {
     task: SealingTask,
-    start_ms: u64,
     is_of_current_round: bool,
     /// Whether the task may decode a volume whose holders do not serve it.
     is_decoding_retry: bool,
@@ -140,26 +139,25 @@ impl Scheduler {
             let is_retry = is_due_for_retry && (!would_decode || is_decoding_retry);
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
             context.push_action(Action::StartSealing { task: task.clone(), view: context.view.clone(), is_retry });
-            let (task, start_ms) = (task.clone(), context.now_ms);
             let running =
-                RunningTask { task, start_ms, is_of_current_round: true, is_decoding_retry, is_cancelled: false };
+                RunningTask { task: task.clone(), is_of_current_round: true, is_decoding_retry, is_cancelled: false };
             running_tasks.insert(volume_id, running);
             false
         });
     }
 
-    /// Returns the task and its duration if it has reached its target.
+    /// Returns the task if it has reached its target.
     pub fn handle_result(
         &mut self,
         context: &Context,
         volume_id: VolumeId,
         result: Result<(), String>,
-    ) -> Option<(SealingTask, u64)> {
-        let RunningTask { task, start_ms, .. } = self.running_tasks.remove(&volume_id).filter(|it| !it.is_cancelled)?;
+    ) -> Option<SealingTask> {
+        let RunningTask { task, .. } = self.running_tasks.remove(&volume_id).filter(|it| !it.is_cancelled)?;
         let previous_failure_count = self.backoffs.remove(&volume_id).map_or(0, |backoff| backoff.failure_count);
         let Err(error) = result else {
             self.finished_targets.insert(volume_id, task.target);
-            return Some((task, context.now_ms.saturating_sub(start_ms)));
+            return Some(task);
         };
 
         self.finished_targets.remove(&volume_id);

@@ -13,24 +13,46 @@ const MAX_COMMITS_PER_TIME_UNIT: u64 = 40;
 pub enum WorkClass {
     /// Uploads whose seal records are due in the next block.
     Upload,
-    /// Uploads with a bulk file, parity, background copies, and the missed windows of a refresh.
+    /// Uploads with a bulk file. Under overload they must still progress fast enough not to be released.
+    LargeUpload,
+    /// Parity, background copies, and the missed windows of a refresh.
     Bulk,
     Repair,
 }
 
 impl WorkClass {
     /// The order in which busy queues are served. Uploads keep half of the threads during a repair.
-    pub const SERVICE_CYCLE: [Self; 10] = {
-        use WorkClass::{Bulk, Repair, Upload};
-        [Upload, Repair, Upload, Repair, Upload, Repair, Upload, Repair, Upload, Bulk]
+    pub const SERVICE_CYCLE: [Self; 13] = {
+        use WorkClass::{Bulk, LargeUpload, Repair, Upload};
+        [
+            Upload,
+            Repair,
+            LargeUpload,
+            Upload,
+            Repair,
+            Upload,
+            LargeUpload,
+            Repair,
+            Upload,
+            Repair,
+            LargeUpload,
+            Upload,
+            Bulk,
+        ]
     };
+
+    /// Finds the queue that gets a turn of this class. Large uploads inherit the turns that small ones leave, or a
+    /// repair would take most of those and slow the uploads until they are released.
+    pub fn find_served_class(self, has_work: impl Fn(&Self) -> bool) -> Option<Self> {
+        [self].into_iter().chain((self == Self::Upload).then_some(Self::LargeUpload)).find(has_work)
+    }
 
     /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
     pub fn select(parameters: &Parameters, kind: TaskKind, needs_peers: bool, max_file_bytes: u64) -> Self {
         match (needs_peers && kind != TaskKind::Standby, parameters.is_bulk_file(max_file_bytes)) {
             _ if kind.is_background() => Self::Bulk,
             (true, _) => Self::Repair,
-            (false, true) => Self::Bulk,
+            (false, true) => Self::LargeUpload,
             (false, false) => Self::Upload,
         }
     }

@@ -97,7 +97,7 @@ impl Triple {
         let (replica_root, chunk_count) = (record.replica_root, record.sealed_chunk_count);
         let has_deals = Arc::new(move |prefix: &_| *prefix == record.prefix);
         let version = SealedVersion { volume_id, replica_root, chunk_count, has_deals, ticket: None };
-        vec![Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(0) }]
+        vec![Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(()) }]
     }
 
     fn run_check(&mut self, check: SpotCheck) -> Event {

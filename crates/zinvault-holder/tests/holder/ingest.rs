@@ -183,3 +183,29 @@ fn nothing_is_acknowledged_that_the_entry_holder_could_not_stage() {
     fixture.perform_actions(actions);
     assert_eq!((fixture.batches.len(), fixture.refusals.len()), (0, 1));
 }
+
+#[test]
+fn late_sealers_refuse_a_heavy_account_before_a_light_one() {
+    for (file_count, expected) in [
+        (1, [None, None]),
+        (5, [Some(RetryScope::Account), None]),
+        (7, [Some(RetryScope::Account), Some(RetryScope::Volume)]),
+    ] {
+        let mut fixture = Fixture::start_with(Parameters { release_blocks: 100, ..Parameters::dev() });
+        let (viewed, volume_id) = (&mut fixture.viewed, fixture.volume_id);
+        let build_upload = |byte| viewed.chain.build_upload(derive_account_id(0), volume_id, &vec![byte; 1 << 20]);
+        let uploads = (0..file_count).map(build_upload).collect();
+        viewed.produce_block(uploads);
+        let late_ms = viewed.chain.state.ledger_time_ms() + 8 * viewed.chain.state.pace().block_interval_ms();
+        while viewed.chain.state.ledger_time_ms() < late_ms {
+            viewed.produce_block(Vec::new());
+        }
+        fixture.entry.give_view(fixture.viewed.build_view());
+        let scopes = [0, 1].map(|account_index| {
+            let deal = Deal { account_id: derive_account_id(account_index), ..fixture.build_deal(0, 8).deal };
+            let mut ingest = fixture.entry.holder.access_ingest(fixture.entry.now_ms);
+            Some(ingest.admit_upload(&deal, Some(volume_id), |_| true).err()?.retry.unwrap().scope)
+        });
+        assert_eq!(scopes, expected, "{file_count} files");
+    }
+}

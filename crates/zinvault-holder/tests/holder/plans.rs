@@ -2,7 +2,7 @@
 
 use zinvault_holder::interim::{list_candidates, plan_interim_tasks};
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
-use zinvault_holder::sealing::{RateEstimator, TaskKind, build_seal_record, list_sources, plan_sealing_tasks};
+use zinvault_holder::sealing::{TaskKind, build_seal_record, list_sources, plan_sealing_tasks};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
@@ -93,16 +93,6 @@ fn the_first_reachable_candidates_make_the_missing_interim_copies() {
     assert_eq!(list_interim_holders(&holder_ids[..1]), candidate_ids[..1]);
     assert_eq!(list_interim_holders(&[holder_ids[0], holder_ids[1], candidate_ids[0]]), candidate_ids[1..3]);
     assert_eq!(list_interim_holders(&holder_ids), []);
-}
-
-#[test]
-fn the_rate_limit_follows_an_overload_but_not_a_stall_without_load() {
-    const DECLARED_RATE: u64 = 64_000_000;
-    let mut estimator = RateEstimator::new(&Parameters::production());
-    assert!(estimator.record_block(1024, 20_000, DECLARED_RATE) >= DECLARED_RATE);
-    let limits = [(); 4].map(|()| estimator.record_block(100_000_000, 10_000, DECLARED_RATE));
-    assert_eq!(limits, [32_000_000, 16_000_000, 10_000_000, 10_000_000]);
-    assert_eq!(estimator.record_block(60_000_000, 2_000, DECLARED_RATE), 30_000_000);
 }
 
 #[test]

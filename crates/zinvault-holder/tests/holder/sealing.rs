@@ -48,7 +48,7 @@ fn finish_task(task: &SealingTask) -> [Event; 2] {
         has_deals,
         ticket: None,
     };
-    [Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(0) }]
+    [Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(()) }]
 }
 
 /// Returns the number of records in each seal batch.

@@ -18,6 +18,8 @@ const TIMEOUT_PERCENT: u64 = 25;
 const TIMEOUT_BLOCKS: u64 = 3;
 /// The timeout adds the time that those deals take at this multiple of `min_sealing_rate`.
 const TIMEOUT_RATE_FACTOR: u64 = 16;
+/// The time units for which a standby that has missed the timeout may catch up.
+const GRACE_UNITS: u64 = 3;
 /// The most standbys that stay as sources although they do not count.
 const MAX_INACTIVE_COUNT: usize = 2;
 /// After this many dismissals a volume's next one takes all three holders, or two could draw until they get their own.
@@ -134,6 +136,7 @@ impl Transition<'_> {
                 StandbyStatus::Lapsed if is_available && is_current && has_vacancy => {
                     self.set_standby_status(volume.id, standby, StandbyStatus::Active);
                 }
+                _ if !is_available || is_overdue => standby.catch_up_deadline_ms = None,
                 _ => {}
             }
         }
@@ -163,6 +166,13 @@ impl Transition<'_> {
             let standbys = volume.standbys.copies.iter_mut();
             for standby in standbys.filter(|it| it.covers(saved_count) && !it.covers(timeout.chunk_count)) {
                 self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
+                // A replacement seals the whole volume, which would feed the overload that has made this one late.
+                if standby.version.sealed_chunk_count > 0
+                    && volume.standby_grace_count < self.state.rules().max_standby_graces
+                {
+                    volume.standby_grace_count += 1;
+                    standby.catch_up_deadline_ms = Some(self.now_ms() + GRACE_UNITS * self.parameters.time_unit_ms);
+                }
             }
         }
         let savable_count =

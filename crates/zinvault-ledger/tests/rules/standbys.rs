@@ -141,3 +141,24 @@ fn upgrade_gives_old_volumes_standbys() {
     volume_ids.into_iter().for_each(|volume_id| run_until_protected(&mut chain, volume_id));
     assert_eq!(chain.state.count_volumes_by_protection().none, 0);
 }
+
+#[test]
+fn late_standby_is_replaced_if_it_does_not_catch_up_or_is_late_a_third_time() {
+    // For each delay, whether the standby then sends its record, and whether it is expected to stay.
+    for delays in [&[(false, false)][..], &[(true, true), (true, true), (true, false)]] {
+        let parameters =
+            Parameters { min_delay_ms: 100, lottery_mean_ms: 50, delay_bound_ms: 50, ..build_parameters() };
+        let mut chain = start_chain_with(parameters, 7);
+        let (volume_id, _) = save_upload(&mut chain, 5 << 10);
+        let late_id = list_standby_ids(&chain, volume_id)[0];
+        for &(is_returning, is_kept) in delays {
+            chain.offline_ids.insert(late_id);
+            assert_eq!(record_upload(&mut chain, 5 << 10).0, volume_id);
+            chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
+            assert_eq!(get_volume(&chain, volume_id).find_standby(&late_id).unwrap().status, StandbyStatus::Lapsed);
+            chain.offline_ids.retain(|_| !is_returning);
+            run_until_protected(&mut chain, volume_id);
+            assert_eq!(list_standby_ids(&chain, volume_id).contains(&late_id), is_kept);
+        }
+    }
+}

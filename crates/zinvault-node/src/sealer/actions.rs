@@ -47,7 +47,7 @@ impl Sealer {
             if result.as_ref().is_ok_and(|&upload_bytes| upload_bytes > 0) {
                 self.sealing_seconds.observe(start_time.elapsed().as_secs_f64());
             }
-            Event::SealingFinished { volume_id, result }
+            Event::SealingFinished { volume_id, result: result.map(drop) }
         }
     }
 

@@ -16,7 +16,7 @@ type Work = Box<dyn FnOnce() + Send>;
 /// Each job limits its own outstanding work, which bounds the queues.
 #[derive(Default)]
 struct Queues {
-    by_class: [VecDeque<Work>; 3],
+    by_class: [VecDeque<Work>; 4],
     cycle_index: usize,
     is_closed: bool,
 }
@@ -25,7 +25,9 @@ impl Queues {
     fn pop_work(&mut self) -> Option<Work> {
         (0..WorkClass::SERVICE_CYCLE.len()).find_map(|_| {
             self.cycle_index = (self.cycle_index + 1) % WorkClass::SERVICE_CYCLE.len();
-            self.by_class[WorkClass::SERVICE_CYCLE[self.cycle_index] as usize].pop_front()
+            let has_work = |class: &WorkClass| !self.by_class[*class as usize].is_empty();
+            let class = WorkClass::SERVICE_CYCLE[self.cycle_index].find_served_class(has_work)?;
+            self.by_class[class as usize].pop_front()
         })
     }
 }

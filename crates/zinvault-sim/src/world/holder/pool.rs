@@ -37,7 +37,6 @@ struct Job {
     /// `None` if the files are staged.
     fetch_plan: Option<FetchPlan>,
     supply: Supply,
-    first_chunk: u64,
     committed_chunk_count: u64,
     /// The position, in bytes, up to which the replica is sealed.
     sealed_bytes: u64,
@@ -70,10 +69,12 @@ fn divide_sealing_rate(jobs: &mut [Job], now_ms: u64, mut total_bytes_per_ms: u6
     let mut unlimited_jobs = Vec::from_iter(jobs);
     loop {
         let classes = Vec::from_iter(unlimited_jobs.iter().map(|job| job.class));
-        let busy_turn_count = WorkClass::SERVICE_CYCLE.iter().filter(|class| classes.contains(class)).count() as u64;
+        let turns =
+            WorkClass::SERVICE_CYCLE.iter().filter_map(|turn| turn.find_served_class(|it| classes.contains(it)));
+        let turns = Vec::from_iter(turns);
         for job in &mut unlimited_jobs {
             let count_equal = |classes: &[WorkClass]| classes.iter().filter(|it| **it == job.class).count() as u64;
-            let class_rate = total_bytes_per_ms * count_equal(&WorkClass::SERVICE_CYCLE) / busy_turn_count;
+            let class_rate = total_bytes_per_ms * count_equal(&turns) / turns.len() as u64;
             job.bytes_per_ms = (class_rate / count_equal(&classes)).max(1);
         }
         let Some(index) = unlimited_jobs.iter().position(|job| get_limit(job) < job.bytes_per_ms) else { return };
@@ -110,7 +111,6 @@ impl World {
             class,
             fetch_plan,
             supply: Supply::Local,
-            first_chunk,
             committed_chunk_count: first_chunk,
             sealed_bytes: first_chunk * CHUNK_BYTES,
             rate_start_ms,
@@ -202,8 +202,7 @@ impl World {
             self.schedule_holder_event(index, SYNC_DURATION_MS, Event::VersionSealed(version));
         }
         if let Some(result) = job.result {
-            let upload_count = if job.class == WorkClass::Upload { chunk_count - job.first_chunk } else { 0 };
-            let result = result.map(|()| upload_count * CHUNK_BYTES).map_err(str::to_owned);
+            let result = result.map_err(str::to_owned);
             let event = Event::SealingFinished { volume_id: job.template.volume_id, result };
             self.schedule_holder_event(index, SYNC_DURATION_MS, event);
         }

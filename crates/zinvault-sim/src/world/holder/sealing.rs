@@ -88,7 +88,7 @@ impl World {
             && (first_chunk, version.sealed_chunk_count, version.prefix) == (target.chunk_count, first_chunk, target)
         {
             self.deliver_holder_event(index, Event::VersionSealed(template.describe_version(&version)));
-            return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(0) });
+            return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(()) });
         }
         let class = WorkClass::select(state.parameters(), task.kind, !is_staged, max_file_bytes);
         let source_ids = if task.kind == TaskKind::Standby && !is_retry {
