@@ -10,5 +10,6 @@ Test: `copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others` in `zin
 checked with the tester's script on real processes.
 
 Still open: the ledger knows no such prefix, so the copies are not recorded, audited or listed in a file's status.
+`copy_of_an_earlier_saved_prefix_is_recorded` in `zinvault-ledger` is expected to fail.
 
 Cost: each second attempt at such a repair fetches the sources' proofs and the entries again.

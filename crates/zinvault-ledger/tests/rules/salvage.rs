@@ -173,3 +173,20 @@ fn malformed_gaps_and_version_3_are_refused() {
         assert!(batch.verify(network_id).is_err(), "{bounds:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a copy without the last deal entries is not recorded")]
+fn copy_of_an_earlier_saved_prefix_is_recorded() {
+    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 7);
+    let (volume_id, [survivor_id, dead_id, _]) = save_upload(&mut chain, 20 << 10);
+    let earlier_volume = get_volume(&chain, volume_id).clone();
+    assert_eq!(save_upload(&mut chain, 20 << 10).0, volume_id);
+    chain.offline_ids.insert(dead_id);
+    chain.run_block(vec![sign_heartbeat_requests(&chain, survivor_id, &[dead_id])]);
+    chain.run_until(|state| !state.get_volume(volume_id).unwrap().repairers().is_empty());
+    let repairer_id = get_volume(&chain, volume_id).repairers()[0].operator_id;
+    let chunks = chain.holdings.extend_copy(&repairer_id, &earlier_volume, Hash::ZERO);
+    let record = chain.holdings.store_copy(&repairer_id, &earlier_volume, chunks);
+    let result = chain.state.check_batch(&chain.sign_seals(repairer_id, vec![record]));
+    assert_eq!(result, Ok(()), "known issue: a copy without the last deal entries is not recorded");
+}

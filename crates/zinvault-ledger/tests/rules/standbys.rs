@@ -162,3 +162,16 @@ fn late_standby_is_replaced_if_it_does_not_catch_up_or_is_late_a_third_time() {
         }
     }
 }
+
+/// The standbys of a [`TestChain`] seal nothing, and record roots that no holder checks.
+#[test]
+#[should_panic(expected = "known issue: standbys count before their first check")]
+fn file_is_not_saved_on_the_word_of_its_standbys() {
+    let mut chain = start_chain();
+    let (volume_id, _) = record_upload(&mut chain, 5 << 10);
+    chain.run_block(Vec::new());
+    let volume = get_volume(&chain, volume_id);
+    let mut standbys = volume.standbys.copies.iter();
+    let has_sealed_copy = standbys.any(|it| chain.holdings.is_sealed(&it.operator_id, volume_id, &it.version));
+    assert!(has_sealed_copy || volume.has_waiting_receipts(), "known issue: standbys count before their first check");
+}

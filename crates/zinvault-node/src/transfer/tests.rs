@@ -147,7 +147,7 @@ async fn copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others() {
     let template = blocks.iter().flat_map(|it| build_saved_proofs(1, &it.applied.outcomes)).next().unwrap();
     let proofs = Vec::from_iter((1..=7).map(|deal_count| {
         let prefix = repairer.version.deals().get_prefix(deal_count).unwrap();
-        let saved = Saved { volume_id: 0, prefix, saved_chunk_count: prefix.chunk_count, ..template.saved.clone() };
+        let saved = Saved { volume_id: 0, prefix, saved_chunk_count: prefix.chunk_count, ..template.saved };
         SavedProof { saved, ..template.clone() }
     }));
     short.replicas.add_saved_proofs(0, &proofs).unwrap();
