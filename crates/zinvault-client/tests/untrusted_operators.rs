@@ -47,6 +47,24 @@ async fn read_file(client: &Arc<Client>, file_id: FileId) -> Result<Vec<u8>, Cli
 }
 
 #[tokio::test]
+async fn expired_file_is_not_published() {
+    use zinvault_client::catalog::{Catalog, Change, Entry, memory_store::MemoryStore};
+
+    let (client, request) = (MockNetwork::start().await.start_client(), make_request(b"renewed elsewhere"));
+    let (account, directory) = (request.account.clone(), tempfile::tempdir().unwrap());
+    let stored_deal = *run_upload(&client, request).await.unwrap().entry();
+    let catalog = Catalog::open(Arc::<MemoryStore>::default(), account.clone(), None).unwrap();
+    let mut change = Change::default();
+    for (path, deal) in [("dropped", MemoryStore::build_deal(1)), ("stored", stored_deal)] {
+        change.set_entry(&Entry { expires_at_ms: Some(1), ..Entry::new(path.into(), &deal, Default::default(), 1) });
+    }
+    catalog.apply_change(change).await.unwrap();
+    let archive = zinvault_client::archive::Archive::new(client, account, directory.path());
+    let entries = archive.list_stored_entries(&catalog.get_local_view(), b"").await.unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.path[..])), [b"stored"]);
+}
+
+#[tokio::test]
 async fn files_of_boundary_sizes_read_back_whole_and_by_range() {
     let client = &MockNetwork::start().await.start_client();
     let check_size = async |size: usize| {

@@ -1,6 +1,6 @@
 //! Files that appear complete and durable, or not at all.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -30,9 +30,27 @@ pub fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile
 
 /// Removes the files of [`create_temporary_file`] that a crash left in `directory`, which no other process may use.
 pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
+    list_temporary_files(directory)?.into_iter().try_for_each(std::fs::remove_file)
+}
+
+/// Like [`create_temporary_file`], with a lock that [`list_abandoned_files`] respects, if the file system has locks.
+pub fn create_locked_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    create_temporary_file(path, mode).inspect(|file| drop(file.as_file().try_lock()))
+}
+
+/// Lists the temporary files in `directory` that no process has locked.
+pub fn list_abandoned_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_unlocked = |file: File| !matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    let mut paths = list_temporary_files(directory)?;
+    paths
+        .retain(|path| path.symlink_metadata().is_ok_and(|it| it.is_file()) && File::open(path).is_ok_and(is_unlocked));
+    Ok(paths)
+}
+
+fn list_temporary_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let parse_name =
         |name: &str| is_random_name(name.strip_prefix(TEMPORARY_PREFIX)?, TEMPORARY_NAME_LENGTH).then_some(());
-    list_own_files(directory, parse_name)?.into_iter().try_for_each(|((), path)| std::fs::remove_file(path))
+    Ok(list_own_files(directory, parse_name)?.into_iter().map(|((), path)| path).collect())
 }
 
 /// Syncs `file`, renames it to `path` and syncs the directory.

@@ -10,7 +10,7 @@ use std::thread;
 
 use tempfile::NamedTempFile;
 
-use crate::{DEFAULT_MODE, create_temporary_file, get_parent_directory, sync_directory};
+use crate::{DEFAULT_MODE, create_locked_temporary_file, get_parent_directory, sync_directory};
 
 /// Enough for the file system to merge their journal commits and cache flushes.
 const MAX_SYNC_THREADS: usize = 32;
@@ -28,7 +28,7 @@ pub struct FileWrite {
 
 impl FileWrite {
     fn write_temporary_file(&self) -> io::Result<NamedTempFile> {
-        let mut file = create_temporary_file(&self.path, DEFAULT_MODE)?;
+        let mut file = create_locked_temporary_file(&self.path, DEFAULT_MODE)?;
         file.write_all(&self.content).map(|()| file)
     }
 

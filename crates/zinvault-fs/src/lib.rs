@@ -13,8 +13,9 @@ mod text;
 pub mod version1;
 
 pub use atomic::{
-    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_new_file, create_temporary_file, publish_new_file,
-    remove_temporary_files, replace_file, replace_single_writer_file, resolve_output_path, stream_single_writer_file,
+    DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, create_locked_temporary_file, create_new_file, create_temporary_file,
+    list_abandoned_files, publish_new_file, remove_temporary_files, replace_file, replace_single_writer_file,
+    resolve_output_path, stream_single_writer_file,
 };
 pub use backup::{restore_from_backup, write_backup};
 pub use bad_sector::{is_bad_sector, read_skipping_bad_sectors};

@@ -10,7 +10,7 @@ use zinvault_ledger::ids::FileId;
 
 use super::{ArchiveError, IoContext, run_blocking};
 use crate::{AccountKey, Client, FileReader};
-use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file};
+use zinvault_fs::{DEFAULT_MODE, commit_file, create_locked_temporary_file};
 
 impl Client {
     /// Writes the file to `output_path` and returns its size. After a failure, `output_path` is unchanged.
@@ -42,7 +42,7 @@ pub(super) async fn download_to_temporary_file(
 ) -> Result<NamedTempFile, ArchiveError> {
     let mut segments = reader.read_range(0..u64::MAX);
     let path = output_path.to_owned();
-    let file = run_blocking(move || create_temporary_file(&path, DEFAULT_MODE)).await;
+    let file = run_blocking(move || create_locked_temporary_file(&path, DEFAULT_MODE)).await;
     let mut file = file.with_path("create", output_path)?;
     while let Some(bytes) = segments.try_next().await? {
         file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await.with_path("write", output_path)?;

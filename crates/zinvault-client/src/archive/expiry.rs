@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
 use super::{Archive, ArchiveError, MAX_CONCURRENT_LOOKUPS};
-use crate::catalog::{CatalogTerms, ListedFile, View};
+use crate::catalog::{CatalogTerms, Entry, ListedFile, View};
 use crate::time::get_current_time_ms;
 use crate::{ClientError, run_blocking};
 
@@ -63,6 +63,27 @@ impl Archive {
     pub(super) async fn fetch_catalog_terms(&self, end_ms: u64) -> Result<CatalogTerms, ArchiveError> {
         let term_ms = self.client.get_recent_parameters().await.retention_ms;
         Ok(self.catalog()?.fetch_terms(end_ms, term_ms).await)
+    }
+
+    /// Lists the entries at and below `tree_path`. It skips those whose files have expired, with a warning.
+    pub async fn list_stored_entries(&self, view: &View, tree_path: &[u8]) -> Result<Vec<Entry>, ClientError> {
+        let check_entry = |entry: Entry| async move {
+            if entry.expires_at_ms.is_some_and(|expiry_ms| expiry_ms > get_current_time_ms()) {
+                return Ok(Some(entry));
+            }
+            match self.client.find_deal(entry.digest.file_id, None).await {
+                Err(ClientError::NotFound { .. }) => {
+                    tracing::warn!("skipping {:?}, which has expired and is no longer stored", entry.as_path());
+                    Ok(None)
+                }
+                result => result.map(|_| Some(entry)),
+            }
+        };
+        let cursor = view.list_tree(tree_path);
+        let entries =
+            futures::stream::unfold(cursor, |mut cursor| async { Some((cursor.read_entry().await?, cursor)) });
+        let results = entries.map(check_entry).buffered(MAX_CONCURRENT_LOOKUPS);
+        results.filter_map(|result| std::future::ready(result.transpose())).try_collect().await
     }
 
     /// Searches `view` and the receipt directory for the files whose term ends by `end_ms`.

@@ -61,6 +61,10 @@ pub enum ArchiveError {
     NoFiles { paths: Vec<PathBuf> },
     #[error("the account's catalog has no path or file id {path:?}; `zinvault ls` lists them")]
     UnknownPath { path: String },
+    #[error(
+        "cannot tell whether other files have the name of {path:?}; try again later, or name it with --as: {cause}"
+    )]
+    UnverifiedName { path: PathBuf, cause: ClientError },
     #[error("the catalog does not list this run's files yet, so run the same command again: {0}")]
     Unpublished(Box<ArchiveError>),
 }

@@ -44,6 +44,8 @@ fn get_base_name(path: &Path) -> OsString {
 
 /// Names each of `paths` by its last component. It adds a suffix such as `~2` if an earlier one of `paths` has that
 /// name, or if the name would hide files that came from another local path.
+///
+/// If the catalog is incomplete, its readers repeat that check. Without catalog logs they cannot, so a new name fails.
 pub(super) async fn select_roots(
     scan: &Scan,
     paths: &[PathBuf],
@@ -65,6 +67,10 @@ pub(super) async fn select_roots(
                 Overlap::None => candidate = candidate.or(Some(root)),
                 overlap => {
                     let is_established = overlap == Overlap::OwnEntries;
+                    if !is_established && !scan.network.has_catalog_log() {
+                        let build_error = |cause| ArchiveError::UnverifiedName { path: path.clone(), cause };
+                        view.check_complete().map_err(build_error)?;
+                    }
                     let root = candidate.filter(|_| !is_established).unwrap_or(root);
                     if root.name != base_root.name {
                         let name = root.name.as_path();
@@ -196,4 +202,41 @@ pub(super) async fn build_local_write(
 /// Returns whether `write` would change nothing in `view`.
 pub(super) async fn is_listed(view: &View, write: &Write, deal: &DealEntry) -> bool {
     view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::crypto::Keyring;
+
+    use super::*;
+    use crate::catalog::memory_store::MemoryStore;
+    use crate::{AccountKey, Network};
+
+    #[tokio::test]
+    async fn manifest_entries_belong_only_to_a_tree_with_mostly_equal_files() {
+        let genesis_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.1.0/genesis.json");
+        let scan = Scan::new(&[], &Network::read_genesis_file(&genesis_path).unwrap());
+        let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
+        let (catalog, mut change) =
+            (Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap(), Change::default());
+        for name in ["a", "b", "c"] {
+            let (path, digest) = (format!("records/{name}").into(), FileDigest::from_bytes(name.as_bytes()));
+            let attributes = Attributes { origin: Origin::Manifest, ..Attributes::default() };
+            change.set_entry(&Entry { path, digest, modified_at_ms: 1, expires_at_ms: None, attributes });
+        }
+        catalog.apply_change(change).await.unwrap();
+        let view = catalog.fetch_view().await.unwrap();
+        for (files, expected) in [
+            (&[("records/a", "a"), ("records/b", "b"), ("records/c", "edited")][..], "records"),
+            (&[("records/a", "other")], "records~2"),
+            (&[("records", "a file")], "records~2"),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            for (path, content) in files {
+                zinvault_fs::replace_file(&directory.path().join(path), content.as_bytes(), 0o600).unwrap();
+            }
+            let roots = select_roots(&scan, &[directory.path().join("records")], &catalog, &view).await.unwrap();
+            assert_eq!(roots[0].name.as_bytes(), expected.as_bytes(), "{files:?}");
+        }
+    }
 }

@@ -5,17 +5,18 @@
 
 mod logged;
 
-use std::collections::HashSet;
-use std::path::PathBuf;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{OnceCell, Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::VolumeId;
 
 use super::naming::{build_root, describe_local_file, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
@@ -23,7 +24,7 @@ use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
 use crate::catalog::{Catalog, Change, Entry, PendingWrite, View};
 use crate::receipt::{Receipt, ReceiptForm};
-use crate::{Content, UploadRequest};
+use crate::{ClientError, Content, UploadRequest};
 
 /// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
 const MAX_PENDING_FILES: usize = 24_000;
@@ -87,6 +88,8 @@ struct Run {
     failed_paths: Mutex<HashSet<PathBuf>>,
     /// Set once every file has been reported. Later passes list files under other names, and report new failures only.
     is_repeating: AtomicBool,
+    /// Whether each volume of a local receipt is readable.
+    volume_results: Mutex<HashMap<VolumeId, Arc<OnceCell<bool>>>>,
     replaced_count: AtomicU64,
     listing_permits: Semaphore,
 }
@@ -120,6 +123,7 @@ impl Archive {
             replaced_count: AtomicU64::new(0),
             listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
             failed_paths: Mutex::default(),
+            volume_results: Mutex::default(),
             is_repeating: false.into(),
         });
         loop {
@@ -162,10 +166,12 @@ impl Archive {
         options: &PutOptions,
     ) -> Result<(Arc<Scan>, ScanTotals), ArchiveError> {
         let excluded_paths = [&options.excluded_paths[..], &[self.receipts.directory().to_owned()]].concat();
+        let catalog_directory = self.client.catalogs.get_directory(&self.client, &self.account.id);
         let (scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
+        let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
         let roots = match &options.root_name {
-            None if options.store_manifest => select_roots(&scan, paths, &*self.catalog()?, &view).await?,
-            name => paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
+            None if options.store_manifest => select_roots(&scan, &root_paths, &*self.catalog()?, &view).await?,
+            name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
         let scan = Arc::new(scan.with_roots(roots));
         let totals = scan.clone().compute_totals().await;
@@ -278,13 +284,32 @@ impl Run {
         self.replaced_count.fetch_add(is_replaced.into(), Ordering::Relaxed);
     }
 
+    /// A receipt does not show that a copy is left. A given file is read whole, and in a directory one segment for
+    /// each volume. After a failure, the upload checks the file itself.
+    async fn is_still_stored(&self, file: &PendingFile, receipt: &Receipt) -> bool {
+        let (Archive { client, account, .. }, file_id) = (&self.archive, receipt.entry().file_id);
+        if file.is_root {
+            return client.is_file_readable(file_id, Some(account.clone())).await;
+        }
+        // A deal that the catalog lacks may be from a chain that the network has rejected.
+        if !self.catalog.get_local_view().has_deal(receipt.entry()).await
+            && matches!(client.find_deal(file_id, Some(account.id)).await, Err(ClientError::NotFound { .. }))
+        {
+            return false;
+        }
+        let result = self.volume_results.lock().entry(receipt.saved().volume_id).or_default().clone();
+        *result.get_or_init(|| client.has_readable_segment(file_id)).await
+    }
+
     async fn obtain_receipt(
         &self,
         file: &PendingFile,
         progress: &Arc<FileProgress>,
         write: Option<&PendingWrite>,
     ) -> Result<Receipt, ArchiveError> {
-        if let Some(receipt) = &file.content.local_receipt {
+        if let Some(receipt) = &file.content.local_receipt
+            && Box::pin(self.is_still_stored(file, receipt)).await
+        {
             return Ok(receipt.clone());
         }
         let content = Content::File { path: file.path.as_path().into(), offset: 0 };
@@ -305,12 +330,13 @@ impl Run {
         let permit = self.listing_permits.acquire().await;
         let listing_result = Box::pin(self.list_file(file, receipt.entry())).await;
         drop(permit);
-        let stored = if file.content.local_receipt.is_some() && !file.is_root {
-            StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
-        } else {
-            let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
-            Box::pin(self.archive.keep_receipt(receipt, form)).await?
-        };
+        let stored =
+            if file.content.local_receipt.as_ref().is_some_and(|it| it.entry() == receipt.entry()) && !file.is_root {
+                StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
+            } else {
+                let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
+                Box::pin(self.archive.keep_receipt(receipt, form)).await?
+            };
         listing_result.map(|()| stored)
     }
 

@@ -99,9 +99,14 @@ impl Archive {
         is_renewed: bool,
     ) -> Result<(), ArchiveError> {
         let file_id = str::from_utf8(name).ok().and_then(|text| text.parse::<FileId>().ok());
+        let file_id = match file_id {
+            Some(id) if view.find_file(&id).await.is_some() => Some(id),
+            Some(id) => self.list_receipt_file_ids().await?.take(&id),
+            None => None,
+        };
         let name = file_id.map_or(name.strip_suffix(b"/").unwrap_or(name).to_vec(), |id| id.to_string().into());
         let is_known = match file_id {
-            Some(id) => view.find_file(&id).await.is_some() || self.list_receipt_file_ids().await?.contains(&id),
+            Some(_) => true,
             None if name.is_empty() => false,
             None => {
                 let versions = view.copy_versions(&name).await;

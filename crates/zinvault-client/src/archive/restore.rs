@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt};
@@ -64,6 +65,7 @@ impl Archive {
             })
             .for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry)
             .await;
+        remove_partial_files(view, output_directory, &directories).await?;
         run_blocking(move || sync_directories(&directories)).await
     }
 
@@ -111,6 +113,31 @@ impl Archive {
     }
 }
 
+/// Removes the temporary files that a killed run has left in `directories`. Those that `view` lists are restored files.
+async fn remove_partial_files(
+    view: &View,
+    output_directory: &Path,
+    directories: &BTreeSet<PathBuf>,
+) -> Result<(), ArchiveError> {
+    let (root, directories) = (output_directory.to_owned(), directories.clone());
+    let list_files = move || {
+        let is_directory = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
+        let is_in_tree = |path: &&PathBuf| path.ancestors().take_while(|it| *it != root).all(is_directory);
+        let list_directory = |path: &PathBuf| zinvault_fs::list_abandoned_files(path).with_path("list", path);
+        directories.iter().filter(is_in_tree).map(list_directory).collect::<Result<Vec<_>, _>>()
+    };
+    for path in run_blocking(list_files).await?.concat() {
+        let archive_path = path.strip_prefix(output_directory).unwrap_or(&path).as_os_str().as_bytes();
+        if view.find_entry(archive_path).await.is_none() && view.check_complete().is_ok() {
+            match tokio::fs::remove_file(&path).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result.with_path("remove", &path)?,
+            }
+        }
+    }
+    Ok(())
+}
+
 /// A path that is no directory is skipped: the files below it have been reported as failed.
 fn sync_directories(paths: &BTreeSet<PathBuf>) -> Result<(), ArchiveError> {
     paths
@@ -153,7 +180,14 @@ fn create_parent_directories(output_directory: &Path, path: &ArchivePath) -> io:
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use zinvault_ledger::crypto::Keyring;
+
     use super::*;
+    use crate::AccountKey;
+    use crate::catalog::memory_store::MemoryStore;
+    use crate::catalog::{Catalog, Change, Entry};
 
     fn make_entry(path: &str) -> ManifestEntry {
         ManifestEntry { path: ArchivePath::new(path.into()).unwrap(), digest: FileDigest::from_bytes(b"content") }
@@ -167,6 +201,27 @@ mod tests {
         assert!(prepare_destination(output.path(), &make_entry("directory/nested/file")).is_err());
         assert!(prepare_destination(output.path(), &make_entry("file")).is_err());
         assert_eq!(std::fs::read_dir(outside.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn only_abandoned_temporary_files_are_removed() {
+        let (output, outside) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let create_file = |path: &str| zinvault_fs::create_locked_temporary_file(&output.path().join(path), 0o600);
+        let abandon_file = |path| create_file(path).unwrap().keep().unwrap().1;
+        std::os::unix::fs::symlink(outside.path(), output.path().join("link")).unwrap();
+        let (partial_paths, active_file) = (["a", "scans/a"].map(abandon_file), create_file("scans/b").unwrap());
+        let (listed_path, outside_path) = (abandon_file("c"), abandon_file("link/d"));
+
+        let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
+        let (catalog, mut change) =
+            (Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap(), Change::default());
+        let name = listed_path.file_name().unwrap().as_bytes().into();
+        change.set_entry(&Entry::new(name, &MemoryStore::build_deal(1), Default::default(), 1));
+        catalog.apply_change(change).await.unwrap();
+        let directories = ["", "scans", "link"].map(|name| output.path().join(name)).into();
+        remove_partial_files(&catalog.fetch_view().await.unwrap(), output.path(), &directories).await.unwrap();
+        assert!(partial_paths.iter().all(|path| !path.exists()));
+        assert!(active_file.path().exists() && listed_path.exists() && outside_path.exists());
     }
 
     #[test]

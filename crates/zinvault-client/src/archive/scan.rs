@@ -59,7 +59,7 @@ pub(super) struct Scan {
     pub roots: Vec<Arc<Root>>,
     /// Device and inode numbers.
     excluded_files: Vec<(u64, u64)>,
-    network: Network,
+    pub network: Network,
 }
 
 /// The totals of a scan without hashing.
@@ -81,6 +81,20 @@ impl Scan {
     pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
         Self { roots: Vec::new(), excluded_files: excluded_files.collect(), network: network.clone() }
+    }
+
+    /// Returns `paths` without the excluded ones and those in `private_directory`, of which it warns.
+    pub fn remove_excluded_paths(&self, paths: &[PathBuf], private_directory: Option<&Path>) -> Vec<PathBuf> {
+        let private_directory = private_directory.and_then(|directory| directory.canonicalize().ok());
+        let is_private = |path: &Path| {
+            private_directory.as_ref().zip(path.canonicalize().ok()).is_some_and(|(it, path)| path.starts_with(it))
+        };
+        let (skipped_paths, paths): (Vec<_>, _) =
+            paths.iter().cloned().partition(|path| self.is_excluded(path) || is_private(path));
+        for path in skipped_paths {
+            tracing::warn!("skipping {path:?}, since the key file, data_dir and the receipt directory are not stored");
+        }
+        paths
     }
 
     pub fn with_roots(&self, roots: Vec<Root>) -> Self {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Record, Sources, Table, replace_time, split_time};
-use super::{Catalog, Change, Entry};
+use super::{Catalog, Change, Entry, Write, compute_next_time};
 use crate::ClientError;
 
 /// Precedes the guarded key. Guard records exist in outbox logs only.
@@ -19,7 +19,7 @@ const GUARD_SECTION: u8 = b'G';
 
 /// A record of an earlier process that replaces the value of its key.
 #[derive(Clone)]
-struct GuardedRecord {
+pub(super) struct GuardedRecord {
     record: Record,
     /// Zero in a log without guard records, whose records thus replace no value.
     observed_time_ms: u64,
@@ -107,6 +107,10 @@ impl AdoptedRecords {
         self.guarded_records.len()
     }
 
+    pub fn list_records_in(&self, table: &Table) -> Vec<GuardedRecord> {
+        self.guarded_records.iter().filter(|guarded| guarded.is_in(table)).cloned().collect()
+    }
+
     /// Forgets the records that `table` lacks.
     pub fn retain_records_in(&mut self, table: &Table) {
         self.guarded_records.retain(|guarded| guarded.is_in(table));
@@ -144,6 +148,34 @@ impl Catalog {
         }
         adopted.were_verified |= result.is_ok();
         result
+    }
+
+    /// Repeats each entry that was saved between the last check of `published_records` and their commit.
+    pub(super) async fn restore_overtaken_entries(
+        &self,
+        published_records: Vec<GuardedRecord>,
+    ) -> Result<(), ClientError> {
+        if published_records.is_empty() {
+            return Ok(());
+        }
+        let view = self.build_view(self.refresh_snapshot().await?, Vec::new());
+        for GuardedRecord { record: (key, value), observed_time_ms } in published_records {
+            let logged_record = view.snapshot.log.records.find_first_record(&key).filter(|it| it.0 == key);
+            let Some((path, (_, logged_value))) = key.strip_prefix(&[NAME_SECTION]).zip(logged_record) else {
+                continue;
+            };
+            let (logged_time_ms, guard) = (split_time(&logged_value).0, view.find_guarded_entry(path).await.1);
+            let current_value = view.sources.get_value(key.to_vec()).await.unwrap_or_default();
+            let is_overtaken = observed_time_ms < logged_time_ms && logged_time_ms < guard.time_ms;
+            if is_overtaken && split_time(&current_value).1 == split_time(&value).1 {
+                let record = (key.clone(), replace_time(&logged_value, |_| compute_next_time(None)));
+                let change = Change(build_history_record(&record).into_iter().chain([record]).collect());
+                let write = self.begin_write(Write { guard: Some(guard), ..change.into() });
+                let saved = self.store.write_entry(&self.account, self.start_entry(&write, None)?).await?;
+                self.finish_entry(&write, saved);
+            }
+        }
+        Ok(())
     }
 
     /// Makes the adopted changes in `table` safe to commit on `snapshot`. If their conflicts are unknown, they move to

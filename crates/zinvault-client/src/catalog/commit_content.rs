@@ -104,7 +104,8 @@ impl Catalog {
                 min_time_ms = published.get_value(key.to_vec()).await.map_or(0, |value| split_time(&value).0 + 1);
             }
             let value = replace_time(&value, |time_ms| min_time_ms.max(time_ms & !PROVISIONAL_TIME_FLAG));
-            table.insert_records([(to_released_key(key), value)]);
+            // The released key keeps only the last time of each content. Clients of version 2 ignore the other one.
+            table.insert_records([(to_released_key(key.clone()), value.clone()), (key, value)]);
         }
         let has_guard = writes.iter().any(|write| write.entry.stamped.write.guard.is_some());
         match snapshot.error.as_ref().or(sources.first_error.get()).filter(|_| has_guard) {

@@ -36,7 +36,7 @@ pub(super) struct AppliedLog {
 }
 
 impl Snapshot {
-    fn advance_clock(&mut self, block_time_ms: u64) -> u64 {
+    pub(super) fn advance_clock(&mut self, block_time_ms: u64) -> u64 {
         let clock_ms = &mut self.head.log_state.get_or_insert_default().clock_ms;
         *clock_ms = block_time_ms.max(*clock_ms + 1);
         *clock_ms
@@ -63,7 +63,7 @@ impl Catalog {
         // The shared table changes only at the end, so that dropping this future leaves it as it was.
         let new_records = Arc::<Table>::default();
         for (position, location) in (first_position..).zip(locations) {
-            snapshot.apply_commits(position);
+            self.verify_and_apply_commits(snapshot, position, &new_records).await;
             let tables = vec![snapshot.migrated_records.clone(), snapshot.log.records.clone(), new_records.clone()];
             let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
             let entries = self.entry_cache.lock().get(location).cloned().unwrap_or_default();
@@ -80,7 +80,7 @@ impl Catalog {
             }
             result = result.and(sources.first_error.get().cloned().map_or(Ok(()), Err));
         }
-        snapshot.apply_commits(LogPosition::MAX);
+        self.verify_and_apply_commits(snapshot, LogPosition::MAX, &new_records).await;
         snapshot.log.records.insert_records(new_records.list_records());
         (snapshot.ledger_log, snapshot.log.error) = (log.clone(), result.err());
     }

@@ -29,6 +29,7 @@ pub struct MemoryState {
     pub file_deals: HashMap<FileId, DealEntry>,
     /// The start and the end of the term of new files and entries. By default they outlast every deal of `build_deal`.
     pub new_term_ms: Option<(u64, u64)>,
+    pub min_term_ms: u64,
     /// The results of `find_deal` for other files.
     pub deals: Vec<DealEntry>,
     pub unavailable_ids: HashSet<FileId>,
@@ -36,6 +37,8 @@ pub struct MemoryState {
     pub is_account_unavailable: bool,
     /// How long a write or an action takes.
     pub write_delay: Duration,
+    /// How long an action takes to reach the ledger.
+    pub submission_delay: Duration,
     /// A low limit makes runs of many parts.
     pub max_file_size: Option<u64>,
     pub paid_credits: Credits,
@@ -124,6 +127,7 @@ impl CatalogStore for MemoryStore {
             entry if state.unavailable_ids.contains(&entry.leaves.entry.file_id) => {
                 (*location, Err(ClientError::Unavailable("no holder answers".into())))
             }
+            entry if entry.leaves.entry.expires_at_ms <= get_current_time_ms() => (*location, Ok(Vec::new())),
             entry => (*location, Ok(vec![entry.clone()])),
         };
         locations.iter().map(read_location).collect()
@@ -151,6 +155,10 @@ impl CatalogStore for MemoryStore {
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {
+        let delay = self.0.lock().submission_delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         self.0.lock().height += 1;
         if let Some(entry) = Some(self.0.lock().authenticate_account(account)?).filter(|entry| entry.nonce == nonce) {
             entry.nonce += 1;
@@ -220,6 +228,10 @@ impl CatalogStore for MemoryStore {
 
     fn max_file_size(&self) -> u64 {
         self.0.lock().max_file_size.unwrap_or(u64::MAX)
+    }
+
+    fn get_min_term_ms(&self) -> u64 {
+        self.0.lock().min_term_ms
     }
 
     fn time_unit(&self) -> Duration {

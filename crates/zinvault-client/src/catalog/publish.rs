@@ -125,7 +125,7 @@ impl Catalog {
             if is_published && matches!(purpose, Purpose::Changes) && self.queued_writes.lock().is_empty() {
                 break;
             }
-            let snapshot = self.fetch_base().await?;
+            let mut snapshot = self.fetch_base().await?;
             let writes = Vec::from_iter(self.queued_writes.lock().iter().filter_map(Weak::upgrade));
             let writes = if snapshot.has_log { Vec::new() } else { writes };
             is_published = is_published || (batch.is_resumed && self.is_published(&snapshot, &batch.table).await);
@@ -144,7 +144,7 @@ impl Catalog {
             let unpublished = if is_published { &Batch::default() } else { &batch };
             if !is_published {
                 self.check_adopted_records(&snapshot, &batch.table).await?;
-                self.check_name_claims(&snapshot, &batch.table).await;
+                self.check_name_claims(&mut snapshot, &batch.table).await;
             }
             let adopted_count = self.outbox.adopted.lock().count_records();
             let prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;
@@ -158,11 +158,15 @@ impl Catalog {
                     continue;
                 }
             }
+            let adopted_records = self.outbox.adopted.lock().list_records_in(&unpublished.table);
             if !self.replace_head(&snapshot, head_id, new_keyring).await? {
                 tracing::debug!("another writer has changed the catalog; building on its head");
                 continue;
             }
             paid_prices.lock().clear();
+            if new_keyring.is_none() {
+                Box::pin(self.restore_overtaken_entries(adopted_records)).await?;
+            }
             is_published = true;
             let sources = Sources::new(&self.reader, [], vec![prepared.table]);
             for write in writes {

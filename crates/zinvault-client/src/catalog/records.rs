@@ -11,6 +11,7 @@
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
+//! | `U` name | the origin that took the name while the catalog was incomplete |
 //! | `W` series | the counter of the series' last write, and its time if it was applied |
 //! | `W` hash | nothing; the batch of changes with that hash is published |
 //!
@@ -37,6 +38,7 @@ pub(super) const DELETION_SECTION: u8 = b'D';
 pub(super) const FILE_SECTION: u8 = b'F';
 pub(super) const NAME_SECTION: u8 = b'N';
 pub(super) const RENEWAL_SECTION: u8 = b'R';
+pub(super) const UNVERIFIED_NAME_SECTION: u8 = b'U';
 pub(super) const WRITE_SECTION: u8 = b'W';
 const DEAL_TAG: u8 = 0;
 const PATH_TAG: u8 = 1;

@@ -9,6 +9,7 @@ use super::log::AppliedLog;
 use super::manifest::{ManifestEntry, ManifestReader};
 use super::tree::{Head, Run, RunTime, Secret, Table, UnreadFile};
 use super::{Attributes, Catalog, Change, Entry, Origin, build_read_error};
+use crate::time::get_current_time_ms;
 use crate::{ClientError, run_blocking};
 
 /// Manifests have no times. The newest gets this one, in 1970, and each older one a millisecond less.
@@ -30,6 +31,8 @@ pub(super) struct Snapshot {
     pub unplaced_runs: Vec<(CommitMark, Run)>,
     /// Whether a head is from before the network had catalog logs, and the clock does not account for it yet.
     pub has_writer_times: bool,
+    /// Whether a commit could not read the state that it builds on.
+    pub has_unverified_commit: bool,
     /// Whether the network has catalog logs.
     pub has_log: bool,
     pub ledger_log: CatalogLog,
@@ -116,8 +119,13 @@ impl Catalog {
                 Ok(next_files) => queue.extend(next_files),
                 Err(error) => {
                     snapshot.head.unread_files.push(file);
+                    // A commit's head has at least half of a term left.
+                    let age_ms = get_current_time_ms().saturating_sub(file.mark.time_ms);
+                    let may_have_expired = file.mark.time_ms == 0 || age_ms >= self.store.get_min_term_ms() / 2;
                     match error {
-                        ClientError::NotFound { file_id } => tracing::debug!(%file_id, "a catalog file has expired"),
+                        ClientError::NotFound { file_id } if may_have_expired => {
+                            tracing::debug!(%file_id, "a catalog file has expired");
+                        }
                         // This never ends by itself, so it must not disable the part that the current key wrote.
                         ClientError::Catalog(_) if !snapshot.file_ids.is_empty() => {
                             tracing::warn!("the catalog lacks its older entries: {error}");
@@ -141,6 +149,8 @@ impl Catalog {
                 snapshot.unplaced_runs.extend(head.idle_runs.extract_if(.., is_unplaced).map(|run| (file.mark, run)));
                 snapshot.has_writer_times |= head.log_state.is_none();
                 if let Some(mut state) = head.log_state {
+                    let has_base = head.previous_id.is_some() || file.mark.position > 0;
+                    snapshot.has_unverified_commit |= has_base && state.clock_ms == 0;
                     let union = snapshot.head.log_state.get_or_insert_default();
                     state.former_secrets.retain(|secret| !union.former_secrets.contains(secret));
                     union.former_secrets.extend(state.former_secrets);

@@ -85,6 +85,8 @@ pub trait CatalogStore: Send + Sync {
     fn compute_price(&self, size: u64) -> Credits;
     /// Returns the size of the largest file that can be stored.
     fn max_file_size(&self) -> u64;
+    /// Returns the lowest known `retention_ms`.
+    fn get_min_term_ms(&self) -> u64;
     /// See [`Network::time_unit`].
     fn time_unit(&self) -> Duration;
 }
@@ -93,6 +95,8 @@ pub(super) struct NetworkStore {
     /// The client owns its catalogs.
     pub client: Weak<Client>,
     pub network: Network,
+    /// It can read its own withheld files.
+    pub account: Arc<AccountKey>,
     pub newest_account: Mutex<Option<AccountState>>,
 }
 
@@ -172,7 +176,7 @@ impl CatalogStore for NetworkStore {
     }
 
     async fn read_file(&self, file_id: FileId) -> Result<Bytes, ClientError> {
-        Ok(self.get_client()?.open_file(file_id).await?.read_to_vec().await?.into())
+        Ok(self.get_client()?.open_file_as(file_id, Some(self.account.clone())).await?.read_to_vec().await?.into())
     }
 
     async fn write_file(
@@ -191,6 +195,10 @@ impl CatalogStore for NetworkStore {
 
     fn max_file_size(&self) -> u64 {
         self.network.parameters().max_file_bytes
+    }
+
+    fn get_min_term_ms(&self) -> u64 {
+        self.network.parameters().retention_ms.min(self.network.get_current_parameters().retention_ms)
     }
 
     fn time_unit(&self) -> Duration {

@@ -3,6 +3,7 @@
 mod adoption;
 mod history;
 mod log;
+mod model;
 mod renewal;
 
 use std::collections::BTreeMap;

@@ -83,7 +83,12 @@ impl Client {
             Entry::Occupied(entry) if is_current(entry.get()) => Ok(entry.get().catalog.clone()),
             entry => {
                 let (client, network) = (self.catalogs.client.clone(), self.network().clone());
-                let store = Arc::new(NetworkStore { client, network, newest_account: Mutex::default() });
+                let store = Arc::new(NetworkStore {
+                    client,
+                    network,
+                    account: account.clone(),
+                    newest_account: Mutex::default(),
+                });
                 let directory = self.catalogs.get_directory(self, &account.id);
                 let catalog = Arc::new(Catalog::open(store, account.clone(), directory)?);
                 entry.insert_entry(OpenCatalog { catalog: catalog.clone(), publisher: None });
@@ -213,6 +218,8 @@ impl Catalog {
             write.mark_settled();
             return Ok(true);
         }
-        Box::pin(self.apply_write(write, Some(*deal))).await
+        // `receipt` may precede a renewal.
+        let deal = Box::pin(self.get_recent_view().await.find_latest_deal(deal)).await;
+        Box::pin(self.apply_write(write, Some(deal))).await
     }
 }

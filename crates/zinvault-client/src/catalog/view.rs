@@ -14,7 +14,7 @@ use super::records::{
 };
 use super::snapshot::Snapshot;
 use super::tree::{Cursor, PROVISIONAL_TIME_FLAG, Sources};
-use super::{Attributes, Change, Entry, Guard, ListedFile, Naming, Origin};
+use super::{Attributes, Change, Entry, Guard, ListedDeal, ListedFile, Naming, Origin};
 use crate::ClientError;
 use crate::time::get_current_time_ms;
 
@@ -248,9 +248,22 @@ impl View {
         if !self.has_upload(deal, &naming).await {
             let (_, time_ms) = self.find_entry_to_replace(naming.path.as_deref().unwrap_or_default()).await;
             change.add_deal(deal);
-            change.set_entry(&naming.into_entry(deal, time_ms));
+            change.set_entry(&naming.into_entry(&self.find_latest_deal(deal).await, time_ms));
         }
         change
+    }
+
+    /// Returns `deal`, or the listed renewal of its file that expires last. For a new deal it reads no file.
+    pub(super) async fn find_latest_deal(&self, deal: &DealEntry) -> DealEntry {
+        let runs = self.sources.runs.iter().filter(|run| run.max_expiry_ms > deal.expires_at_ms).copied().collect();
+        let view = Self { sources: Sources { runs, ..self.sources.clone() }, ..self.clone() };
+        let file = view.find_file(&deal.file_id).await.unwrap_or_default();
+        match file.get_latest_deal().filter(|latest| latest.expires_at_ms > deal.expires_at_ms) {
+            Some(&ListedDeal { sequence, price, height, recorded_at_ms, expires_at_ms, .. }) => {
+                DealEntry { sequence, price, height, recorded_at_ms, expires_at_ms, ..*deal }
+            }
+            None => *deal,
+        }
     }
 
     /// Returns whether the catalog is known to list `deal` under `naming` now. An unreadable change may have replaced it.

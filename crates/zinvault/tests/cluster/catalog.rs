@@ -176,3 +176,66 @@ fn file_replaces_a_directory_whose_deletions_exceed_an_entry() {
     run_as_first_client(&devnet, "put scans");
     assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "path"), ["scans"]);
 }
+
+#[test]
+fn equal_file_of_another_directory_does_not_take_over_its_path() {
+    let devnet = Devnet::start("--operators 4");
+    for office in ["north", "south"] {
+        write_file(&devnet.get_path(&format!("{office}/records/form")), b"blank");
+    }
+    run_as_first_client(&devnet, "put north/records");
+    run_as_first_client(&devnet, "put south/records");
+    write_file(&devnet.get_path("south/records/form"), b"signed");
+    run_as_first_client(&devnet, "put south/records");
+    let rows = run_as_first_client(&devnet, "ls");
+    assert_eq!(list_field(&rows, "path"), ["records/form", "records~2/form"]);
+    assert_eq!(list_field(&rows, "file_id"), [compute_file_id(b"blank"), compute_file_id(b"signed")]);
+}
+
+#[test]
+fn path_of_64_hexadecimal_digits_can_be_read_and_stopped() {
+    let devnet = Devnet::start("--operators 4");
+    let (unused_id, used_id) = ("ab".repeat(32), compute_file_id(b"first"));
+    write_file(&devnet.get_path(&unused_id), b"first");
+    write_file(&devnet.get_path(&used_id), b"second");
+    run_as_first_client(&devnet, &format!("put {unused_id} {used_id}"));
+    for (source, expected) in [(&unused_id, "first"), (&used_id, "first"), (&format!("./{used_id}"), "second")] {
+        run_as_first_client(&devnet, &format!("get {source} --output download"));
+        assert_eq!(std::fs::read_to_string(devnet.get_path("download")).unwrap(), expected, "{source}");
+    }
+    run_as_first_client(&devnet, &format!("renew --stop {unused_id}"));
+}
+
+#[test]
+fn own_directories_are_not_stored_when_they_are_arguments() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("records/deed"), b"deed");
+    run_as_first_client(&devnet, "put records --receipt-dir receipts");
+    let data_directory = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap().data_dir.unwrap();
+    let arguments = format!("put records receipts {0} {0}/catalog --receipt-dir receipts", data_directory.display());
+    run_as_first_client(&devnet, &arguments);
+    assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "path"), ["records/deed"]);
+}
+
+#[test]
+fn path_that_is_written_after_a_forced_renewal_gets_its_term() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("deed"), b"deed");
+    run_as_first_client(&devnet, "put deed");
+    let renewal = run_as_first_client(&devnet, &format!("renew --force {}", compute_file_id(b"deed"))).remove(0);
+    run_as_first_client(&devnet, "put deed --as second");
+    assert_eq!(run_as_first_client(&devnet, "ls second")[0]["expires_at"], renewal["expires_at"]);
+}
+
+#[test]
+fn put_of_an_unreadable_file_does_not_succeed_on_its_local_receipt() {
+    let devnet = Devnet::start("--operators 10 --set standby_count=0 --set parity_group_size=0");
+    write_file(&devnet.get_path("records/deed"), b"deed");
+    run_as_first_client(&devnet, "put records/deed --no-manifest");
+    devnet.kill_nodes(&devnet.get_holders(&compute_file_id(b"deed")));
+    for path in ["records", "records/deed"] {
+        let arguments = format!("put {path} --timeout 3s");
+        let output = build_client_command(&devnet, &devnet.cluster.clients[0].config, &arguments).output().unwrap();
+        assert!(!output.status.success(), "`{arguments}`: {output:?}");
+    }
+}

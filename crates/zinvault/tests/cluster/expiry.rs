@@ -54,6 +54,7 @@ fn check_manual_renewal(devnet: &Devnet) {
     });
     let second = run_as_first_client(devnet, "put deed --as second").remove(0);
     assert!(second["expires_at"].as_str() > first["expires_at"].as_str());
+    assert!(run_as_first_client(devnet, "expiries --within 48s").iter().any(|row| row["partly_renewed"] == true));
     assert_eq!(run_as_first_client(devnet, "renew --within 48s")[0]["renewed"], false);
 
     let mut output = run_as_client(devnet, 0, "balance");

@@ -25,6 +25,7 @@ mod openapi;
 mod parity;
 mod partition;
 mod pruning;
+mod put_races;
 mod records_office;
 mod repair;
 mod restart;

@@ -11,6 +11,27 @@ async fn kill_writer(catalog: Catalog, is_frozen: bool) {
     }
 }
 
+/// Copies the outbox logs of `source`, as a backup does.
+pub(super) fn copy_outbox(source: &TempDir, target: &TempDir) {
+    for entry in source.path().read_dir().unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        let path = target.path().join(entry.file_name());
+        if !path.exists() {
+            std::fs::copy(entry.path(), path).unwrap();
+        }
+    }
+}
+
+/// Adds `records/deed` and a path of its own for the local directory `number`.
+async fn add_claimed_files(catalog: &Catalog, number: u64) -> Arc<NameClaim> {
+    let (origin, mut change) = (Origin::LocalPath(number), Change::default());
+    for path in ["records/deed".into(), format!("records/{number}")] {
+        let attributes = Attributes { origin, ..Attributes::default() };
+        change.set_entry(&Entry::new(path.into(), &make_deal(number), attributes, PROVISIONAL_TIME_FLAG));
+    }
+    catalog.apply_change(change).await.unwrap();
+    catalog.claim_name(b"records", origin)
+}
+
 async fn add_rule(catalog: &Catalog, path: &str, is_renewed: bool, time_ms: u64) {
     let mut change = Change::default();
     change.set_renewal(path.as_bytes(), is_renewed, time_ms);
@@ -136,6 +157,72 @@ async fn entry_that_is_saved_while_a_resumed_commit_stores_its_files_stays_curre
     fixture.assert_listing("a=2").await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn entry_that_is_saved_just_before_a_resumed_commit_is_recorded_stays_current() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let killed = fixture.open_catalog_in(&directory);
+    for path in ["a", "b"] {
+        add_file(&killed, path, &make_deal(1)).await;
+    }
+    kill_writer(killed, true).await;
+    fixture.store.0.lock().submission_delay = Duration::from_secs(2);
+    let write_during_submission = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        write_file(&fixture.open_catalog(), "a", 2).await;
+    };
+    let resumed = fixture.open_catalog_in(&directory);
+    tokio::join!(resumed.publish_changes(), write_during_submission).0.unwrap();
+    fixture.assert_listing("a=2 b=1").await;
+}
+
+#[tokio::test]
+async fn restored_outbox_of_a_published_change_serves_and_publishes_no_old_version() {
+    for is_frozen in [false, true] {
+        let (fixture, directories) = (Fixture::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let catalog = fixture.open_catalog_in(&directories[0]);
+        add_timed_file(&catalog, "a", 1, compute_next_time(None) + HOUR_MS).await;
+        if is_frozen {
+            catalog.outbox.freeze_batch().await;
+        }
+        copy_outbox(&directories[0], &directories[1]);
+        catalog.publish_changes().await.unwrap();
+        write_file(&catalog, "a", 2).await;
+        let restored = fixture.open_catalog_in(&directories[1]);
+        assert_eq!(list_sizes(&restored.fetch_view().await.unwrap(), "").await, [("a".into(), 2)]);
+        restored.publish_changes().await.unwrap();
+        fixture.assert_listing("a=2").await;
+    }
+}
+
+#[tokio::test]
+async fn state_guard_fails_only_after_a_later_change_of_its_path() {
+    let fixture = Fixture::new();
+    let catalog = fixture.open_catalog();
+    fixture.publish_file("a", &make_deal(1)).await;
+    let view = fixture.open_catalog().fetch_view().await.unwrap();
+    write_file(&fixture.open_catalog(), "b", 2).await;
+    for (path, is_applied) in [("a", true), ("b", false), ("c", true)] {
+        let (_, guard) = view.find_entry_with_state_guard(path.as_bytes()).await;
+        let write = Write { guard, ..Naming { path: Some(path.into()), ..Naming::default() }.into() };
+        assert_eq!(catalog.apply_write(&catalog.begin_write(write), Some(make_deal(3))).await.unwrap(), is_applied);
+    }
+    fixture.assert_listing("a=3 b=2 c=3").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a killed put replaces the content that a later put has confirmed")]
+async fn killed_put_does_not_replace_a_later_put_of_the_unchanged_content() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    fixture.publish_file("a", &make_deal(1)).await;
+    let killed = fixture.open_catalog_in(&directory);
+    add_file(&killed, "a", &make_deal(2)).await;
+    kill_writer(killed, true).await;
+    fixture.publish_file("a", &make_deal(1)).await;
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    let listing = fixture.describe_catalog().await;
+    assert_eq!(listing, "a=1", "known issue: a killed put replaces the content that a later put has confirmed");
+}
+
 #[tokio::test]
 async fn put_is_not_skipped_while_a_later_entry_is_unreachable() {
     let fixture = Fixture::new();
@@ -168,19 +255,32 @@ async fn commit_that_would_hide_another_local_path_lists_none_of_its_names() {
     let catalogs = [fixture.open_catalog(), fixture.open_catalog()];
     let mut claims = Vec::new();
     for (catalog, number) in catalogs.iter().zip(1..) {
-        let (origin, mut change) = (Origin::LocalPath(number), Change::default());
-        claims.push(catalog.claim_name(b"records", origin));
-        for path in ["records/deed".into(), format!("records/{number}")] {
-            let attributes = Attributes { origin, ..Attributes::default() };
-            change.set_entry(&Entry::new(path.into(), &make_deal(number), attributes, PROVISIONAL_TIME_FLAG));
-        }
-        catalog.apply_change(change).await.unwrap();
+        claims.push(add_claimed_files(catalog, number).await);
     }
     for catalog in &catalogs {
         catalog.publish_changes().await.unwrap();
     }
     assert_eq!((claims[0].is_revoked(), claims[1].is_revoked()), (false, true));
     fixture.assert_listing("records/1=1 records/deed=1").await;
+}
+
+#[tokio::test]
+async fn name_that_is_taken_while_the_head_is_unreachable_hides_no_other_local_path() {
+    let separate_listing = "records/1=1 records/deed=1 records~2/2=2 records~2/deed=2";
+    for (number, expected) in [(1, "records/1=1 records/deed=1"), (2, separate_listing)] {
+        let fixture = Fixture::new();
+        for number in [1, number] {
+            let catalog = fixture.open_catalog();
+            let _claim = add_claimed_files(&catalog, number).await;
+            catalog.publish_changes().await.unwrap();
+            let head_id = catalog.get_local_view().revision_id().unwrap();
+            fixture.store.0.lock().unavailable_ids.insert(head_id);
+        }
+        fixture.store.0.lock().unavailable_ids.clear();
+        assert_eq!(fixture.describe_catalog().await, expected);
+        fixture.publish_file("z", &make_deal(3)).await;
+        assert_eq!(fixture.describe_catalog().await, format!("{expected} z=3"));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -54,3 +54,30 @@ async fn expired_catalog_differs_from_an_unused_account() {
     fixture.publish_file("b", &make_deal(2)).await;
     assert!(!is_expired().await);
 }
+
+#[tokio::test]
+async fn content_that_returns_to_its_path_before_version_3_keeps_its_first_time() {
+    let fixture = Fixture::with_log(false);
+    fixture.store.0.lock().deals.extend([1, 2, 3].map(make_deal));
+    let (catalog, versions) = (fixture.open_catalog(), [(1, 10), (2, 20), (3, 30), (2, 40)]);
+    for (number, time_ms) in versions {
+        super::log::add_timed_file(&catalog, "deed", number, time_ms).await;
+        catalog.publish_changes().await.unwrap();
+    }
+    fixture.store.0.lock().lacks_log = false;
+    let view = fixture.open_catalog().fetch_view().await.unwrap();
+    for (number, time_ms) in versions {
+        assert_eq!(list_sizes(&view.rewind_tree(b"", time_ms + 5).await.unwrap(), "").await, [("deed".into(), number)]);
+    }
+    assert_eq!(view.find_file(&make_deal(2).file_id).await.unwrap().history.len(), 2);
+}
+
+#[tokio::test]
+async fn head_that_is_not_found_early_in_its_term_makes_the_view_incomplete() {
+    let fixture = Fixture::new();
+    fixture.store.0.lock().min_term_ms = 3_600_000;
+    let head_id = fixture.publish_file("a", &make_deal(1)).await;
+    super::log::write_file(&fixture.open_catalog(), "b", 2).await;
+    fixture.store.0.lock().files.remove(&head_id);
+    assert_eq!(fixture.describe_catalog().await, "b=2!");
+}

@@ -141,3 +141,45 @@ async fn renewal_for_a_shorter_term_keeps_the_expiry_of_a_path() {
     let (_, value) = change.0.iter().find(|(key, _)| key[..] == *b"Na").unwrap();
     assert_eq!(Entry::decode(b"a", value).unwrap().expires_at_ms, Some(deal.expires_at_ms));
 }
+
+#[tokio::test]
+async fn renewal_is_listed_while_another_entry_is_unreachable() {
+    let (fixture, deal) = (Fixture::new(), make_deal(1));
+    fixture.publish_file("a", &deal).await;
+    super::log::write_file(&fixture.open_catalog(), "b", 2).await;
+    let entry_id = fixture.store.0.lock().entries[0].leaves.entry.file_id;
+    fixture.store.0.lock().unavailable_ids.insert(entry_id);
+    let catalog = fixture.open_catalog();
+    let renewal = DealEntry { sequence: 1, height: 9, expires_at_ms: deal.expires_at_ms + DAY_MS, ..deal };
+    let view = catalog.fetch_view().await.unwrap();
+    catalog.apply_change(view.describe_renewal(&renewal).await).await.unwrap();
+    assert!(view.check_queried_blocks().is_ok() && view.check_complete().is_err());
+    catalog.publish_changes().await.unwrap();
+    let entry = fixture.open_catalog().fetch_view().await.unwrap().find_entry(b"a").await.unwrap();
+    assert_eq!(entry.expires_at_ms, Some(renewal.expires_at_ms));
+}
+
+#[tokio::test]
+async fn stopped_path_keeps_its_files_after_their_expiry() {
+    let fixture = Fixture::new();
+    let (catalog, expires_at_ms) = (fixture.open_catalog(), fixture.set_remaining_days(0));
+    fixture.publish_file("drafts/a", &DealEntry { expires_at_ms, ..make_deal(1) }).await;
+    fixture.set_remaining_days(100);
+    let mut change = catalog.fetch_view().await.unwrap().copy_versions(b"drafts").await;
+    change.set_renewal(b"drafts", false, compute_next_time(None));
+    catalog.apply_change(change).await.unwrap();
+    catalog.publish_changes().await.unwrap();
+    fixture.drop_expired_files(expires_at_ms);
+    let view = fixture.open_catalog().fetch_view().await.unwrap();
+    assert!(!view.read_renewal_rules().await.is_renewed(&view.find_file(&make_deal(1).file_id).await.unwrap()));
+}
+
+#[tokio::test]
+async fn path_that_is_written_with_an_old_receipt_gets_the_term_of_the_renewal() {
+    let (fixture, deal) = (Fixture::new(), make_deal(1));
+    let renewal = DealEntry { sequence: 1, height: 9, expires_at_ms: deal.expires_at_ms + DAY_MS, ..deal };
+    fixture.publish_file("a", &renewal).await;
+    fixture.publish_file("b", &deal).await;
+    let entry = fixture.open_catalog().fetch_view().await.unwrap().find_entry(b"b").await.unwrap();
+    assert_eq!(entry.expires_at_ms, Some(renewal.expires_at_ms));
+}

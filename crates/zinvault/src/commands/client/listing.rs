@@ -215,12 +215,14 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
     ensure!(all || !selection.get_path().is_empty(), "PATH is empty; pass --all to publish every path");
     let operation = selection.archive.run_with_archive(async |archive, _| {
         let (view, client) = (selection.fetch_view(archive).await?, &archive.client);
-        let (mut cursor, mut entries) = (view.list_tree(selection.get_path()), Vec::new());
-        while let Some(entry) = cursor.read_entry().await {
+        let path = selection.get_path();
+        let stored_entries = archive.list_stored_entries(&view, path).await?;
+        selection.check_results(&view, view.list_tree(path).read_entry().await.is_some())?;
+        let mut entries = Vec::new();
+        for entry in stored_entries {
             entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });
         }
-        selection.check_results(&view, !entries.is_empty())?;
-        ensure!(!entries.is_empty(), "the catalog of account {} lists no files", archive.account.id);
+        ensure!(!entries.is_empty(), "the catalog of account {} lists no files to publish", archive.account.id);
         let request = UploadRequest::from_bytes(archive.account.clone(), encode_manifest(None, &entries)?);
         let (manifest_id, file_count) = (request.digest.file_id, entries.len());
         if payment.dry_run {

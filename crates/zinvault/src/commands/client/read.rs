@@ -27,15 +27,24 @@ pub struct GetArguments {
     output: PathBuf,
 }
 
+/// 64 hexadecimal digits are a path only after `./`, or if no stored file has that id.
 pub(super) async fn resolve_file_id(client: &Client, config: &ClientConfig, source: &OsStr) -> Result<FileId> {
-    if let Ok(file_id) = source.to_string_lossy().parse() {
-        return Ok(file_id);
+    let Ok(file_id) = source.to_string_lossy().parse() else { return resolve_path(client, config, source).await };
+    if config.key_file.is_some() && matches!(client.find_deal(file_id, None).await, Err(ClientError::NotFound { .. })) {
+        return Ok(resolve_path(client, config, source).await.unwrap_or(file_id));
     }
+    Ok(file_id)
+}
+
+async fn resolve_path(client: &Client, config: &ClientConfig, source: &OsStr) -> Result<FileId> {
     let message = format!("{source:?} is no file id of 64 hexadecimal digits");
     let catalog = open_optional_catalog(client, config)?;
     let view =
         catalog.with_context(|| format!("{message}, and a path needs the account's key_file"))?.fetch_view().await?;
-    let entry = view.find_entry(source.as_bytes()).await;
+    let entry = match (view.find_entry(source.as_bytes()).await, source.as_bytes().strip_prefix(b"./")) {
+        (None, Some(path)) => view.find_entry(path).await,
+        (entry, _) => entry,
+    };
     view.check_complete()?;
     Ok(entry.with_context(|| format!("{message}, and no path that `zinvault ls` lists"))?.digest.file_id)
 }

@@ -1,0 +1,102 @@
+//! A `put` of one file that overlaps another writer's change of its path.
+
+use std::time::{Duration, SystemTime};
+
+use zinvault_client::archive::{Archive, PutOptions, PutProgress, PutSummary};
+use zinvault_client::config::ClientConfig;
+use zinvault_client::{AccountKey, Client, Progress};
+
+use crate::harness::{Devnet, compute_file_id, wait_until};
+use crate::records_office::{run_as_first_client, write_file};
+
+/// What happens to the `put` once its deal is recorded.
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    None,
+    Kill,
+    FileChange,
+}
+
+/// Stores the file `name`. `write_concurrently` runs after the catalog has been read, and before anything is sent.
+#[tokio::main(flavor = "current_thread")]
+async fn put_file(
+    devnet: &Devnet,
+    name: &str,
+    fault: Fault,
+    write_concurrently: impl FnOnce() + Send,
+) -> Option<PutSummary> {
+    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+    let (client, account) = (Client::from_config(&config).unwrap(), AccountKey::from_config(&config).unwrap());
+    let archive = Archive::new(client, account, &devnet.get_path("library-receipts"));
+    let timeout = devnet.get_intervals(240);
+    let options = PutOptions { store_manifest: true, root_name: None, timeout, excluded_paths: Vec::new() };
+    let (paths, progress) = ([devnet.get_path(name)], PutProgress::default());
+    let inject_fault = async {
+        while progress.get_counts().file_count == 0 {
+            tokio::task::yield_now().await;
+        }
+        // This blocks the runtime's only thread, and with it the `put`.
+        std::thread::scope(|scope| scope.spawn(write_concurrently).join().unwrap());
+        while progress.get_counts().counts_by_stage.keys().all(|&stage| stage < Progress::Recorded) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        if fault == Fault::FileChange {
+            std::fs::File::open(&paths[0]).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        if fault != Fault::Kill {
+            std::future::pending::<()>().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = inject_fault => None,
+        summary = archive.put_paths(&paths, &options, &progress, |_| {}) => Some(summary.unwrap()),
+    }
+}
+
+fn list_file_ids(devnet: &Devnet, arguments: &str) -> Vec<String> {
+    let rows = run_as_first_client(devnet, arguments);
+    rows.iter().filter_map(|row| row["file_id"].as_str().map(String::from)).collect()
+}
+
+fn check_concurrent_write(devnet: &Devnet, name: &str, fault: Fault) {
+    let other_content = format!("other {name}");
+    write_file(&devnet.get_path(name), name.as_bytes());
+    let summary = put_file(devnet, name, fault, || {
+        let request = devnet.build_upload(&devnet.cluster.clients[0].token, other_content.as_bytes());
+        request.query(&[("name", name)]).send().unwrap().error_for_status().unwrap();
+        let other_id = compute_file_id(other_content.as_bytes());
+        let is_listed = || list_file_ids(devnet, "ls").contains(&other_id);
+        wait_until("the upload is listed", devnet.get_intervals(240), is_listed);
+    });
+    assert_eq!(summary.map(|it| it.failed_count), (fault != Fault::Kill).then_some((fault != Fault::None).into()));
+    let file_id = compute_file_id(name.as_bytes());
+    let is_saved = || list_file_ids(devnet, "ls --versions").contains(&file_id);
+    wait_until("the entry of the put is saved", devnet.get_intervals(240), is_saved);
+    let expected = if fault == Fault::None { file_id } else { compute_file_id(other_content.as_bytes()) };
+    assert_eq!(list_file_ids(devnet, &format!("ls {name}")), [expected], "{name}");
+}
+
+#[test]
+fn only_a_successful_put_replaces_a_concurrent_write() {
+    let devnet = &Devnet::start("--operators 4");
+    std::thread::scope(|scope| {
+        for (name, fault) in [("saved", Fault::None), ("killed", Fault::Kill), ("changed", Fault::FileChange)] {
+            scope.spawn(move || check_concurrent_write(devnet, name, fault));
+        }
+    });
+}
+
+#[test]
+fn failed_put_keeps_the_directory_or_the_file_of_its_name() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("scans/page"), b"page");
+    write_file(&devnet.get_path("index"), b"index");
+    run_as_first_client(&devnet, "put index scans");
+    std::fs::remove_dir_all(devnet.get_path("scans")).unwrap();
+    for name in ["index", "scans"] {
+        write_file(&devnet.get_path(name), format!("new {name}").as_bytes());
+        assert_eq!(put_file(&devnet, name, Fault::FileChange, || {}).unwrap().failed_count, 1);
+    }
+    assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"index"), compute_file_id(b"page")]);
+}
