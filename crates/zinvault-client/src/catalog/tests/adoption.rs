@@ -175,6 +175,31 @@ async fn entry_that_is_saved_just_before_a_resumed_commit_is_recorded_stays_curr
     fixture.assert_listing("a=2 b=1").await;
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a resumed commit that is killed again keeps the path of an overtaken entry")]
+async fn overtaken_entry_is_restored_after_a_second_kill() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let killed = fixture.open_catalog_in(&directory);
+    add_file(&killed, "a", &make_deal(1)).await;
+    kill_writer(killed, true).await;
+    fixture.store.0.lock().submission_delay = Duration::from_secs(2);
+    let write_during_submission = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        write_file(&fixture.open_catalog(), "a", 2).await;
+        fixture.store.0.lock().write_delay = Duration::from_secs(10);
+    };
+    let resumed = fixture.open_catalog_in(&directory);
+    let publication = tokio::time::timeout(Duration::from_secs(3), resumed.publish_changes());
+    tokio::join!(publication, write_during_submission).0.unwrap_err();
+    drop(resumed);
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    let listing = fixture.describe_catalog().await;
+    assert_eq!(
+        listing, "a=2",
+        "known issue: a resumed commit that is killed again keeps the path of an overtaken entry"
+    );
+}
+
 #[tokio::test]
 async fn restored_outbox_of_a_published_change_serves_and_publishes_no_old_version() {
     for is_frozen in [false, true] {
