@@ -23,13 +23,18 @@ pub(crate) struct LoadedLog {
 impl LoadedLog {
     /// Reads the file at `path` without changing it. A missing file is an empty log.
     pub fn read(path: &Path) -> StoreResult<Self> {
-        let Some(file) = durable::ignore_not_found(File::open(path)).with_path("open", path)? else {
+        Self::read_renamed(path, path)
+    }
+
+    /// Reads the log that was written at `path`, and now lies at `current_path`.
+    pub fn read_renamed(path: &Path, current_path: &Path) -> StoreResult<Self> {
+        let Some(file) = durable::ignore_not_found(File::open(current_path)).with_path("open", current_path)? else {
             return Ok(Self { payloads: Vec::new(), integrity: Integrity::Intact, writer: None, is_compact: true });
         };
         let scan = scan_log(path, &file).with_path("read", path)?;
         if !scan.is_recognized {
             let mut bytes = vec![0; file.metadata().with_path("inspect", path)?.len() as usize];
-            zinvault_fs::read_skipping_bad_sectors(&file, &mut bytes, 0).with_path("read", path)?;
+            zinvault_fs::read_skipping_bad_sectors(path, &file, &mut bytes, 0).with_path("read", path)?;
             let (payloads, integrity) = version1::decode_log(&mut bytes);
             return Ok(Self { payloads, integrity, writer: None, is_compact: false });
         }

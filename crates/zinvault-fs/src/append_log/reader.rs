@@ -56,7 +56,8 @@ pub struct LogScan {
 /// Reads the log in `file`, whose path is `path`.
 pub fn scan_log(path: &Path, file: &File) -> io::Result<LogScan> {
     let file_length = file.metadata()?.len();
-    let mut reader = FrameReader { file, file_length, key: FrameKey::new(path), buffer: Vec::new(), buffer_offset: 0 };
+    let mut reader =
+        FrameReader { path, file, file_length, key: FrameKey::new(path), buffer: Vec::new(), buffer_offset: 0 };
     let has_header = reader.check_file_header()?;
     let (mut offset, mut length) = (FILE_HEADER.len() as u64, if has_header { FILE_HEADER.len() as u64 } else { 0 });
     let (mut records, mut content_ends) = (BTreeMap::new(), BTreeMap::new());
@@ -102,6 +103,7 @@ pub fn scan_log(path: &Path, file: &File) -> io::Result<LogScan> {
 }
 
 struct FrameReader<'a> {
+    path: &'a Path,
     file: &'a File,
     file_length: u64,
     key: FrameKey,
@@ -148,7 +150,7 @@ impl FrameReader<'_> {
             self.buffer_offset = offset - offset % PAGE_LENGTH;
             let buffer_end = end.max(offset + READ_LENGTH as u64).min(self.file_length);
             self.buffer.resize((buffer_end - self.buffer_offset) as usize, 0);
-            crate::read_skipping_bad_sectors(self.file, &mut self.buffer, self.buffer_offset)?;
+            crate::read_skipping_bad_sectors(self.path, self.file, &mut self.buffer, self.buffer_offset)?;
         }
         Ok(Some(&self.buffer[(offset - self.buffer_offset) as usize..][..length]))
     }

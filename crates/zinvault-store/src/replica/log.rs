@@ -43,8 +43,24 @@ pub(super) enum Durability {
 }
 
 impl VolumeSlot {
-    /// Replays every readable record, except versions whose base is lost. It changes no file.
+    /// Replays every readable record, except versions whose base is lost.
+    ///
+    /// If no version is left, and the kept damaged log is whole again, as after a transient read error, that becomes the log.
     pub fn load(files: VolumeFiles) -> StoreResult<Self> {
+        let (path, damaged_path) = (files.get_log().path, files.get_damaged_log().path);
+        let slot = Self::replay_log(files.clone())?;
+        if !slot.get_snapshot().versions().is_empty()
+            || !damaged_path.exists()
+            || !LoadedLog::read_renamed(&path, &damaged_path).is_ok_and(|log| !log.integrity.may_hide_records())
+        {
+            return Ok(slot);
+        }
+        std::fs::rename(&damaged_path, &path).with_path("restore", &path)?;
+        durable::sync_parent_directory(&path)?;
+        Self::replay_log(files)
+    }
+
+    fn replay_log(files: VolumeFiles) -> StoreResult<Self> {
         let file = files.get_log();
         let loaded = LoadedLog::read(&file.path)?;
         let (mut volume, mut allocator) = (StoredVolume::new_empty(files), SpaceAllocator::default());
@@ -169,10 +185,14 @@ impl VolumeSlot {
 
 fn rewrite_log(log: &mut LogState, volume: &StoredVolume) -> StoreResult<()> {
     let path = volume.files.get_log().path;
-    if log.may_hide_records
-        && let Some(bytes) = durable::read_optional_file(&path).ok().flatten()
-    {
-        durable::replace_file(&volume.files.get_damaged_log().path, &bytes)?;
+    let damaged_path = volume.files.get_damaged_log().path;
+    // A link also keeps the pages that cannot be read now. A log without versions displaces no earlier one.
+    if log.may_hide_records && path.exists() && !(volume.versions().is_empty() && damaged_path.exists()) {
+        volume.files.get_damaged_log().remove()?;
+        std::fs::hard_link(&path, &damaged_path)
+            .or_else(|_| std::fs::copy(&path, &damaged_path).map(drop))
+            .with_path("keep", &damaged_path)?;
+        durable::sync_parent_directory(&damaged_path)?;
     }
     log.writer = None;
     let writer = replace_log(&path, volume.list_records())?;

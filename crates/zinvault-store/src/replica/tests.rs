@@ -258,3 +258,19 @@ fn an_open_writer_survives_the_eviction_of_other_volumes() {
         assert_version_holds(&fixture.store.get_volume(volume_id).unwrap().unwrap().versions()[0], &files);
     }
 }
+
+#[test]
+fn log_that_was_unreadable_for_a_moment_is_restored() {
+    let (mut fixture, files) = (Fixture::new(), seal_files(&[5_000], 1));
+    fixture.append_files(None, &files);
+    let path = fixture.get_metadata_path("log");
+    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    // An unreadable page reads as zeros.
+    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0; bytes.len()], 0).unwrap();
+    fixture.reopen();
+    assert!(fixture.store.heal_log(VOLUME_ID).unwrap());
+    assert!(fixture.get_volume().versions().is_empty());
+    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, 0).unwrap();
+    fixture.reopen();
+    assert_version_holds(&fixture.get_latest_version(), &files);
+}

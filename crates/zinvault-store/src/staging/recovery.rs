@@ -42,10 +42,7 @@ impl RecoveredDeals {
         let (mut deals, mut integrity, mut offset) = (Vec::new(), Integrity::Intact, 0u64);
         while (is_shared || deals.is_empty()) && offset.saturating_add(VERSION1_FRAME_LENGTH as u64) <= file_length {
             let mut frame = [0; VERSION1_FRAME_LENGTH];
-            match file.read_exact_at(&mut frame, offset) {
-                Err(error) if zinvault_fs::is_bad_sector(&error) => frame.fill(0),
-                result => result.with_path("read", path)?,
-            }
+            zinvault_fs::read_skipping_bad_sectors(path, file, &mut frame, offset).with_path("read", path)?;
             let Some(payload) = decode_with_correction(&mut frame, VERSION1_FRAME_LENGTH, &mut integrity, decode_frame)
             else {
                 integrity = Integrity::RecordsLost;
