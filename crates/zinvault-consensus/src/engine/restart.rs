@@ -1,5 +1,6 @@
 //! Continues from a certified block without the operators whose permanent loss has ended the quorum.
 
+use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
 
@@ -56,10 +57,12 @@ impl SigningMark {
     /// Forgets the signatures made before the restart that gave `state`, unless that is done already, and returns
     /// whether it did. Votes sign the hash of their set, so the old ones contradict no new one.
     pub(super) fn reset_for_restart(&mut self, config: &EngineConfig, state: &State) -> bool {
-        let restart_voters_hash = state.child_voters().compute_hash();
+        let voters_hash = state.child_voters().compute_hash();
+        // Two bases in one epoch have the same voters. Earlier releases stored `voters_hash` alone.
+        let restart_voters_hash = hash_value("restart", &(voters_hash, state.tip_hash()));
         let is_conflicting =
             config.restarts.iter().any(|it| it.has_conflicting_mark && it.base.hash == state.tip_hash());
-        let is_new = self.restart_voters_hash != restart_voters_hash
+        let is_new = ![voters_hash, restart_voters_hash].contains(&self.restart_voters_hash)
             && (is_conflicting || self.finalized_height <= state.height());
         if is_new {
             let (sequence, finalized_height) = (self.sequence, self.finalized_height.min(state.height()));

@@ -31,7 +31,7 @@ pub struct SigningMark {
     pub finalized_height: Height,
     /// Up to this height the node may have witnessed blocks that its chain store has lost, so it witnesses none.
     pub lost_witness_height: Height,
-    /// The hash of the voter set of the last restart after a lost quorum, or zero.
+    /// The hash of the voter set and the base of the last restart after a lost quorum, or zero.
     pub restart_voters_hash: Hash,
 }
 

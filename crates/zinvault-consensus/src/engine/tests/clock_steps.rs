@@ -42,6 +42,18 @@ fn lasting_step_applies_after_its_delay_and_a_confirmed_step_at_once() {
 }
 
 #[test]
+fn step_applies_soon_if_its_delay_stalls_finality() {
+    let mut network = start_network();
+    for index in 0..3 {
+        let engine = network.nodes[index].engine.as_mut().unwrap();
+        engine.chain.clock.unix_offset_ms = DAY_MS as i64;
+    }
+    set_offsets(&mut network, 3..6, DAY_MS);
+    network.run_for(30 * network.chain.genesis.parameters.time_unit_ms());
+    assert!(network.get_view(3).finalized.state.timestamp_ms() > DAY_MS / 2 + network.now_ms);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a quorum that starts with clocks ahead stops the chain")]
 fn chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead() {
     let mut network = start_network();

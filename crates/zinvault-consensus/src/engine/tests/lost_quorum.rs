@@ -60,6 +60,26 @@ fn base_below_the_last_final_block_is_refused() {
     assert!(matches!(network.restore_engine(3), Err(RestoreError::WrongRestartBase { .. })));
 }
 
+#[test]
+fn survivors_that_have_voted_on_too_low_a_base_continue_from_a_higher_one() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    let lost_ids = Vec::from_iter((0..3).map(derive_operator_id));
+    let low_base = (3..5).map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    network.stop_nodes(3..5);
+    network.wait_until_final(5..ALL_NODES.end, low_base.height + 1);
+    network.stop_nodes(0..3);
+    network.run_for(5_000);
+    let high_base = (5..ALL_NODES.end).map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    network.stop_nodes(SURVIVORS);
+    network.nodes.iter_mut().for_each(|node| node.config.restarts = vec![Restart::new(low_base, lost_ids.clone())]);
+    network.start_nodes(3..5);
+    network.run_for(30_000);
+    network.nodes.iter_mut().for_each(|node| node.config.restarts = vec![Restart::new(high_base, lost_ids.clone())]);
+    network.start_nodes(SURVIVORS);
+    network.wait_until_final(SURVIVORS, high_base.height + 2);
+}
+
 /// Like voters of a conflicting chain, most survivors have marks far above the base, and have moved their chains aside.
 #[test]
 fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
