@@ -1,7 +1,6 @@
 //! Reads the deals of a staged file of either kind, in either format version.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use zinvault_fs::append_log::{Integrity, LogWriter, scan_log};
