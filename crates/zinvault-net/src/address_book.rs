@@ -1,10 +1,12 @@
 //! Where peers listen, which of them this node keeps connections to, and when each may be dialed again.
 
 use std::collections::{HashMap, HashSet};
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use zinvault_config::address::to_source;
 use zinvault_ledger::crypto::PublicKey;
 
 use crate::config::Timing;
@@ -130,6 +132,12 @@ impl AddressBook {
 
     pub fn is_operator(&self, peer: &PublicKey) -> bool {
         self.recorded_addresses.contains_key(peer)
+    }
+
+    /// Returns whether the ledger gives an operator an IP address of `source`.
+    pub fn is_recorded_source(&self, source: IpAddr) -> bool {
+        let mut addresses = self.recorded_addresses.values().filter_map(|address| address.parse::<SocketAddr>().ok());
+        addresses.any(|address| to_source(address.ip()) == source)
     }
 
     /// Forgets expired bans and back-offs, refills the overlay, and returns the peers to stay connected to.

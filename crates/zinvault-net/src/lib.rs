@@ -14,6 +14,7 @@ mod config;
 mod counted_stream;
 pub mod faults;
 mod gossip;
+mod gossip_meter;
 mod inbox;
 mod link;
 mod message;

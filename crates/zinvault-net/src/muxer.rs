@@ -10,7 +10,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use futures::{AsyncRead, AsyncWrite, future};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
@@ -18,6 +18,8 @@ use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade,
 use parking_lot::Mutex;
 
 use crate::coalescing_stream::CoalescingStream;
+use crate::gossip_meter::GossipMeter;
+use crate::link::STREAM_PROTOCOL;
 
 /// Each side opens one stream for gossip, one for direct messages and one for each protocol.
 const MAX_STREAM_COUNT: usize = 32;
@@ -108,6 +110,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
             stream: self.inbound_streams.remove(0),
             backlog: None,
             is_identified: true,
+            meter: Some(GossipMeter::new()),
+            pause: None,
             has_dropped_stream: self.has_dropped_stream.clone(),
         }))
     }
@@ -118,6 +122,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
             stream,
             backlog: Some(self.backlog.clone()),
             is_identified: false,
+            meter: None,
+            pause: None,
             has_dropped_stream: self.has_dropped_stream.clone(),
         })
     }
@@ -152,22 +158,39 @@ pub(crate) struct MuxedStream {
     backlog: Option<Arc<Mutex<GossipBacklog>>>,
     /// The first write, which proposes the protocol, has been seen.
     is_identified: bool,
+    /// Present on an inbound stream, unless this node has confirmed the link protocol on it.
+    meter: Option<GossipMeter>,
+    /// Delays the next read while the peer is over its rate.
+    pause: Option<Pin<Box<tokio::time::Sleep>>>,
     /// Shared with the [`Muxer`].
     has_dropped_stream: Arc<AtomicBool>,
 }
 
 impl AsyncRead for MuxedStream {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(context));
+            self.pause = None;
+        }
+        let length = ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let delay = self.meter.as_mut().map(|meter| meter.consume_bytes(&buffer[..length]));
+        self.pause = delay.filter(|delay| !delay.is_zero()).map(|delay| Box::pin(tokio::time::sleep(delay)));
+        Poll::Ready(Ok(length))
     }
 }
 
 impl AsyncWrite for MuxedStream {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &[u8]) -> Poll<io::Result<usize>> {
-        if !std::mem::replace(&mut self.is_identified, true)
-            && !buffer.windows(GOSSIP_PROTOCOL_PREFIX.len()).any(|window| window == GOSSIP_PROTOCOL_PREFIX)
-        {
+        let contains_bytes = |bytes: &[u8]| buffer.windows(bytes.len()).any(|window| window == bytes);
+        if !std::mem::replace(&mut self.is_identified, true) && !contains_bytes(GOSSIP_PROTOCOL_PREFIX) {
             self.backlog = None;
+        }
+        // The reply to `ls` lists both protocols, and confirms neither.
+        if self.meter.is_some()
+            && contains_bytes(STREAM_PROTOCOL.as_ref().as_bytes())
+            && !contains_bytes(GOSSIP_PROTOCOL_PREFIX)
+        {
+            (self.meter, self.pause) = (None, None);
         }
         let result = Pin::new(&mut self.stream).poll_write(context, buffer);
         if let Some(mut backlog) = self.backlog.as_deref().map(Mutex::lock) {
@@ -199,11 +222,52 @@ impl Drop for MuxedStream {
 
 #[cfg(test)]
 mod tests {
-    use futures::{AsyncWriteExt, FutureExt};
+    use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
     use libp2p::core::muxing::StreamMuxerExt;
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[tokio::test]
+    async fn flood_of_control_frames_pauses_only_a_gossip_stream() {
+        for (protocol, is_paused) in [("/meshsub/1.1.0", true), (STREAM_PROTOCOL.as_ref(), false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let client_socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let [mut client, mut server] =
+                [(client_socket, yamux::Mode::Client), (listener.accept().await.unwrap().0, yamux::Mode::Server)].map(
+                    |(socket, mode)| {
+                        let upgrade = MuxerUpgrade { offered_gossip_bytes: Arc::default() };
+                        upgrade.build_muxer(libp2p::tcp::tokio::TcpStream(socket), mode)
+                    },
+                );
+            let mut outbound = future::poll_fn(|context| client.poll_outbound_unpin(context)).await.unwrap();
+            tokio::spawn(future::poll_fn(move |context| client.poll_unpin(context)));
+            outbound.write_all(&[0]).await.unwrap();
+            let mut inbound = future::poll_fn(|context| {
+                assert!(server.poll_unpin(context).is_pending());
+                server.poll_inbound_unpin(context)
+            })
+            .await
+            .unwrap();
+            tokio::spawn(future::poll_fn(move |context| server.poll_unpin(context)));
+            inbound.write_all(protocol.as_bytes()).await.unwrap();
+
+            // A million empty frames are a minute's allowance.
+            let (frames, mut buffer) = (vec![0; 1 << 20], vec![0; 4096]);
+            let read_until_paused = async {
+                let mut length = 0;
+                while length < frames.len() && inbound.pause.is_none() {
+                    length += inbound.read(&mut buffer).await.unwrap();
+                }
+            };
+            let write_frames = async {
+                outbound.write_all(&frames).await.unwrap();
+                future::pending::<()>().await
+            };
+            future::select(Box::pin(read_until_paused), Box::pin(write_frames)).await;
+            assert_eq!(inbound.pause.is_some(), is_paused, "{protocol}");
+        }
+    }
 
     #[tokio::test]
     async fn only_a_blocked_gossip_stream_closes_the_connection() {

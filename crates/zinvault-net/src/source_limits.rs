@@ -9,6 +9,14 @@ use libp2p::multiaddr::{Multiaddr, Protocol};
 use libp2p::swarm::{ConnectionDenied, ConnectionId};
 use zinvault_config::address::to_source;
 
+pub(crate) fn parse_source(address: &Multiaddr) -> Option<IpAddr> {
+    match address.iter().next()? {
+        Protocol::Ip4(address) => Some(to_source(address.into())),
+        Protocol::Ip6(address) => Some(to_source(address.into())),
+        _ => None,
+    }
+}
+
 /// A source may take a slot while it holds less than one `divisor`th of the free ones.
 pub(crate) struct SourceSlots {
     slot_count: usize,
@@ -22,11 +30,7 @@ impl SourceSlots {
     }
 
     pub fn take_slot(&mut self, id: ConnectionId, remote_address: &Multiaddr) -> Result<(), ConnectionDenied> {
-        let source = to_source(match remote_address.iter().next() {
-            Some(Protocol::Ip4(address)) => address.into(),
-            Some(Protocol::Ip6(address)) => address.into(),
-            _ => return Err(ConnectionDenied::new("the peer has no IP address")),
-        });
+        let source = parse_source(remote_address).ok_or_else(|| ConnectionDenied::new("the peer has no IP address"))?;
         let held_count = self.sources.values().filter(|&&holder| holder == source).count();
         if held_count * self.divisor >= self.slot_count - self.sources.len() {
             return Err(ConnectionDenied::new(format!("{source} holds {held_count} of {} slots", self.slot_count)));

@@ -366,6 +366,23 @@ async fn silent_connections_of_one_address_leave_handshakes_for_others() {
     assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
 }
 
+#[tokio::test]
+async fn silent_connections_of_many_addresses_leave_handshakes_for_operators() {
+    let client = start_node(0, make_config());
+    let server = start_node(1, NetworkConfig { max_connection_count: 8, ..make_config() });
+    // Nothing listens there, so only the client can open the connection.
+    let closed_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    server.network.set_addresses([(client.key, closed_address.to_string())]);
+    let mut connections = Vec::new();
+    for host in 2..=200 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        connections.push(socket.connect(server.network.listen_address()).await.unwrap());
+    }
+    client.set_addresses(&[&server]);
+    assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
+}
+
 /// Connects with libp2p's own Yamux adapter. Returns a gossip stream, and a task that ends with the connection.
 async fn open_gossip_stream(server: &TestNode) -> (libp2p::yamux::Stream, tokio::task::JoinHandle<()>) {
     use futures::future::poll_fn;

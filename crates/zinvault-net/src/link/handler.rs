@@ -1,7 +1,8 @@
 //! The libp2p behaviour that gives each connection a [`Link`] and hands it streams.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -15,14 +16,15 @@ use libp2p::swarm::{
 };
 use libp2p::{Multiaddr, PeerId, Stream, StreamProtocol};
 use tokio::sync::{mpsc, oneshot};
+use zinvault_ledger::crypto::PublicKey;
 
 use super::Link;
 use crate::config::HANDSHAKE_TIMEOUT;
 use crate::network::Shared;
-use crate::source_limits::SourceSlots;
+use crate::source_limits::{SourceSlots, parse_source};
 use crate::transport::to_public_key;
 
-const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
+pub(crate) const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
 /// Allows one source address 8 concurrent handshakes, however low `max_connection_count` is.
 const MIN_HANDSHAKE_SLOT_COUNT: usize = 64;
 
@@ -34,6 +36,10 @@ pub(crate) struct LinkBehaviour {
     shared: Arc<Shared>,
     new_links: VecDeque<Arc<Link>>,
     handshake_slots: SourceSlots,
+    /// For sources that operators are known to use, so that strangers cannot keep those from connecting.
+    reserved_handshake_slots: SourceSlots,
+    /// The source of each operator's last connection.
+    operator_sources: HashMap<PublicKey, IpAddr>,
     /// For the inbound connections of peers that are no operators. The rest of the hard limit is for operators.
     stranger_slots: SourceSlots,
 }
@@ -44,14 +50,34 @@ impl LinkBehaviour {
             shared,
             new_links: VecDeque::new(),
             handshake_slots: SourceSlots::new(max_connection_count.max(MIN_HANDSHAKE_SLOT_COUNT), 8),
+            reserved_handshake_slots: SourceSlots::new(max_connection_count.max(MIN_HANDSHAKE_SLOT_COUNT), 8),
+            operator_sources: HashMap::new(),
             stranger_slots: SourceSlots::new(max_connection_count.saturating_mul(3) / 2, 1),
         }
     }
 
-    fn create_handler(&mut self, id: ConnectionId, peer_id: PeerId) -> Result<LinkHandler, ConnectionDenied> {
+    fn is_operator_source(&self, source: IpAddr) -> bool {
+        self.operator_sources.values().any(|&known| known == source)
+            || self.shared.address_book.lock().is_recorded_source(source)
+    }
+
+    fn release_handshake_slot(&mut self, id: ConnectionId) {
+        self.handshake_slots.release_slot(id);
+        self.reserved_handshake_slots.release_slot(id);
+    }
+
+    fn create_handler(
+        &mut self,
+        id: ConnectionId,
+        peer_id: PeerId,
+        remote_address: &Multiaddr,
+    ) -> Result<LinkHandler, ConnectionDenied> {
         let peer = to_public_key(&peer_id).ok_or_else(|| ConnectionDenied::new("the peer's key is not Ed25519"))?;
         if self.shared.address_book.lock().is_banned(&peer) {
             return Err(ConnectionDenied::new("the peer is banned"));
+        }
+        if self.shared.address_book.lock().is_operator(&peer) {
+            self.operator_sources.extend(parse_source(remote_address).map(|source| (peer, source)));
         }
         let (sender, stream_requests) = mpsc::unbounded_channel();
         let link = Link::new(self.shared.clone(), peer, peer_id, id, sender);
@@ -70,7 +96,12 @@ impl NetworkBehaviour for LinkBehaviour {
         _: &Multiaddr,
         remote_address: &Multiaddr,
     ) -> Result<(), ConnectionDenied> {
-        self.handshake_slots.take_slot(id, remote_address)
+        match self.handshake_slots.take_slot(id, remote_address) {
+            Err(_) if parse_source(remote_address).is_some_and(|source| self.is_operator_source(source)) => {
+                self.reserved_handshake_slots.take_slot(id, remote_address)
+            }
+            result => result,
+        }
     }
 
     fn handle_established_inbound_connection(
@@ -80,29 +111,29 @@ impl NetworkBehaviour for LinkBehaviour {
         _: &Multiaddr,
         remote_address: &Multiaddr,
     ) -> Result<LinkHandler, ConnectionDenied> {
-        self.handshake_slots.release_slot(id);
+        self.release_handshake_slot(id);
         if !to_public_key(&peer_id).is_some_and(|peer| self.shared.address_book.lock().is_operator(&peer)) {
             self.stranger_slots.take_slot(id, remote_address)?;
         }
-        self.create_handler(id, peer_id)
+        self.create_handler(id, peer_id, remote_address)
     }
 
     fn handle_established_outbound_connection(
         &mut self,
         id: ConnectionId,
         peer_id: PeerId,
-        _: &Multiaddr,
+        remote_address: &Multiaddr,
         _: Endpoint,
         _: PortUse,
     ) -> Result<LinkHandler, ConnectionDenied> {
-        self.create_handler(id, peer_id)
+        self.create_handler(id, peer_id, remote_address)
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm<'_>) {
         if let FromSwarm::ListenFailure(ListenFailure { connection_id, .. })
         | FromSwarm::ConnectionClosed(ConnectionClosed { connection_id, .. }) = event
         {
-            self.handshake_slots.release_slot(connection_id);
+            self.release_handshake_slot(connection_id);
             self.stranger_slots.release_slot(connection_id);
         }
     }

@@ -27,7 +27,7 @@ use zinvault_ledger::crypto::PublicKey;
 
 pub(crate) use control_message::ControlMessage;
 pub use frame::MAX_BODY_LENGTH;
-pub(crate) use handler::LinkBehaviour;
+pub(crate) use handler::{LinkBehaviour, STREAM_PROTOCOL};
 pub use requests::Responder;
 
 use crate::network::Shared;
