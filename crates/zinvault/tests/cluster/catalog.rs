@@ -236,6 +236,7 @@ fn put_of_an_unreadable_file_does_not_succeed_on_its_local_receipt() {
     for path in ["records", "records/deed"] {
         let arguments = format!("put {path} --timeout 3s");
         let output = build_client_command(&devnet, &devnet.cluster.clients[0].config, &arguments).output().unwrap();
-        assert!(!output.status.success(), "`{arguments}`: {output:?}");
+        let is_reported_as_saved = String::from_utf8_lossy(&output.stdout).contains("receipt_path");
+        assert!(!output.status.success() && !is_reported_as_saved, "`{arguments}`: {output:?}");
     }
 }

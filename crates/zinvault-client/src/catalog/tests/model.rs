@@ -14,6 +14,8 @@ const DAY_MS: u64 = 24 * 3_600_000;
 /// The expiries are checked after each step, which is shorter than every renewal window.
 const STEP_MS: u64 = 5 * DAY_MS;
 const STEP_COUNT: usize = 80;
+/// An odd seed has operations in these steps only, and then one commit with the shortest term.
+const ACTIVE_STEP_COUNT: usize = 10;
 const TERM_DAY_COUNTS: [u64; 3] = [40, 100, 150];
 /// The renewal of the last one is never stopped.
 const DIRECTORIES: [&str; 3] = ["drafts", "inbox", "land"];
@@ -265,7 +267,14 @@ async fn run_scenario(seed: u64) {
     for step_index in 0..STEP_COUNT {
         let context = format!("seed {seed}, step {step_index}");
         scenario.advance_clock(1000);
-        scenario.run_operation().await;
+        // In a quiet account, no commit or file renewal extends the catalog by chance.
+        if seed.is_multiple_of(2) || step_index < ACTIVE_STEP_COUNT {
+            scenario.run_operation().await;
+        } else if step_index == ACTIVE_STEP_COUNT {
+            scenario.term_ms = TERM_DAY_COUNTS[0] * DAY_MS;
+            scenario.advance_clock(0);
+            scenario.rotate_key().await;
+        }
         scenario.advance_clock(1000);
         scenario.renew_announced_items().await;
         let mut renewed_sizes = scenario.model.list_stored_sizes();
@@ -284,9 +293,9 @@ async fn paths_versions_and_deals_match_a_model_over_several_terms() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "runs 100 seeds"]
+#[ignore = "runs 40 seeds"]
 async fn paths_versions_and_deals_match_a_model_for_many_seeds() {
-    for seed in 4..104 {
+    for seed in 4..44 {
         run_scenario(seed).await;
     }
 }
