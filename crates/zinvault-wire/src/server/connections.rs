@@ -60,6 +60,8 @@ impl Entry {
 struct Candidate {
     id: u64,
     is_lagging: bool,
+    /// Whether it would lag without its lead, which protects a download's buffer but not its connection slot.
+    is_stalled: bool,
     is_download: bool,
     /// What the connection and those of its source that are evicted after it hold.
     source_usage: usize,
@@ -98,6 +100,7 @@ impl Entries {
             Candidate {
                 id,
                 is_lagging: entry.is_lagging(now),
+                is_stalled: entry.is_lagging(now) || entry.compute_total_wait(now) >= TOLERATED_LAG,
                 is_download: entry.reserved_bytes > 0,
                 source_usage: *usage,
             }
@@ -116,7 +119,7 @@ impl Entries {
         let is_below_average = new_source_count * self.source_counts.len() < max_count;
         if is_below_average || self.may_have_lagging_connections() {
             let candidates = self.rank_connections(|_| 1).into_iter();
-            let evicted = candidates.filter(|it| it.is_lagging || it.source_usage > new_source_count);
+            let evicted = candidates.filter(|it| it.is_stalled || it.source_usage > new_source_count);
             evicted.take(max_count.div_ceil(EVICTION_BATCH_DIVISOR)).for_each(|it| self.remove_entry(it.id));
             self.failed_eviction_time = (self.by_id.len() >= max_count).then(Instant::now);
         }
