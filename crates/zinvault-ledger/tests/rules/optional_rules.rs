@@ -22,14 +22,18 @@ fn silence_founders(chain: &mut TestChain, founder_count: u32) -> Vec<OperatorId
     silent_ids
 }
 
-/// Starts ten operators with `volume_count` full volumes, and silences `silent_count` for ten blocks.
+/// Starts ten operators with `volume_count` full volumes, and silences `silent_count` for ten blocks and at least
+/// the timeout of an early repair.
 fn run_short_outage(parameters: Parameters, volume_count: usize, silent_count: u32) -> (TestChain, State) {
     let mut chain = TestChain::new(Parameters { standby_count: 0, refresh_window_chunks: 1, ..parameters }, 10, 0);
     chain.state = build_state_with_full_volumes(&chain.genesis, volume_count);
     chain.run_until(State::is_idle);
     let earlier_state = chain.state.clone();
     silence_founders(&mut chain, silent_count);
+    let timeout_ms = chain.state.ledger_time_ms() + chain.state.parameters().early_repair_ms();
     (0..10).for_each(|_| drop(chain.produce_block(Vec::new())));
+    // How far ten blocks confirm the time depends on how many producers they have.
+    chain.run_until(|state| state.confirmed_time_ms() >= timeout_ms);
     (chain, earlier_state)
 }
 
