@@ -3,6 +3,4 @@
 A model tester of withholding and limits stored a UTF-16 `gateway.toml`, with its tokens. The configuration reader accepts
 UTF-16, but the check for secrets decoded only UTF-8. Both now call `decode_text`.
 
-Still open, and not attempted: a configuration above 64 KiB or inside an archive is not recognized.
-
 Tests: `secrets::tests` in `zinvault-client`. Cost: an upload of up to 64 KiB that is not UTF-8 is decoded once.

@@ -8,15 +8,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
-use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::light::{TrustedVoters, verify_ancestor};
 use zinvault_ledger::signers::{Signer, SignerSet};
 use zinvault_ledger::standby::ProtectionCounts;
 
 use crate::chain::ChainStatus;
-use crate::transport::Node;
-use crate::wire::{ActivityRequest, BlockActivity};
+use crate::transport::{CallError, Node};
+use crate::wire::{ActivityRequest, BlockActivity, HeaderProofRequest};
 use crate::{Client, ClientError};
 
+/// A smaller offset between the local clock and those of the nodes may be the delay of a link.
+const MIN_CLOCK_OFFSET_MS: i64 = 3000;
 /// An operator that takes longer to report its tip counts as unreachable.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -72,6 +74,34 @@ impl Client {
     pub async fn fetch_block_activity(&self, first_height: Height) -> Result<Vec<BlockActivity>, ClientError> {
         let call_node = |node: Arc<Node>| async move { node.send_request(&ActivityRequest { first_height }).await };
         self.light_client.hedge_across_followed_nodes(call_node).get_first_response("block activity").await
+    }
+
+    /// Returns the local time, corrected by the median offset of the operators that have answered. It needs no I/O.
+    pub(crate) fn estimate_network_time(&self) -> u64 {
+        let mut nodes = self.light_client.list_followed_nodes();
+        nodes.sort_by_key(Arc::as_ptr);
+        nodes.dedup_by_key(|node| Arc::as_ptr(node));
+        if nodes.len() < 3 {
+            nodes = self.light_client.directory.list_nodes();
+        }
+        let mut offsets = Vec::from_iter(nodes.iter().filter_map(|node| *node.clock_offset_ms.lock()));
+        offsets.sort_unstable();
+        let offset_ms = offsets.get(offsets.len() / 2).filter(|offset_ms| offset_ms.abs() >= MIN_CLOCK_OFFSET_MS);
+        crate::time::get_current_time_ms().saturating_add_signed(offset_ms.copied().unwrap_or(0))
+    }
+
+    /// Fetches the verified timestamp of the final block at `height`.
+    pub(crate) async fn fetch_block_time(&self, height: Height) -> Result<u64, ClientError> {
+        let call_node = |node: Arc<Node>| async move {
+            let response = node.send_request(&HeaderProofRequest { heights: vec![height] }).await?;
+            self.light_client.verify_anchor(&node, &response.anchor).await?;
+            let proof = response.headers.iter().find(|proof| proof.header.height == height);
+            let proof = proof.ok_or_else(|| CallError::Invalid(format!("the header of height {height} is missing")))?;
+            verify_ancestor(&response.anchor.header, &proof.header, &proof.history_path)
+                .map_err(CallError::from_invalid)?;
+            Ok(proof.header.timestamp_ms)
+        };
+        self.light_client.hedge_across_nodes(call_node).get_first_response("a block header").await
     }
 
     /// Returns the newest verified checkpoint, after asking several nodes for theirs.

@@ -14,17 +14,25 @@ const SEED_FIELD_NAMES: [&[u8]; 3] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0
 const SEED_DIGIT_COUNT: usize = 64;
 /// The field name and its value lie within this many bytes.
 const WINDOW_LENGTH: usize = 512;
+/// Content up to this length is also parsed as a gateway's configuration.
 const MAX_CONFIG_LENGTH: usize = 64 << 10;
+/// A field of each account in a gateway's configuration, in UTF-8 and UTF-16.
+const ACCOUNT_FIELD_NAMES: [&[u8]; 2] = [b"key_file", b"k\0e\0y\0_\0f\0i\0l\0e"];
+/// In longer content, an account is recognized if its lines lie within this many bytes.
+const ACCOUNT_LENGTH: usize = 4 << 10;
+/// The token in the manual's example.
+const EXAMPLE_TOKEN: &str = "a long random secret";
 /// Uploads that start together share their look-ups only if none waits for another thread first.
 const MAX_INLINE_SCAN_LENGTH: usize = 1 << 20;
 
-/// Receives content in pieces. It finds a key file at any offset, as in a tar archive, but not in compressed data.
+/// Receives content in pieces. It finds a secret at any offset, as in a tar archive, but not in compressed data.
 #[derive(Default)]
 pub struct SecretScanner {
-    /// All content while it could be a configuration file, and later its last [`WINDOW_LENGTH`] bytes.
+    /// All content while it could be a configuration file, and later its last [`ACCOUNT_LENGTH`] bytes.
     kept_bytes: Vec<u8>,
     length: usize,
     has_key: bool,
+    has_account: bool,
 }
 
 fn contains_key(bytes: &[u8]) -> bool {
@@ -37,25 +45,52 @@ fn contains_key(bytes: &[u8]) -> bool {
     })
 }
 
+/// Returns whether `bytes` has the TOML of a gateway's account, as a table or inline.
+fn is_account_text(bytes: &[u8]) -> bool {
+    let is_significant = |byte: &u8| !b"\0 \t\r".contains(byte);
+    let text =
+        String::from_utf8_lossy(&Vec::from_iter(bytes.iter().copied().filter(is_significant))).replace('\'', "\"");
+    let text = text.replace(&format!("=\"{}\"", EXAMPLE_TOKEN.replace(' ', "")), "");
+    // Only the quotes that start a value remain.
+    let text = Vec::from_iter(text.split("=\"").map(|part| part.replace('"', ""))).join("=\"");
+    let has_fields = |separators: &[char]| {
+        ["token", "key_file"].iter().all(|name| separators.iter().any(|it| text.contains(&format!("{it}{name}=\""))))
+    };
+    text.contains("[[accounts]]") && has_fields(&['\n']) || text.contains("accounts=[") && has_fields(&['{', ','])
+}
+
+fn contains_account(bytes: &[u8]) -> bool {
+    ACCOUNT_FIELD_NAMES.iter().any(|name| {
+        // One check covers all names in a block, which bounds the work for each byte.
+        let mut block_indices = Vec::from_iter(memmem::find_iter(bytes, name).map(|offset| offset / ACCOUNT_LENGTH));
+        block_indices.dedup();
+        block_indices.into_iter().any(|index| {
+            let end = bytes.len().min((index + 2) * ACCOUNT_LENGTH);
+            is_account_text(&bytes[index.saturating_sub(1) * ACCOUNT_LENGTH..end])
+        })
+    })
+}
+
 impl SecretScanner {
     /// Appends `bytes` to the content.
     pub fn scan_bytes(&mut self, bytes: &[u8]) {
-        let boundary_start = self.kept_bytes.len().saturating_sub(WINDOW_LENGTH);
-        let boundary = [&self.kept_bytes[boundary_start..], &bytes[..bytes.len().min(WINDOW_LENGTH)]].concat();
+        let boundary_start = self.kept_bytes.len().saturating_sub(ACCOUNT_LENGTH);
+        let boundary = [&self.kept_bytes[boundary_start..], &bytes[..bytes.len().min(ACCOUNT_LENGTH)]].concat();
         self.has_key |= contains_key(&boundary) || contains_key(bytes);
+        self.has_account |= contains_account(&boundary) || contains_account(bytes);
         self.length = self.length.saturating_add(bytes.len());
         if self.length <= MAX_CONFIG_LENGTH {
             self.kept_bytes.extend_from_slice(bytes);
         } else {
-            self.kept_bytes = bytes.last_chunk::<WINDOW_LENGTH>().map_or(boundary, Vec::from);
+            self.kept_bytes = bytes.last_chunk::<ACCOUNT_LENGTH>().map_or(boundary, Vec::from);
         }
     }
 
-    /// Refuses the content if it has a secret key, or if it is a gateway's configuration with tokens.
+    /// Refuses the content if it has a secret key, or a gateway's configuration with tokens.
     pub fn check_no_secret(&self) -> Result<(), WireError> {
         let secret = match () {
             () if self.has_key => "contains a Zinvault secret key",
-            () if self.is_gateway_config() => "is a gateway configuration with tokens",
+            () if self.has_account || self.is_gateway_config() => "contains a gateway configuration with tokens",
             () => return Ok(()),
         };
         let message = format!("the content {secret}, and stored files are public and cannot be deleted");
@@ -154,10 +189,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a long configuration is not recognized")]
     fn long_configuration_is_refused() {
         let text = format!("{CONFIG_WITH_TOKEN}{}", "#".repeat(MAX_CONFIG_LENGTH));
-        assert!(is_refused(text.as_bytes(), 1000), "known issue: a long configuration is not recognized");
+        assert!(is_refused(text.as_bytes(), 1000));
+    }
+
+    #[test]
+    fn configuration_is_found_inside_other_content() {
+        let variants: [Vec<u8>; 4] = [
+            CONFIG_WITH_TOKEN.into(),
+            CONFIG_WITH_TOKEN.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            "[[ 'accounts' ]]\r\n  \"key_file\" = \"k\" # comment\r\n\r\n  token=\"t\"".into(),
+            "accounts = [\n  { token = 't', key_file = 'k' },\n]".into(),
+        ];
+        for (index, variant) in variants.iter().enumerate() {
+            for offset in [512, ACCOUNT_LENGTH - 30, MAX_CONFIG_LENGTH - 40, 70_950] {
+                let content = [&vec![0xff; offset], variant, &vec![0; 2000]].map(Vec::as_slice).concat();
+                for piece_length in [37, 1000, usize::MAX] {
+                    assert!(is_refused(&content, piece_length), "variant {index} at {offset} in {piece_length}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn manual_and_source_code_about_accounts_are_accepted() {
+        for text in [include_str!("../../../docs/gateway.md"), "add(accounts, token='t', key_file='k')"] {
+            assert!(!is_refused(text.as_bytes(), 1000));
+        }
     }
 
     #[test]

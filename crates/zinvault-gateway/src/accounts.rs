@@ -12,7 +12,7 @@ use zinvault_ledger::ids::AccountId;
 use crate::GatewayError;
 
 /// After this time an upload is accepted unchecked. The holders and the ledger check the balance in any case.
-const QUOTE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const QUOTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One paying account.
 pub(crate) struct Account {
@@ -20,14 +20,20 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    /// Refuses an upload that the account provably cannot pay for.
-    pub async fn check_balance(&self, client: &Client, digest: &FileDigest, name_price: u64) -> Result<(), WireError> {
+    /// Refuses an upload that the account provably cannot pay for. Returns `true` if only the account's earlier deal
+    /// for the file prevents that.
+    pub async fn check_balance(
+        &self,
+        client: &Client,
+        digest: &FileDigest,
+        name_price: u64,
+    ) -> Result<bool, WireError> {
         let price = client.network().compute_price(digest.size).saturating_add(name_price);
-        let Err(refusal) = client.check_price(&self.key, price).await else { return Ok(()) };
+        let Err(refusal) = client.check_price(&self.key, price).await else { return Ok(false) };
         // A file that the account has stored before costs nothing.
         match tokio::time::timeout(QUOTE_TIMEOUT, Box::pin(client.quote_price(self.key.id, digest))).await {
             Ok(Ok(1..)) => Err(refusal),
-            _ => Ok(()),
+            result => Ok(matches!(result, Ok(Ok(0)))),
         }
     }
 }

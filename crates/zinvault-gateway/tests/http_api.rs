@@ -3,6 +3,7 @@
 #[path = "../../zinvault-client/tests/mock_network/mod.rs"]
 mod mock_network;
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
@@ -12,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use zinvault_client::config::{GatewayAccount, GatewayConfig, GatewayLimits};
 use zinvault_client::key_file::generate_key_file;
-use zinvault_client::{FileDigest, Network};
+use zinvault_client::{AccountKey, FileDigest, Network, UploadRequest};
 use zinvault_gateway::{Gateway, GatewayError};
 use zinvault_seal::test_data::generate_bytes;
 
@@ -201,6 +202,9 @@ async fn pending_uploads_survive_a_restart_and_overload_is_refused() {
 
     fixture.restart_gateway().await;
     expect_status(fixture.build_request(Method::GET, &locations[0]), 202).await;
+    // The file may have been saved before this upload.
+    expect_error(fixture.build_read(&uploads[0].1, "/status"), 503, "unavailable").await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::DropsUploads);
     let status: Value = expect_status(fixture.build_read(&uploads[0].1, "/status"), 200).await.json().await.unwrap();
     assert!(status["state"] == "pending" && status["size"] == 10, "{status}");
     fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
@@ -258,4 +262,67 @@ async fn stalled_downloads_and_verifications_do_not_refuse_others() {
     }
     assert!(expect_status(fixture.build_read(&bytes, ""), 200).await.bytes().await.unwrap() == bytes);
     expect_status(build_verification().body(receipt), 200).await;
+}
+
+#[tokio::test]
+async fn name_that_is_not_utf8_is_refused() {
+    let fixture = Fixture::start(GatewayLimits::default()).await;
+    expect_error(fixture.build_upload("first", "?name=M%FCller.pdf", b"x"), 400, "bad_request").await;
+    fixture.expect_receipt(fixture.build_upload("first", "?name=M%C3%BCller.pdf", b"x"), 201, b"x").await;
+}
+
+#[tokio::test]
+async fn directories_with_unpublished_names_are_private() {
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    let directories = ["spool", "failures", "multipart"].map(|name| fixture.config.data_dir.join(name));
+    for directory in &directories {
+        std::fs::create_dir_all(directory).unwrap();
+        std::fs::set_permissions(directory, std::fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    fixture.config.s3_listen = Some(fixture.config.listen);
+    fixture.restart_gateway().await;
+    assert_eq!(directories.map(|directory| directory.metadata().unwrap().permissions().mode() & 0o777), [0o700; 3]);
+}
+
+#[tokio::test]
+async fn receipt_of_another_chain_with_the_same_founders_is_invalid() {
+    let mut fixture = Fixture::start(GatewayLimits::default()).await;
+    let receipt = expect_status(fixture.build_upload("first", "", b"x"), 201).await.bytes().await.unwrap();
+    fixture.network.replace_chain();
+    fixture.config.data_dir.set_file_name("other-data");
+    fixture.restart_gateway().await;
+    let verification = fixture.build_request(Method::POST, "/v1/receipts/verify").body(receipt);
+    expect_error(verification, 400, "invalid_receipt").await;
+}
+
+#[tokio::test]
+async fn failed_upload_that_another_gateway_has_saved_has_a_receipt() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"unpaid");
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::RefusesUploads);
+    expect_error(fixture.build_upload("first", "", bytes), 402, "insufficient_balance").await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
+    fixture.config.data_dir.set_file_name("other-data");
+    fixture.restart_gateway().await;
+    fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    fixture.config.data_dir.set_file_name("data");
+    fixture.restart_gateway().await;
+    fixture.expect_receipt(fixture.build_read(bytes, "/receipt?wait_ms=60000").bearer_auth("first"), 200, bytes).await;
+}
+
+#[tokio::test]
+async fn latest_selects_the_receipt_of_a_renewal() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"renewed");
+    fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    let account = AccountKey::read_file(&fixture.config.accounts[0].key_file, None).unwrap();
+    let renewal = UploadRequest { min_sequence: 1, ..UploadRequest::from_bytes(account, bytes.to_vec()) };
+    let renewed_entry = *fixture.network.start_client().upload_unlisted_file(&renewal).await.unwrap().entry();
+    let verifier = Network::from(&fixture.network.genesis).create_verifier();
+    for _ in 0..2 {
+        for (suffix, is_renewal) in [("/receipt?wait_ms=9000", false), ("/receipt?wait_ms=9000&latest=true", true)] {
+            let response = expect_status(fixture.build_read(bytes, suffix).bearer_auth("first"), 200).await;
+            let receipt = verifier.verify_json(&response.bytes().await.unwrap()).unwrap();
+            assert_eq!(*receipt.entry() == renewed_entry, is_renewal);
+        }
+        fixture.restart_gateway().await;
+    }
 }

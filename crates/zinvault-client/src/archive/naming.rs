@@ -196,7 +196,9 @@ pub(super) async fn build_local_write(
         Some(path) => view.find_entry_with_state_guard(path.as_bytes()).await,
         None => (None, None),
     };
-    (Write { guard, ..build_naming(path, old_entry.as_ref(), file_id, root).into() }, old_entry)
+    // A failed guard is retried, so the write counts as unconditional against an entry that is saved late.
+    let accepted_at_ms = path.map(|_| crate::catalog::compute_next_time(None));
+    (Write { guard, accepted_at_ms, ..build_naming(path, old_entry.as_ref(), file_id, root).into() }, old_entry)
 }
 
 /// Returns whether `write` would change nothing in `view`.

@@ -45,7 +45,7 @@ impl<'a> RestorePlan<'a> {
             let conflict = if may_be_directory { self.resolve_conflict(&entry).await } else { Some(false) };
             let Some(is_also_directory) = conflict else { continue };
             let output_path = self.limits.map_path(self.view, &entry.path, is_also_directory).await;
-            let is_directory_marker = entry.digest.size == 0 && entry.path.ends_with(b"/");
+            let is_directory_marker = entry.is_directory_marker();
             if output_path.as_bytes() != entry.path && !is_directory_marker {
                 let (path, output_path) = (entry.as_path(), output_path.as_path());
                 tracing::warn!("restoring {path:?} as {output_path:?}, since no file can have that path");

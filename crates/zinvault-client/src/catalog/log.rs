@@ -15,7 +15,8 @@ use super::records::CHARGE_SECTION;
 use super::snapshot::Snapshot;
 use super::tree::{RunTime, Sources, Table, split_time};
 use super::write::LogEntry;
-use super::{Catalog, build_read_error};
+use super::write::order::ORDER_SECTION;
+use super::{Catalog, Change, build_read_error};
 use crate::ClientError;
 use crate::wire::StoredEntry;
 
@@ -42,14 +43,19 @@ impl Snapshot {
         *clock_ms
     }
 
-    /// Adds the changes of the commits that precede the location at `position`.
-    pub(super) fn apply_commits(&mut self, position: LogPosition) {
+    /// Adds the changes of the commits that precede the location at `position`, and returns their order records.
+    pub(super) fn apply_commits(&mut self, position: LogPosition) -> Change {
+        let mut orders = Change::default();
         while let Some((mark, mut run)) = self.unplaced_runs.pop_if(|(mark, _)| mark.position <= position) {
-            if let RunTime::Commit { time_ms, .. } = &mut run.order.time {
-                *time_ms = Some(self.advance_clock(mark.time_ms));
+            if let RunTime::Commit { time_ms, is_late } = &mut run.order.time {
+                let time_ms = *time_ms.insert(self.advance_clock(mark.time_ms));
+                if !*is_late {
+                    orders.add_commit_order(mark.time_ms, time_ms);
+                }
             }
             self.head.idle_runs.push(run);
         }
+        orders
     }
 }
 
@@ -61,10 +67,15 @@ impl Catalog {
         let locations = log.locations.get((first_position - log.start_position) as usize..).unwrap_or_default();
         let mut result = self.start_clock(snapshot).await.and(self.fetch_locations(&log.locations).await);
         // The shared table changes only at the end, so that dropping this future leaves it as it was.
-        let new_records = Arc::<Table>::default();
+        let (new_records, order_records) = (Arc::<Table>::default(), Arc::<Table>::default());
         for (position, location) in (first_position..).zip(locations) {
-            self.verify_and_apply_commits(snapshot, position, &new_records).await;
-            let tables = vec![snapshot.migrated_records.clone(), snapshot.log.records.clone(), new_records.clone()];
+            order_records.insert_records(self.verify_and_apply_commits(snapshot, position, &new_records).await.0);
+            let tables = vec![
+                snapshot.migrated_records.clone(),
+                snapshot.log.records.clone(),
+                new_records.clone(),
+                order_records.clone(),
+            ];
             let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
             let entries = self.entry_cache.lock().get(location).cloned().unwrap_or_default();
             for stored in entries.iter() {
@@ -73,14 +84,23 @@ impl Catalog {
                 snapshot.log.charges.push((time_ms, leaf.price));
                 snapshot.log.max_height = snapshot.log.max_height.max(leaf.height);
                 match self.decode_entry(snapshot, account, stored) {
-                    Ok(Some(entry)) => new_records.insert_records(entry.evaluate_at(&sources, time_ms).await.0),
+                    Ok(Some(entry)) => {
+                        let mut records = entry.evaluate_with_leaf(&sources, time_ms, Some(leaf)).await.0;
+                        order_records
+                            .insert_records(records.extract_if(.., |(key, _)| key.first() == Some(&ORDER_SECTION)));
+                        new_records.insert_records(records);
+                    }
                     Ok(None) => tracing::warn!(id = %leaf.file_id, "no key of the account decrypts a catalog entry"),
                     Err(error) => result = Err(error),
                 }
             }
             result = result.and(sources.first_error.get().cloned().map_or(Ok(()), Err));
         }
-        self.verify_and_apply_commits(snapshot, LogPosition::MAX, &new_records).await;
+        order_records.insert_records(self.verify_and_apply_commits(snapshot, LogPosition::MAX, &new_records).await.0);
+        if log.unsaved_count > 0 && !order_records.is_empty() {
+            new_records.insert_records(order_records.list_records());
+            snapshot.log.max_height = snapshot.log.max_height.max(self.store.get_final_height());
+        }
         snapshot.log.records.insert_records(new_records.list_records());
         (snapshot.ledger_log, snapshot.log.error) = (log.clone(), result.err());
     }

@@ -117,6 +117,10 @@ impl CatalogStore for MemoryStore {
         self.0.lock().height
     }
 
+    fn estimate_log_time(&self) -> Option<u64> {
+        (!self.0.lock().lacks_log).then(get_current_time_ms)
+    }
+
     async fn has_log(&self) -> bool {
         !self.0.lock().lacks_log
     }

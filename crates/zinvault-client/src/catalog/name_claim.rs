@@ -81,13 +81,14 @@ impl Catalog {
         snapshot: &mut Snapshot,
         position: LogPosition,
         new_records: &Arc<Table>,
-    ) {
+    ) -> Change {
+        let mut orders = Change::default();
         while snapshot.has_unverified_commit
             && let Some(next_commit) = snapshot.unplaced_runs.pop_if(|(mark, _)| mark.position <= position)
         {
             let base = self.build_view(Arc::new(snapshot.clone()), vec![new_records.clone()]);
             let later_commits = std::mem::replace(&mut snapshot.unplaced_runs, vec![next_commit]);
-            snapshot.apply_commits(position);
+            orders.0.extend(snapshot.apply_commits(position).0);
             snapshot.unplaced_runs = later_commits;
             let run = snapshot.head.idle_runs.last().copied();
             let commit = View { sources: Sources::new(&self.reader, run, Vec::new()), ..base.clone() };
@@ -109,7 +110,8 @@ impl Catalog {
                 }
             }
         }
-        snapshot.apply_commits(position);
+        orders.0.extend(snapshot.apply_commits(position).0);
+        orders
     }
 }
 

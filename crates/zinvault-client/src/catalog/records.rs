@@ -168,6 +168,11 @@ impl Entry {
         self.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms)
     }
 
+    /// Returns whether it is an empty object by which an S3 client represents a directory.
+    pub fn is_directory_marker(&self) -> bool {
+        self.digest.size == 0 && self.path.ends_with(b"/")
+    }
+
     /// Builds the JSON form.
     pub fn to_document(&self) -> EntryDocument {
         EntryDocument {

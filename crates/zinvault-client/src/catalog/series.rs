@@ -1,92 +1,160 @@
 //! Stamps a process's writes, so that of two overlapping writes to one path, that which began later wins.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, OnceLock};
 
+use tokio_util::sync::CancellationToken;
 use zinvault_ledger::ids::Height;
 
+use super::Attributes;
 use super::write::{SeriesId, Stamp, StampedWrite, Write};
 
 /// Bounds the size of an entry. A path has more than one series only after a restart or a write to several paths.
 const MAX_SUPERSEDED_SERIES: usize = 64;
 
-struct Series {
-    id: SeriesId,
+/// What other writes of the process see of an unfinished write.
+#[derive(Default)]
+pub(super) struct WriteState {
+    /// Cancelled once the process no longer sends the write.
+    pub end_signal: CancellationToken,
+    /// Set if a later conditional write may supersede it instead of waiting. It then lists those writes' series.
+    pub preempting_ids: OnceLock<parking_lot::Mutex<Vec<SeriesId>>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Series {
+    pub id: SeriesId,
     /// `None` once no write may join: another process has used the series, or a write has superseded it.
     last_counter: Option<u32>,
-    pending_counters: BTreeSet<u32>,
+    /// By counter.
+    pub pending_writes: BTreeMap<u32, Arc<WriteState>>,
+    /// Superseding a write to several paths would also undo it for the others, so later writes wait for it.
+    pub has_several_paths: bool,
 }
 
-/// The series that have unfinished writes, by path.
+/// A process's unfinished writes.
 #[derive(Default)]
-pub(super) struct SeriesTable(HashMap<Vec<u8>, Vec<Series>>);
-
-/// Any other write depends on its own position or time, so it neither supersedes nor is superseded.
-fn is_unconditional(write: &Write) -> bool {
-    write.guard.is_none() && write.accepted_at_ms.is_none()
+pub(super) struct SeriesTable {
+    /// The series of the unconditional ones.
+    series_by_path: HashMap<Vec<u8>, Vec<Series>>,
+    /// The namings of those that have ended while their entries may still be saved, by path, series and counter.
+    abandoned_attributes: BTreeMap<(Vec<u8>, u64, u32), Attributes>,
 }
 
-/// Returns the path of a write that a later one may supersede.
-fn get_series_path(write: &Write) -> Option<&[u8]> {
-    let mut paths = write.list_paths().filter(|_| is_unconditional(write));
-    paths.next().filter(|_| paths.next().is_none())
+fn build_naming_key(StampedWrite { stamp, write }: &StampedWrite) -> Option<(Vec<u8>, u64, u32)> {
+    Some((write.naming.as_ref()?.path.clone()?, stamp.series_id.nonce, stamp.counter))
+}
+
+/// A guarded write depends on its own position, so it joins no series.
+fn list_series_paths(write: &Write) -> Vec<&[u8]> {
+    write.list_paths().filter(|_| write.guard.is_none()).collect()
 }
 
 impl SeriesTable {
-    /// Stamps `write`, and counts it as pending.
-    pub fn add_write(&mut self, write: Write, final_height: Height) -> StampedWrite {
+    /// Stamps `write`. Call [`SeriesTable::count_write`] next.
+    pub fn stamp_write(&mut self, write: Write, final_height: Height) -> StampedWrite {
         let mut stamp =
             Stamp { series_id: SeriesId { height: final_height, nonce: rand::random() }, ..Stamp::default() };
-        let last_series = get_series_path(&write).and_then(|path| self.0.get(path)?.last());
-        if let Some(&Series { id, last_counter: Some(counter @ ..0x8000_0000), .. }) = last_series {
-            (stamp.series_id, stamp.counter) = (id, counter + 1);
+        let paths = if write.get_time_limit().is_none() { list_series_paths(&write) } else { Vec::new() };
+        if let [path] = paths[..]
+            && let Some(series) = self.get_series(path).last().filter(|series| !series.has_several_paths)
+            && let Some(counter @ ..0x8000_0000) = series.last_counter
+        {
+            (stamp.series_id, stamp.counter) = (series.id, counter + 1);
         }
-        for path in write.list_paths().filter(|_| is_unconditional(&write)) {
-            for series in self.0.get_mut(path).into_iter().flatten().filter(|series| series.id != stamp.series_id) {
+        let own_id = stamp.series_id;
+        for path in paths {
+            for series in self.series_by_path.get_mut(path).into_iter().flatten().filter(|series| series.id != own_id) {
                 series.last_counter = None;
-                stamp.superseded_ids.push(series.id);
+                stamp.supersede_series(series);
             }
         }
-        stamp.superseded_ids.truncate(MAX_SUPERSEDED_SERIES);
-        let stamped = StampedWrite { stamp, write };
-        self.count_write(&stamped, Some(stamped.stamp.counter));
-        stamped
+        StampedWrite { stamp, write }
     }
 
     /// Counts a write as pending. `last_counter` is `None` if an earlier process has stamped it.
-    pub fn count_write(&mut self, stamped: &StampedWrite, last_counter: Option<u32>) {
-        let Some(path) = get_series_path(&stamped.write) else { return };
-        let (id, all_series) = (stamped.stamp.series_id, self.0.entry(path.to_vec()).or_default());
-        match all_series.iter_mut().find(|series| series.id == id) {
-            Some(series) => {
-                series.last_counter = last_counter;
-                series.pending_counters.insert(stamped.stamp.counter);
+    pub fn count_write(&mut self, stamped: &StampedWrite, last_counter: Option<u32>) -> Arc<WriteState> {
+        let (paths, state) = (list_series_paths(&stamped.write), Arc::<WriteState>::default());
+        let Stamp { series_id: id, counter, .. } = stamped.stamp;
+        for path in &paths {
+            let all_series = self.series_by_path.entry(path.to_vec()).or_default();
+            match all_series.iter_mut().find(|series| series.id == id) {
+                Some(series) => {
+                    series.last_counter = last_counter;
+                    series.pending_writes.insert(counter, state.clone());
+                }
+                None => all_series.push(Series {
+                    id,
+                    last_counter,
+                    pending_writes: [(counter, state.clone())].into(),
+                    has_several_paths: paths.len() > 1,
+                }),
             }
-            None => all_series.push(Series { id, last_counter, pending_counters: [stamped.stamp.counter].into() }),
         }
+        state
     }
 
-    /// Returns whether a write that `stamped` supersedes is pending.
+    pub fn get_series(&self, path: &[u8]) -> &[Series] {
+        self.series_by_path.get(path).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the series of `path`, which no later write joins.
+    pub fn close_series(&mut self, path: &[u8]) -> Vec<Series> {
+        self.series_by_path.get_mut(path).into_iter().flatten().for_each(|series| series.last_counter = None);
+        self.get_series(path).to_vec()
+    }
+
+    /// Lists the pending writes to the paths of `write` that it cannot supersede.
+    pub fn list_blocking_writes(&self, write: &Write) -> Vec<Arc<WriteState>> {
+        let all_series = list_series_paths(write).into_iter().flat_map(|path| self.get_series(path));
+        all_series.filter(|it| it.has_several_paths).flat_map(|it| it.pending_writes.values().cloned()).collect()
+    }
+
+    /// Returns whether a write that precedes `stamped` is pending.
     pub fn has_earlier_write(&self, StampedWrite { stamp, write }: &StampedWrite) -> bool {
-        get_series_path(write).and_then(|path| self.0.get(path)).into_iter().flatten().any(|series| {
-            stamp.superseded_ids.contains(&series.id)
-                || series.id == stamp.series_id && series.pending_counters.first() < Some(&stamp.counter)
+        list_series_paths(write).into_iter().flat_map(|path| self.get_series(path)).any(|series| {
+            match series.id == stamp.series_id {
+                true => series.pending_writes.keys().next() < Some(&stamp.counter),
+                false => series.has_several_paths || stamp.superseded_ids.contains(&series.id),
+            }
         })
     }
 
+    pub fn add_abandoned_write(&mut self, stamped: &StampedWrite) {
+        let attributes = stamped.write.naming.as_ref().map(|naming| naming.attributes.clone());
+        self.abandoned_attributes.extend(build_naming_key(stamped).zip(attributes));
+    }
+
+    pub fn list_abandoned_writes(&self, path: &[u8]) -> Vec<Attributes> {
+        let keys = (path.to_vec(), 0, 0)..=(path.to_vec(), u64::MAX, u32::MAX);
+        self.abandoned_attributes.range(keys).map(|(_, attributes)| attributes.clone()).collect()
+    }
+
     pub fn remove_write(&mut self, stamped: &StampedWrite) {
-        if let Some(Entry::Occupied(mut entry)) =
-            get_series_path(&stamped.write).map(|path| self.0.entry(path.to_vec()))
-        {
+        if let Some(key) = build_naming_key(stamped) {
+            self.abandoned_attributes.remove(&key);
+        }
+        for path in list_series_paths(&stamped.write) {
+            let Entry::Occupied(mut entry) = self.series_by_path.entry(path.to_vec()) else { continue };
             entry.get_mut().retain_mut(|series| {
                 if series.id == stamped.stamp.series_id {
-                    series.pending_counters.remove(&stamped.stamp.counter);
+                    series.pending_writes.remove(&stamped.stamp.counter);
                 }
-                !series.pending_counters.is_empty()
+                !series.pending_writes.is_empty()
             });
             if entry.get().is_empty() {
                 entry.remove();
             }
+        }
+    }
+}
+
+impl Stamp {
+    /// Adds `series` to the superseded ones, if it has one path.
+    pub fn supersede_series(&mut self, series: &Series) {
+        if !series.has_several_paths && self.superseded_ids.len() < MAX_SUPERSEDED_SERIES {
+            self.superseded_ids.push(series.id);
         }
     }
 }

@@ -62,6 +62,8 @@ pub trait CatalogStore: Send + Sync {
     async fn find_last_change(&self, account: &AccountKey) -> Height;
     /// Returns the height of some final block, without any I/O.
     fn get_final_height(&self) -> Height;
+    /// Estimates the timestamp of a block of this moment, without any I/O. `None` if no catalog log is known to exist.
+    fn estimate_log_time(&self) -> Option<u64>;
     /// Returns whether the network is known to have catalog logs.
     async fn has_log(&self) -> bool;
     /// Reads and verifies the entries of `locations`. An expired location has none.
@@ -101,6 +103,10 @@ pub(super) struct NetworkStore {
 }
 
 impl NetworkStore {
+    fn is_log_known(&self) -> bool {
+        self.network.has_catalog_log() || self.newest_account.lock().as_ref().is_some_and(|state| state.has_log)
+    }
+
     fn get_client(&self) -> Result<Arc<Client>, ClientError> {
         self.client.upgrade().ok_or_else(|| ClientError::Catalog("the catalog's client has been dropped".into()))
     }
@@ -143,13 +149,15 @@ impl CatalogStore for NetworkStore {
         self.get_client().map_or(0, |client| client.light_client.get_finalized_height())
     }
 
+    fn estimate_log_time(&self) -> Option<u64> {
+        Some(self.get_client().ok().filter(|_| self.is_log_known())?.estimate_network_time())
+    }
+
     async fn has_log(&self) -> bool {
-        let is_known =
-            || self.network.has_catalog_log() || self.newest_account.lock().as_ref().is_some_and(|state| state.has_log);
-        if let (false, Ok(client)) = (is_known(), self.get_client()) {
+        if let (false, Ok(client)) = (self.is_log_known(), self.get_client()) {
             drop(client.light_client.refresh_prices().await);
         }
-        is_known()
+        self.is_log_known()
     }
 
     async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {

@@ -5,6 +5,7 @@ mod history;
 mod log;
 mod model;
 mod renewal;
+mod write_order;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

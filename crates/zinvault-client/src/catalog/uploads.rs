@@ -9,10 +9,10 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{AccountId, Credits, OperatorId, VolumeId};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 
 use super::store::NetworkStore;
-use super::{Catalog, Change, Naming, PendingWrite, Write};
+use super::{Catalog, Change, Naming, PendingWrite, View, Write};
 use crate::receipt::Receipt;
 use crate::{AccountKey, Client, ClientError, UploadRequest};
 
@@ -104,15 +104,17 @@ impl Client {
 
     /// Stores a file, waits for its verified receipt and lists it in the account's catalog.
     ///
-    /// If the account has stored it before, nothing is charged. Temporary failures are retried without limit, so apply
+    /// If the account has stored it before, only a path is charged. Temporary failures are retried without limit, so apply
     /// a timeout if you need one. Dropping the future is safe: the deal may still be recorded, and a later call finds
     /// it. On return the network has the file and its name.
     pub async fn upload_named_file(&self, request: &UploadRequest, naming: Naming) -> Result<Receipt, ClientError> {
         let catalog = self.open_catalog(&request.account)?;
         self.catalogs.start_publisher(&request.account.id);
+        // Without a new time, the path could lose to a late write of another process.
+        let repetition = if naming.path.is_some() { Repetition::Write } else { Repetition::Skip };
         let write = catalog.begin_write(naming.into());
         let receipt = self.upload_with_write(&catalog, request, &write).await?;
-        catalog.finish_upload(&write, &receipt, Repetition::Skip).await.map(|_| receipt)
+        catalog.finish_upload(&write, &receipt, repetition).await.map(|_| receipt)
     }
 
     /// Stores a file with the entry of `write` in its deal. Call [`Catalog::finish_upload`] next.
@@ -135,9 +137,22 @@ impl Client {
         request: &UploadRequest,
         write: &PendingWrite,
     ) -> Result<Receipt, ClientError> {
+        write.wait_until_unblocked().await;
         let catalog_entry = catalog.store.has_log().await.then(|| catalog.start_entry(write, None)).transpose()?;
         let request = UploadRequest { catalog_entry, ..request.clone() };
-        catalog.compaction.watch_write(Box::pin(self.save_deal(&request))).await
+        catalog.compaction.watch_write(Box::pin(self.save_deal(&request))).await.inspect_err(|_| write.mark_settled())
+    }
+
+    /// Gives a resumed `write` without a time of acceptance the time of its stamp's block, so that it replaces no later
+    /// change. It waits out an outage of the network.
+    pub async fn limit_resumed_write(&self, write: &mut PendingWrite) {
+        let stamped = &mut write.stamped;
+        while stamped.write.accepted_at_ms.is_none() && stamped.write.is_unconditional_on_a_path() {
+            match self.fetch_block_time(stamped.stamp.series_id.height.max(1)).await {
+                Ok(time_ms) => stamped.write.accepted_at_ms = Some(time_ms),
+                Err(_) => tokio::time::sleep(self.network().time_unit()).await,
+            }
+        }
     }
 
     /// Estimates the price of `write` for a file that is new if `is_new_file`, and otherwise stored already.
@@ -172,11 +187,52 @@ impl Client {
     }
 }
 
+impl View {
+    /// Returns whether `file_id` is the current content of any path.
+    async fn has_path(&self, file_id: &FileId) -> bool {
+        for version in self.find_file(file_id).await.unwrap_or_default().versions {
+            if self.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == *file_id) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
 impl Catalog {
-    /// Returns whether `receipt` proves the entry of `write`.
-    pub(crate) fn is_attached(&self, write: &PendingWrite, receipt: &Receipt) -> Result<bool, ClientError> {
-        let entry = self.encrypt_entry(write.as_stamped().clone(), None)?;
-        Ok(receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
+    /// Returns whether `write` may repeat an earlier write for `file_id`, and then cost nothing.
+    pub async fn may_be_repetition(&self, write: &PendingWrite, file_id: &FileId) -> bool {
+        let stamped = write.as_stamped();
+        if self.series.lock().has_earlier_write(stamped) {
+            return true;
+        }
+        let view = self.get_recent_view().await;
+        let is_listed = match &stamped.write.naming {
+            Some(Naming { path: Some(path), attributes }) => view
+                .find_entry(path)
+                .await
+                .is_some_and(|it| (&it.digest.file_id, &it.attributes) == (file_id, attributes)),
+            _ => view.has_path(file_id).await,
+        };
+        is_listed || view.check_complete().is_err()
+    }
+
+    /// Returns whether `receipt` proves the entry of `write`, from this process or from its first.
+    pub(crate) fn is_attached(&self, write: &PendingWrite, receipt: &Receipt) -> bool {
+        let is_proven = |stamped| {
+            let entry = self.encrypt_entry(stamped, None);
+            entry.is_ok_and(|entry| receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
+        };
+        is_proven(write.as_stamped().clone()) || is_proven(write.to_original())
+    }
+
+    /// Ends the `abandoned` write. It is forgotten at once if `receipt` has its entry or that of its `replacement`.
+    pub fn release_abandoned_write(&self, abandoned: PendingWrite, replacement: &PendingWrite, receipt: &Receipt) {
+        if self.is_attached(&abandoned, receipt) {
+            self.finish_entry(&abandoned, receipt.into());
+        } else if self.is_attached(replacement, receipt) {
+            abandoned.mark_settled();
+        }
     }
 
     /// Returns once the network has `write` for the file of `receipt`. The result is `false` if its guard has failed.
@@ -190,7 +246,7 @@ impl Catalog {
         repetition: Repetition,
     ) -> Result<bool, ClientError> {
         let (deal, stamped) = (receipt.entry(), write.as_stamped());
-        if self.is_attached(write, receipt)? {
+        if self.is_attached(write, receipt) {
             self.finish_entry(write, receipt.into());
             return Box::pin(self.read_outcome(write)).await;
         }
@@ -209,6 +265,7 @@ impl Catalog {
             // Unpublished changes do not count.
             let view = self.build_view(view.snapshot, Vec::new());
             let is_listed = match &stamped.write.naming {
+                Some(Naming { path: None, .. }) => view.has_deal(deal).await && view.has_path(&deal.file_id).await,
                 Some(naming) => view.has_upload(deal, naming).await,
                 None => view.has_deal(deal).await,
             };

@@ -1,12 +1,16 @@
 //! A write: the content of one catalog entry, and the rule by which every reader turns it into records.
 
+pub(super) mod order;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Height;
 
-use super::records::{NAME_SECTION, WRITE_SECTION, build_key, decode_value};
-use super::tree::{Sources, replace_time, split_time};
-use super::{Attributes, Change, Entry};
+use super::records::{
+    DELETION_SECTION, FILE_SECTION, NAME_SECTION, NONCE_LENGTH, WRITE_SECTION, build_key, decode_value,
+};
+use super::tree::{PROVISIONAL_TIME_FLAG, Sources, replace_time, split_time};
+use super::{Attributes, Change, Entry, ListedFile};
 
 /// The directory of the uploads that have no name. Each is named by its file id.
 const UNNAMED_DIRECTORY: &str = "unnamed";
@@ -36,7 +40,8 @@ pub struct Guard {
 /// Names the overlapping writes of one process to one path.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SeriesId {
-    /// A block that was final before the first of them, so that runs of older entries need no search.
+    /// A block that was final before the first of them, so that runs of older entries need no search. It is 0 if
+    /// the network had no catalog logs, because the runs of that time have no heights.
     pub height: Height,
     pub nonce: u64,
 }
@@ -48,8 +53,12 @@ impl SeriesId {
 
     /// Finds the highest counter among the series' writes in `sources`, with that write's time if it was applied.
     pub async fn find_last_write(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
-        let runs = sources.runs.iter().filter(|run| run.order.max_height > self.height).copied().collect();
-        let value = Sources { runs, ..sources.clone() }.get_value(self.to_key()).await?;
+        let runs = sources.runs.iter().filter(|run| self.height == 0 || run.order.max_height > self.height);
+        self.search_all_runs(&Sources { runs: runs.copied().collect(), ..sources.clone() }).await
+    }
+
+    async fn search_all_runs(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
+        let value = sources.get_value(self.to_key()).await?;
         decode_value(&value).map(|(rank, time_ms)| (rank.time_ms as u32, time_ms))
     }
 }
@@ -70,7 +79,8 @@ pub struct Write {
     pub naming: Option<Naming>,
     pub change: Change,
     pub guard: Option<Guard>,
-    /// When an earlier release accepted the write. It replaces no change after that time.
+    /// When an earlier process accepted the write. It replaces no change after that time. While the accepting process
+    /// runs, the time is provisional and limits nothing.
     pub accepted_at_ms: Option<u64>,
 }
 
@@ -86,7 +96,38 @@ impl From<Change> for Write {
     }
 }
 
+/// Returns the path in the `key` of a name, a deletion or a version.
+fn get_record_path(key: &[u8]) -> Option<&[u8]> {
+    match *key.first()? {
+        NAME_SECTION => key.get(1..),
+        DELETION_SECTION => key.get(1 + NONCE_LENGTH..),
+        FILE_SECTION => ListedFile::split_key(key)?.1.get(1 + NONCE_LENGTH..),
+        _ => None,
+    }
+}
+
 impl Write {
+    pub(super) fn is_unconditional_on_a_path(&self) -> bool {
+        self.guard.is_none() && self.list_paths().next().is_some()
+    }
+
+    /// Records `time_ms` as the start of a new, unconditional write to some path.
+    pub(super) fn set_start_time(&mut self, time_ms: u64) {
+        if self.is_unconditional_on_a_path() {
+            self.accepted_at_ms.get_or_insert(time_ms | PROVISIONAL_TIME_FLAG);
+        }
+    }
+
+    /// Returns when the write began, if it is ordered by its block: it is not resumed, and no guard makes it fail.
+    pub(super) fn get_start_time(&self) -> Option<u64> {
+        self.accepted_at_ms?.checked_sub(PROVISIONAL_TIME_FLAG)
+    }
+
+    /// Returns the time after which a resumed write replaces no change.
+    pub(super) fn get_time_limit(&self) -> Option<u64> {
+        self.accepted_at_ms.filter(|&time_ms| time_ms < PROVISIONAL_TIME_FLAG)
+    }
+
     /// Lists the paths that it sets or deletes.
     pub(super) fn list_paths(&self) -> impl Iterator<Item = &[u8]> {
         let changed_paths = self.change.0.iter().filter_map(|(key, _)| key.strip_prefix(&[NAME_SECTION]));
@@ -101,6 +142,20 @@ pub struct StampedWrite {
     pub write: Write,
 }
 
+impl StampedWrite {
+    /// Computes the time of the write at a position of `position_time_ms`. A resumed write keeps the time of its
+    /// acceptance, but follows the writes that it supersedes.
+    async fn compute_time(&self, sources: &Sources, position_time_ms: u64) -> u64 {
+        let Some(mut time_ms) = self.write.get_time_limit() else { return position_time_ms };
+        for series_id in [&[self.stamp.series_id][..], &self.stamp.superseded_ids].concat() {
+            if let Some((_, Some(last_time_ms))) = series_id.search_all_runs(sources).await {
+                time_ms = time_ms.max((last_time_ms & !PROVISIONAL_TIME_FLAG) + 1);
+            }
+        }
+        time_ms.min(position_time_ms)
+    }
+}
+
 /// The plaintext of a catalog entry.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogEntry {
@@ -112,16 +167,31 @@ pub(super) struct LogEntry {
 impl LogEntry {
     /// Returns the records of the entry at a position of `time_ms`. `sources` has everything before that position.
     pub async fn evaluate_at(&self, sources: &Sources, time_ms: u64) -> Change {
+        self.evaluate_with_leaf(sources, time_ms, None).await
+    }
+
+    /// Like [`LogEntry::evaluate_at`]. An entry in the log has a `leaf`, which orders it among concurrent writes.
+    pub async fn evaluate_with_leaf(&self, sources: &Sources, time_ms: u64, leaf: Option<&DealEntry>) -> Change {
         let StampedWrite { stamp: Stamp { series_id, counter, superseded_ids }, write } = &self.stamped;
-        let (time_ms, mut change) = (time_ms.min(write.accepted_at_ms.unwrap_or(u64::MAX)), Change::default());
+        let (time_ms, mut change) = (self.stamped.compute_time(sources, time_ms).await, Change::default());
         self.deal.iter().for_each(|deal| change.add_deal(deal));
         let entry = write.naming.clone().zip(self.deal).map(|(naming, deal)| naming.into_entry(&deal, time_ms));
-        if let Some((last_counter, last_time_ms)) = series_id.find_last_write(sources).await
+        let last_write = match write.get_time_limit() {
+            // Its first process may have committed it before the network had catalog logs.
+            Some(_) => series_id.search_all_runs(sources).await,
+            None => series_id.find_last_write(sources).await,
+        };
+        if let Some((last_counter, last_time_ms)) = last_write
             && last_counter >= *counter
         {
             // A superseded write counts as the version just before the one that superseded it.
-            if let Some((entry, last_time_ms)) = entry.zip(last_time_ms).filter(|_| last_counter > *counter) {
-                change.add_version(entry.digest.file_id, entry.digest.size, &entry.path, last_time_ms - 1);
+            if let Some(version_time_ms) = last_time_ms.filter(|_| last_counter > *counter).map(|time_ms| time_ms - 1) {
+                entry
+                    .iter()
+                    .for_each(|it| change.add_version(it.digest.file_id, it.digest.size, &it.path, version_time_ms));
+                for (key, value) in write.change.0.iter().filter(|(key, _)| key.first() == Some(&FILE_SECTION)) {
+                    change.0.push((key.clone(), replace_time(value, |own_time_ms| own_time_ms.min(version_time_ms))));
+                }
             }
             change.add_record(series_id.to_key(), last_counter.into(), 0, &last_time_ms);
             return change;
@@ -133,10 +203,19 @@ impl LogEntry {
             change.add_record(series_id.to_key(), (*counter).into(), 0, &None::<u64>);
             return change;
         }
-        entry.iter().for_each(|entry| change.set_entry(entry));
+        let later_times = match leaf {
+            Some(leaf) => self.find_later_changes(sources, leaf, time_ms, &mut change).await,
+            None => Default::default(),
+        };
+        let get_path_time = |path: &[u8]| later_times.get(path).map_or(time_ms, |later_time_ms| later_time_ms - 1);
+        if let Some(entry) = entry {
+            change.set_entry(&Entry { modified_at_ms: get_path_time(&entry.path), ..entry });
+        }
         for (key, value) in &write.change.0 {
+            let time_ms = get_record_path(key).map_or(time_ms, get_path_time);
             change.0.push((key.clone(), replace_time(value, |own_time_ms| own_time_ms.min(time_ms))));
         }
+        let time_ms = write.list_paths().map(get_path_time).max().unwrap_or(time_ms);
         change.add_record(series_id.to_key(), (*counter).into(), 0, &Some(time_ms));
         superseded_ids.iter().for_each(|id| change.add_record(id.to_key(), u32::MAX.into(), 0, &Some(time_ms)));
         change

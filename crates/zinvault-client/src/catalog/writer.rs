@@ -1,8 +1,9 @@
 //! Takes a write from its stamp to the proof that the network has it.
 
+mod conditional;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,34 +12,81 @@ use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
 
 use super::publish::Purpose;
-use super::series::SeriesTable;
+use super::series::{SeriesTable, WriteState};
 use super::store::SavedEntry;
+use super::tree::PROVISIONAL_TIME_FLAG;
 use super::write::LogEntry;
-use super::{Catalog, StampedWrite, Write};
+use super::{Attributes, Catalog, CatalogStore, Change, StampedWrite, Write};
 use crate::ClientError;
 use crate::wire::{ErrorCode, WireError};
 
-/// An entry that has been sent is saved within this time or never, since its deal expires.
+/// An entry that has been sent is saved within this many time units with blocks, or never, since its deal expires.
 const ABANDONED_WRITE_TIME_UNITS: u32 = 60;
 
 /// A write that has begun. Later writes of the process to the same path supersede it.
 pub struct PendingWrite {
-    stamped: StampedWrite,
+    pub(super) stamped: StampedWrite,
     /// Set while an entry may be on its way to the log.
     is_in_flight: AtomicBool,
     series: Arc<Mutex<SeriesTable>>,
-    time_unit: Duration,
+    store: Arc<dyn CatalogStore>,
+    state: Arc<WriteState>,
+    /// The earlier writes that must end before this one is sent.
+    blocking_writes: Vec<Arc<WriteState>>,
 }
 
 impl PendingWrite {
-    /// Returns what [`Catalog::resume_write`] needs after a restart.
+    /// Returns what [`Catalog::resume_write`] needs after a restart: a write that replaces no change after its start.
+    pub fn to_resumable(&self) -> StampedWrite {
+        let mut stamped = self.stamped.clone();
+        stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms & !PROVISIONAL_TIME_FLAG);
+        stamped
+    }
+
+    /// Returns the write as its first process sent it.
+    pub(super) fn to_original(&self) -> StampedWrite {
+        let mut stamped = self.stamped.clone();
+        stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms | PROVISIONAL_TIME_FLAG);
+        stamped
+    }
+
+    /// Declares that the write is not sent again, so that no later write waits for it.
+    pub fn mark_abandoned(&self) {
+        if self.is_in_flight.load(Ordering::Relaxed) {
+            self.series.lock().add_abandoned_write(&self.stamped);
+        }
+        self.state.end_signal.cancel();
+    }
+
+    /// Declares that an earlier process may have sent the write.
+    pub fn mark_sent(&self) {
+        self.is_in_flight.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) async fn wait_until_unblocked(&self) {
+        for write in &self.blocking_writes {
+            write.end_signal.cancelled().await;
+        }
+    }
+
+    /// Returns the write with its stamp.
     pub fn as_stamped(&self) -> &StampedWrite {
         &self.stamped
     }
 
     /// Replaces the attributes of the naming. Call it before the write is sent.
-    pub fn set_attributes(&mut self, attributes: super::Attributes) {
+    pub fn set_attributes(&mut self, attributes: Attributes) {
         self.stamped.write.naming.get_or_insert_default().attributes = attributes;
+    }
+
+    /// Replaces the naming by `change`, which must have the same path. Call it before the write is sent.
+    pub fn replace_naming(&mut self, change: Change) {
+        (self.stamped.write.naming, self.stamped.write.change) = (None, change);
+    }
+
+    /// Adds `change`, which must have no path. Call it before the write is sent.
+    pub fn add_change(&mut self, change: Change) {
+        self.stamped.write.change.0.extend(change.0);
     }
 
     pub(super) fn mark_settled(&self) {
@@ -48,10 +96,16 @@ impl PendingWrite {
 
 impl Drop for PendingWrite {
     fn drop(&mut self) {
-        let (stamped, series, time_unit) = (std::mem::take(&mut self.stamped), self.series.clone(), self.time_unit);
+        self.mark_abandoned();
+        let (stamped, series, store) = (std::mem::take(&mut self.stamped), self.series.clone(), self.store.clone());
         match tokio::runtime::Handle::try_current().ok().filter(|_| *self.is_in_flight.get_mut()) {
             Some(runtime) => drop(runtime.spawn(async move {
-                tokio::time::sleep(ABANDONED_WRITE_TIME_UNITS * time_unit).await;
+                let mut unit_count = 0;
+                while unit_count < ABANDONED_WRITE_TIME_UNITS {
+                    let height = store.get_final_height();
+                    tokio::time::sleep(store.time_unit()).await;
+                    unit_count += u32::from(store.get_final_height() > height);
+                }
                 series.lock().remove_write(&stamped);
             })),
             None => series.lock().remove_write(&stamped),
@@ -67,23 +121,35 @@ pub(super) struct QueuedWrite {
 
 impl Catalog {
     /// Gives `write` its place among the process's writes, without any I/O.
-    pub fn begin_write(&self, write: Write) -> PendingWrite {
-        self.track_write(self.series.lock().add_write(write, self.store.get_final_height()))
+    pub fn begin_write(&self, mut write: Write) -> PendingWrite {
+        let log_time_ms = self.store.estimate_log_time();
+        let clock_ms = self.snapshot.lock().head.log_state.as_ref().map_or(0, |state| state.clock_ms);
+        write.set_start_time(log_time_ms.unwrap_or_else(crate::time::get_current_time_ms).max(clock_ms + 1));
+        let (height, mut series) = (log_time_ms.map_or(0, |_| self.store.get_final_height()), self.series.lock());
+        let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
+        let state = series.count_write(&stamped, Some(stamped.stamp.counter));
+        self.track_write(stamped, state, blocking_writes)
     }
 
     /// Continues a write of an earlier process. It takes effect at most once.
     pub fn resume_write(&self, stamped: StampedWrite) -> PendingWrite {
-        self.series.lock().count_write(&stamped, None);
-        self.track_write(stamped)
+        let state = self.series.lock().count_write(&stamped, None);
+        self.track_write(stamped, state, Vec::new())
     }
 
-    fn track_write(&self, stamped: StampedWrite) -> PendingWrite {
-        PendingWrite {
-            stamped,
-            is_in_flight: false.into(),
-            series: self.series.clone(),
-            time_unit: self.store.time_unit(),
-        }
+    fn track_write(
+        &self,
+        stamped: StampedWrite,
+        state: Arc<WriteState>,
+        blocking_writes: Vec<Arc<WriteState>>,
+    ) -> PendingWrite {
+        let (series, store) = (self.series.clone(), self.store.clone());
+        PendingWrite { stamped, is_in_flight: false.into(), series, store, state, blocking_writes }
+    }
+
+    /// Lists the attributes of the abandoned writes to `path` that may still take effect.
+    pub fn list_abandoned_writes(&self, path: &[u8]) -> Vec<Attributes> {
+        self.series.lock().list_abandoned_writes(path)
     }
 
     pub(super) fn encrypt_entry(&self, stamped: StampedWrite, deal: Option<DealEntry>) -> Result<Bytes, ClientError> {
@@ -96,13 +162,14 @@ impl Catalog {
     }
 
     /// Returns the size of the attached entry for `write`.
-    pub(super) fn measure_entry(&self, write: Write) -> Result<u64, ClientError> {
+    pub(super) fn measure_entry(&self, mut write: Write) -> Result<u64, ClientError> {
+        write.set_start_time(0);
         Ok(self.encrypt_entry(StampedWrite { write, ..Default::default() }, None)?.len() as u64)
     }
 
     /// Builds the entry that is about to be sent for `write`.
     pub(super) fn start_entry(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<Bytes, ClientError> {
-        write.is_in_flight.store(true, Ordering::Relaxed);
+        write.mark_sent();
         self.encrypt_entry(write.stamped.clone(), deal)
     }
 
@@ -118,6 +185,7 @@ impl Catalog {
     ///
     /// It waits out an outage of the network. After the future is dropped, the write may still take effect.
     pub async fn apply_write(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<bool, ClientError> {
+        write.wait_until_unblocked().await;
         if !self.store.has_log().await
             && let Some(is_applied) = Box::pin(self.commit_write(write, deal)).await?
         {

@@ -91,6 +91,8 @@ pub(crate) struct Node {
     /// Until then the URL counts as checked.
     url_check_expiry: Mutex<Option<Instant>>,
     health: Mutex<NodeHealth>,
+    /// How far the `Date` of its last response was ahead of the local clock.
+    pub clock_offset_ms: Mutex<Option<i64>>,
 }
 
 impl Node {
@@ -103,6 +105,7 @@ impl Node {
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),
             health: Mutex::default(),
+            clock_offset_ms: Mutex::default(),
         })
     }
 
@@ -182,6 +185,14 @@ impl Node {
             })?;
         let header = response.headers().get(wire::NETWORK_HEADER);
         header.and_then(|value| value.to_str().ok()?.parse().ok()).map_or(Ok(()), |id| self.check_network_id(id))?;
+        let date = response.headers().get(reqwest::header::DATE).and_then(|value| value.to_str().ok());
+        if let Some(time) =
+            date.and_then(|it| httpdate::parse_http_date(it).ok()?.duration_since(std::time::UNIX_EPOCH).ok())
+        {
+            // The header is rounded down to a second.
+            *self.clock_offset_ms.lock() =
+                Some(time.as_millis() as i64 + 500 - crate::time::get_current_time_ms() as i64);
+        }
         Ok(response)
     }
 

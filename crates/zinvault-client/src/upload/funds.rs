@@ -26,6 +26,12 @@ impl Client {
         self.check_price(account, self.network().compute_price(size)).await
     }
 
+    /// Like [`Client::check_price`], without relying on the estimate, which misses other processes' payments.
+    pub async fn check_price_now(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
+        self.sender.balance_estimates.0.lock().remove(&(account.id, account.keyring.public_key()));
+        self.check_price(account, price).await
+    }
+
     /// Like [`Client::check_funds`], for a payment of `price`.
     pub async fn check_price(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
         let (account_id, key) = (account.id, account.keyring.public_key());

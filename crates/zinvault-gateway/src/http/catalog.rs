@@ -29,6 +29,18 @@ struct Parameters {
     limit: Option<std::num::NonZeroUsize>,
 }
 
+impl Parameters {
+    fn get_limit(&self) -> usize {
+        self.limit.map_or(100, usize::from).min(MAX_PAGE_LENGTH)
+    }
+
+    /// Returns the last path of the previous page.
+    fn decode_cursor(&self) -> Result<Option<Vec<u8>>, WireError> {
+        let to_error = |_| WireError::new(ErrorCode::BadRequest, "cursor is not the next_cursor of an earlier page");
+        self.cursor.as_ref().map(|cursor| URL_SAFE_NO_PAD.decode(cursor).map_err(to_error)).transpose()
+    }
+}
+
 #[derive(Default, Serialize)]
 struct Page {
     files: Vec<EntryDocument>,
@@ -45,39 +57,47 @@ pub(super) async fn list_files(
     let parameters: Parameters = parse_query(&uri)?;
     let view = services.client.open_catalog(&account.key)?.get_recent_view().await.with_manifest_terms();
     let page = match parameters.search.trim().parse() {
-        Ok(file_id) => find_paths(&view, file_id, &parameters.prefix).await,
+        Ok(file_id) => find_paths(&view, file_id, &parameters).await?,
         Err(_) => scan_paths(&view, &parameters).await?,
     };
     view.check_complete()?;
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(page)))
 }
 
-async fn find_paths(view: &View, file_id: FileId, prefix: &str) -> Page {
-    let mut page = Page::default();
+async fn find_paths(view: &View, file_id: FileId, parameters: &Parameters) -> Result<Page, WireError> {
+    let (mut page, mut last_path) = (Page::default(), parameters.decode_cursor()?);
     for version in view.find_file(&file_id).await.unwrap_or_default().versions {
-        if version.path.starts_with(prefix.as_bytes()) && page.files.len() < MAX_PAGE_LENGTH {
-            let entry = view.find_entry(&version.path).await.filter(|entry| entry.digest.file_id == file_id);
-            page.files.extend(entry.map(|entry| entry.to_document()));
+        if version.path.starts_with(parameters.prefix.as_bytes())
+            && Some(&version.path) > last_path.as_ref()
+            && let Some(entry) = view.find_entry(&version.path).await.filter(|entry| entry.digest.file_id == file_id)
+        {
+            if page.files.len() == parameters.get_limit() {
+                page.next_cursor = last_path.map(|path| URL_SAFE_NO_PAD.encode(path));
+                break;
+            }
+            page.files.push(entry.to_document());
+            last_path = Some(entry.path);
         }
     }
-    page
+    Ok(page)
+}
+
+/// Removes the differences of case and of Unicode composition.
+fn normalize_text(text: &str) -> String {
+    icu_normalizer::ComposingNormalizerBorrowed::new_nfc().normalize(text).to_lowercase()
 }
 
 async fn scan_paths(view: &View, parameters: &Parameters) -> Result<Page, WireError> {
     let (mut entries, mut page) = (view.list_entries(parameters.prefix.as_bytes()), Page::default());
-    if let Some(cursor) = &parameters.cursor {
-        let to_error = |_| WireError::new(ErrorCode::BadRequest, "cursor is not the next_cursor of an earlier page");
-        entries.skip_past_path(&URL_SAFE_NO_PAD.decode(cursor).map_err(to_error)?);
-    }
-    let (limit, search) =
-        (parameters.limit.map_or(100, usize::from).min(MAX_PAGE_LENGTH), parameters.search.to_lowercase());
+    parameters.decode_cursor()?.iter().for_each(|path| entries.skip_past_path(path));
+    let (limit, search) = (parameters.get_limit(), normalize_text(&parameters.search));
     let (mut scanned_count, mut last_path) = (0, Vec::new());
     while let Some(entry) = entries.read_entry().await {
         if page.files.len() == limit || scanned_count == MAX_SCANNED_ENTRIES {
             page.next_cursor = Some(URL_SAFE_NO_PAD.encode(last_path));
             break;
         }
-        let path = String::from_utf8_lossy(&entry.path).to_lowercase();
+        let path = normalize_text(&String::from_utf8_lossy(&entry.path));
         page.files.extend(search.split_whitespace().all(|word| path.contains(word)).then(|| entry.to_document()));
         (scanned_count, last_path) = (scanned_count + 1, entry.path);
     }

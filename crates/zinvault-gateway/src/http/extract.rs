@@ -32,6 +32,10 @@ impl<S: Send + Sync> FromRequestParts<S> for FileIdParameter {
 
 /// Parses the query string.
 pub(super) fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, WireError> {
+    // `Query` would replace such bytes, and thus give different names one value.
+    if urlencoding::decode(uri.query().unwrap_or_default()).is_err() {
+        return Err(WireError::new(ErrorCode::BadRequest, "the query is not percent-encoded UTF-8"));
+    }
     let query = Query::try_from_uri(uri);
     query.map(|query| query.0).map_err(|rejection| WireError::new(ErrorCode::BadRequest, rejection.body_text()))
 }

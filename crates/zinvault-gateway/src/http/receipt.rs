@@ -23,6 +23,9 @@ struct Parameters {
     #[serde(default)]
     wait_ms: u64,
     account_id: Option<AccountId>,
+    /// Selects the account's latest deal instead of its earliest.
+    #[serde(default)]
+    latest: bool,
 }
 
 pub(super) fn build_receipt_response(receipt: &Receipt) -> Response {
@@ -51,18 +54,31 @@ pub(super) async fn get_receipt(
     let deadline = compute_deadline(parameters.wait_ms);
     let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
+        let search_network =
+            || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);
         if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
             if timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
                 return Ok(build_pending_response(file_id, upload.get_progress()));
             }
             return match upload.result.get() {
+                // Another client may have renewed the file since.
+                Some(Ok(receipt)) if parameters.latest => {
+                    let search = Box::pin(services.client.get_latest_receipt(file_id, Some(account_id))).await;
+                    let later_receipt = search.ok().filter(|it| it.entry().height > receipt.entry().height);
+                    Ok(build_receipt_response(later_receipt.as_ref().unwrap_or(receipt)))
+                }
                 Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
                     Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await)
                 }
+                // The account may have stored the file through another client since.
+                Some(Err(_)) => match Box::pin(search_network()).await {
+                    Err(ClientError::NotFound { .. }) => wait_for_upload(&upload, deadline).await,
+                    result => Ok(result?),
+                },
                 _ => wait_for_upload(&upload, deadline).await,
             };
         }
-        match Box::pin(wait_for_network(&services.client, file_id, Some(account_id), deadline)).await {
+        match Box::pin(search_network()).await {
             Err(ClientError::NotFound { .. }) if parameters.account_id.is_none() => {}
             result => return Ok(result?),
         }
@@ -75,8 +91,8 @@ pub(super) async fn get_receipt(
     if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
         return Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, None)).await);
     }
-    match (Box::pin(wait_for_network(&services.client, file_id, None, deadline)).await, uploads.last()) {
-        (Err(_), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
+    match (Box::pin(wait_for_network(&services.client, file_id, None, false, deadline)).await, uploads.last()) {
+        (Err(ClientError::NotFound { .. }), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
         (result, _) => Ok(result?),
     }
 }
@@ -105,11 +121,16 @@ async fn wait_for_network(
     client: &Client,
     file_id: FileId,
     account_id: Option<AccountId>,
+    is_latest: bool,
     deadline: Instant,
 ) -> Result<Response, ClientError> {
     loop {
         let position = client.get_chain_position();
-        if let Some(receipt) = client.find_receipt(file_id, account_id).await? {
+        let receipt = match is_latest {
+            true => client.find_deal(file_id, account_id).await?.receipt,
+            false => client.find_receipt(file_id, account_id).await?,
+        };
+        if let Some(receipt) = receipt {
             return Ok(build_receipt_response(&receipt));
         }
         if Instant::now() >= deadline || timeout_at(deadline, client.wait_for_chain_change(position)).await.is_err() {

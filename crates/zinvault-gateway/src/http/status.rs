@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use serde_json::{Value, json};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{FileDeal, FileHistory, FileState, FileStatus};
+use zinvault_client::{ClientError, FileDeal, FileHistory, FileState, FileStatus};
 
 use super::Services;
 use super::extract::{FileIdParameter, authenticate_account};
@@ -26,7 +26,7 @@ pub(super) async fn get_file_status(
     };
     let pending_upload = uploads.iter().rfind(|upload| upload.result.get().is_none());
     let mut status = match (deal, pending_upload) {
-        (Err(_), Some(upload)) => FileStatus::new_unrecorded(file_id, upload.size),
+        (Err(ClientError::NotFound { .. }), Some(upload)) => FileStatus::new_unrecorded(file_id, upload.size),
         (deal, _) => services.client.get_deal_status(&deal?).await?,
     };
     if status.state == FileState::Pending {

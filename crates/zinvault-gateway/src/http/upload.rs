@@ -83,9 +83,10 @@ async fn accept_upload(
         return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
     }
     let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
-    let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
     let catalog = services.uploads.get_catalog(&account_id);
+    // The write begins with the request, so a slow body does not let it replace a later request's.
     let write = catalog.begin_write(build_write(parameters.name.take(), get_content_type(headers)));
+    let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
     let (listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
     Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?, listing_receiver))
 }

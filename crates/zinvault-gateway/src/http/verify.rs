@@ -22,11 +22,15 @@ pub(super) async fn verify_receipt(
     // The permit comes second, so that a slow sender does not hold it.
     let json = read_body(body, MAX_BODY_LENGTH).await?;
     let permit = acquire_permit(&services.verification_permits, "verifying other receipts").await?;
+    let client = services.client.clone();
     let verification = tokio::task::spawn_blocking(move || {
         let _permit = permit;
         let json = zinvault_fs::decode_text(&json).map_err(|error| error.to_string())?;
         services.client.network().create_verifier().verify_json(json.as_bytes()).map_err(|error| error.to_string())
     });
     let result = verification.await.map_err(|error| WireError::new(ErrorCode::Unavailable, error))?;
-    Ok(Json(result.map_err(|error| WireError::new(ErrorCode::InvalidReceipt, error))?.to_summary()))
+    let receipt = result.map_err(|error| WireError::new(ErrorCode::InvalidReceipt, error))?;
+    // The founders' retired keys could have signed another chain.
+    Box::pin(client.refresh_receipt(&receipt)).await?;
+    Ok(Json(receipt.to_summary()))
 }

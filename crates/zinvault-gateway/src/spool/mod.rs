@@ -7,17 +7,18 @@
 mod failures;
 mod file;
 mod format;
+mod growing_file;
 mod log;
 #[cfg(test)]
 mod tests;
 mod version1;
 
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 use zinvault_client::{FileDigest, FileHasher};
 use zinvault_fs::append_log::LogWriter;
@@ -31,13 +32,17 @@ use file::SpoolFile;
 pub(crate) use file::SpoolRecord;
 use format::Entry;
 pub(crate) use format::{UploadAttributes, UploadHeader};
+pub(crate) use growing_file::GrowingFile;
 
 const NUMBER_WIDTH: usize = 20;
 const RANDOM_PART_WIDTH: usize = 16;
 
 /// Durably creates `directory`, and deletes the temporary files that a crash left in it.
-fn prepare_directory(directory: &Path) -> io::Result<()> {
+///
+/// Only its owner may enter it, also if it exists, because its files have unpublished paths and metadata.
+pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
     zinvault_fs::create_directory(directory)?;
+    std::fs::set_permissions(directory, std::fs::Permissions::from_mode(0o700))?;
     zinvault_fs::sync_directory(zinvault_fs::get_parent_directory(directory))?;
     zinvault_fs::remove_temporary_files(directory)
 }
@@ -112,7 +117,7 @@ impl Spool {
 
 /// A large upload that is being received. Dropping it deletes the bytes. Every method blocks the thread.
 pub(crate) struct SpoolWriter {
-    file: NamedTempFile,
+    file: GrowingFile,
     path: PathBuf,
     hasher: FileHasher,
 }
@@ -122,13 +127,13 @@ impl SpoolWriter {
         let path = directory.allocate_path()?;
         let file = create_temporary_file(&path, DEFAULT_MODE)?;
         LogWriter::begin_streamed_record(file.as_file())?;
-        Ok(Self { file, path, hasher: FileHasher::default() })
+        Ok(Self { file: GrowingFile::new(file)?, path, hasher: FileHasher::default() })
     }
 
     /// Appends `bytes`.
     pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hasher.update(bytes);
-        self.file.write_all(bytes)
+        self.file.append_bytes(bytes)
     }
 
     /// Computes the digest of the bytes written so far.
@@ -138,10 +143,10 @@ impl SpoolWriter {
 
     /// Makes the upload durable.
     pub fn commit(self, header: UploadHeader) -> io::Result<SpoolRecord> {
-        let payload = codec::encode(&Entry::Upload(header.clone()));
-        let (mut writer, record) = LogWriter::finish_streamed_record(&self.path, self.file.as_file(), payload)?;
-        writer.append_records(self.file.as_file(), [codec::encode(&Entry::Synced).into()])?;
-        commit_file(self.file, &self.path).inspect_err(|_| drop(std::fs::remove_file(&self.path)))?;
+        let (file, payload) = (self.file.into_open_file()?, codec::encode(&Entry::Upload(header.clone())));
+        let (mut writer, record) = LogWriter::finish_streamed_record(&self.path, file.as_file(), payload)?;
+        writer.append_records(file.as_file(), [codec::encode(&Entry::Synced).into()])?;
+        commit_file(file, &self.path).inspect_err(|_| drop(std::fs::remove_file(&self.path)))?;
         Ok(SpoolFile::new(&self.path, writer, false).create_record(header, record.index, record.content.start))
     }
 }

@@ -1,4 +1,5 @@
 use std::fs;
+use std::io::Write;
 
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::AccountId;

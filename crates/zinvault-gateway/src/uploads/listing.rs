@@ -7,8 +7,11 @@ use tokio::sync::oneshot;
 use zinvault_client::catalog::{Attributes, Catalog, Naming, PendingWrite, Repetition, StampedWrite, Write};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
-use zinvault_client::{Client, ClientError, UploadRequest};
+use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
 use zinvault_ledger::codec;
+use zinvault_ledger::ids::FileId;
+
+use crate::accounts::QUOTE_TIMEOUT;
 
 /// After this time without a waiting client, the name of a [`Commitment::WhileAwaited`] upload is no longer sent.
 const ABANDONMENT_TIME_UNITS: u32 = 3;
@@ -17,10 +20,18 @@ const RETRY_TIME_UNITS: u32 = 6;
 /// A spool record's metadata. The release of protocol version 2 wrote the first three variants.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredListing {
-    Unnamed { content_type: Option<String> },
-    Named { path: String, content_type: Option<String>, accepted_at_ms: u64 },
+    Unnamed {
+        content_type: Option<String>,
+    },
+    Named {
+        path: String,
+        content_type: Option<String>,
+        accepted_at_ms: u64,
+    },
     DealOnly,
     Write(Box<StampedWrite>),
+    /// A write that a restart does not send again. It may have been sent, so later writes must supersede it.
+    AwaitedWrite(Box<StampedWrite>),
 }
 
 /// How long the gateway pursues an upload's name.
@@ -32,14 +43,18 @@ pub(crate) enum Commitment {
     WhileAwaited,
 }
 
-/// Gives `false` if the write's guard has failed. After an error, a write that was not sent yet is given up.
+/// Gives `false` if the write's guard has failed or it was preempted. After an error, an unsent write is given up.
 pub(crate) type ListingReceiver = oneshot::Receiver<Result<bool, WireError>>;
 
 /// The write of one upload.
 pub(crate) struct Listing {
     catalog: Arc<Catalog>,
     write: PendingWrite,
+    /// The write that `write` has replaced.
+    abandoned_write: Option<Box<PendingWrite>>,
     commitment: Commitment,
+    /// A name is written again, since a late write of another process would otherwise replace it.
+    repetition: Repetition,
     result_sender: oneshot::Sender<Result<bool, WireError>>,
 }
 
@@ -51,7 +66,10 @@ pub(crate) fn build_write(path: Option<String>, content_type: Option<String>) ->
 impl Listing {
     pub fn new(catalog: Arc<Catalog>, write: PendingWrite, commitment: Commitment) -> (Self, ListingReceiver) {
         let (result_sender, result_receiver) = oneshot::channel();
-        (Self { catalog, write, commitment, result_sender }, result_receiver)
+        (
+            Self { catalog, write, abandoned_write: None, commitment, repetition: Repetition::Write, result_sender },
+            result_receiver,
+        )
     }
 
     /// Restores the listing of a spool record. Records of release 0.1.0 have no `metadata`.
@@ -60,18 +78,24 @@ impl Listing {
             .unwrap_or(StoredListing::Unnamed { content_type: None })
         {
             StoredListing::Write(stamped) => catalog.resume_write(*stamped),
+            StoredListing::AwaitedWrite(stamped) => {
+                let mut listing = Self::new(catalog.clone(), catalog.resume_write(*stamped), Commitment::Durable).0;
+                listing.write.mark_sent();
+                listing.remove_name();
+                return listing;
+            }
             StoredListing::DealOnly => catalog.begin_write(Write::default()),
             StoredListing::Unnamed { content_type } => catalog.begin_write(build_write(None, content_type)),
             StoredListing::Named { path, content_type, accepted_at_ms } => catalog
                 .begin_write(Write { accepted_at_ms: Some(accepted_at_ms), ..build_write(Some(path), content_type) }),
         };
-        Self::new(catalog.clone(), write, Commitment::Durable).0
+        Self { repetition: Repetition::Skip, ..Self::new(catalog.clone(), write, Commitment::Durable).0 }
     }
 
     pub(super) fn encode_metadata(&self) -> Vec<u8> {
         codec::encode(&match self.commitment {
-            Commitment::Durable => StoredListing::Write(self.write.as_stamped().clone().into()),
-            Commitment::WhileAwaited => StoredListing::DealOnly,
+            Commitment::Durable => StoredListing::Write(self.write.to_resumable().into()),
+            Commitment::WhileAwaited => StoredListing::AwaitedWrite(self.write.to_resumable().into()),
         })
     }
 
@@ -84,8 +108,27 @@ impl Listing {
         client.quote_write(&self.catalog, &self.write.as_stamped().write, true)
     }
 
+    /// Refuses a further name for the stored `file_id` that the account provably cannot pay for. A name that the
+    /// file has already is then not written again.
+    pub(super) async fn check_name_balance(
+        &mut self,
+        client: &Client,
+        account: &AccountKey,
+        file_id: &FileId,
+    ) -> Result<(), WireError> {
+        let price = client.quote_write(&self.catalog, &self.write.as_stamped().write, false)?;
+        let Err(refusal) = client.check_price_now(account, price).await else { return Ok(()) };
+        self.repetition = Repetition::Skip;
+        match tokio::time::timeout(QUOTE_TIMEOUT, self.catalog.may_be_repetition(&self.write, file_id)).await {
+            Ok(false) => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+
     fn remove_name(&mut self) {
-        (self.write, self.commitment) = (self.catalog.begin_write(Write::default()), Commitment::Durable);
+        self.write.mark_abandoned();
+        let write = std::mem::replace(&mut self.write, self.catalog.begin_write(Write::default()));
+        (self.abandoned_write, self.commitment) = (Some(write.into()), Commitment::Durable);
     }
 
     /// Stores the file, with the write's entry in its deal.
@@ -94,6 +137,7 @@ impl Listing {
         client: &Client,
         request: &UploadRequest,
     ) -> Result<Receipt, ClientError> {
+        Box::pin(client.limit_resumed_write(&mut self.write)).await;
         let upload = Box::pin(client.upload_with_write(&self.catalog, request, &self.write));
         if let Some(result) = run_while_committed(client, self.commitment, &mut self.result_sender, upload).await {
             return result;
@@ -107,10 +151,17 @@ impl Listing {
     ///
     /// A client whose upload has just been paid for is not told, since an error promises that nothing was charged.
     pub(super) async fn finish_write(mut self, client: &Client, receipt: &Receipt, is_sender: bool) {
+        Box::pin(client.limit_resumed_write(&mut self.write)).await;
+        if let Some(abandoned_write) = self.abandoned_write.take() {
+            self.catalog.release_abandoned_write(*abandoned_write, &self.write, receipt);
+        }
         loop {
             let is_durable = self.commitment == Commitment::Durable;
-            let repetition = if is_durable { Repetition::Skip } else { Repetition::Write };
-            let write = Box::pin(self.catalog.finish_upload(&self.write, receipt, repetition));
+            let repetition = if self.has_path() { self.repetition } else { Repetition::Skip };
+            let write = Box::pin(async {
+                let is_applied = self.catalog.finish_upload(&self.write, receipt, repetition).await?;
+                Ok::<_, ClientError>(is_applied && !self.catalog.is_preempted(&self.write).await?)
+            });
             let error = match run_while_committed(client, self.commitment, &mut self.result_sender, write).await {
                 Some(Ok(is_applied)) => return drop(self.result_sender.send(Ok(is_applied))),
                 Some(Err(error)) => error,
@@ -154,5 +205,63 @@ async fn run_while_committed<T>(
     tokio::select! {
         result = operation => Some(result),
         () = abandonment => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_client::catalog::memory_store::MemoryStore;
+    use zinvault_ledger::crypto::Keyring;
+
+    use super::*;
+
+    fn open_catalogs() -> [Arc<Catalog>; 2] {
+        let (store, account) = (Arc::<MemoryStore>::default(), AccountKey::new(Keyring::from_seed(&[1; 32]), None));
+        [(); 2].map(|()| Catalog::open(store.clone(), account.clone(), None).unwrap().into())
+    }
+
+    fn begin_write(catalog: &Catalog) -> PendingWrite {
+        catalog.begin_write(build_write(Some("a".into()), None))
+    }
+
+    async fn apply_write(catalog: &Catalog, write: &PendingWrite, size: u64) {
+        catalog.apply_write(write, Some(MemoryStore::build_deal(size))).await.unwrap();
+    }
+
+    async fn read_size(catalog: &Catalog) -> u64 {
+        catalog.fetch_view().await.unwrap().find_entry(b"a").await.unwrap().digest.size
+    }
+
+    #[tokio::test]
+    async fn resumed_upload_replaces_no_newer_version() {
+        let [crashed, restarted] = open_catalogs();
+        let metadata = Listing::new(crashed.clone(), begin_write(&crashed), Commitment::Durable).0.encode_metadata();
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        apply_write(&restarted, &begin_write(&restarted), 2).await;
+        apply_write(&restarted, &Listing::resume(&restarted, &metadata).write, 1).await;
+        assert_eq!(read_size(&restarted).await, 2);
+    }
+
+    #[tokio::test]
+    async fn write_after_a_restart_supersedes_an_interrupted_one() {
+        let [crashed, restarted] = open_catalogs();
+        let (interrupted, _) = Listing::new(crashed.clone(), begin_write(&crashed), Commitment::WhileAwaited);
+        let resumed = Listing::resume(&restarted, &interrupted.encode_metadata());
+        assert!(!resumed.has_path());
+        apply_write(&restarted, &begin_write(&restarted), 2).await;
+        apply_write(&crashed, &interrupted.write, 1).await;
+        assert_eq!(read_size(&restarted).await, 2);
+    }
+
+    #[tokio::test]
+    async fn interrupted_write_is_known_after_a_restart_with_or_without_a_guard() {
+        for has_guard in [false, true] {
+            let [crashed, restarted] = open_catalogs();
+            let guard = has_guard.then_some(crashed.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+            let write = crashed.begin_write(Write { guard, ..build_write(Some("a".into()), None) });
+            let metadata = Listing::new(crashed, write, Commitment::WhileAwaited).0.encode_metadata();
+            let _resumed = Listing::resume(&restarted, &metadata);
+            assert_eq!(restarted.list_abandoned_writes(b"a").len(), 1);
+        }
     }
 }

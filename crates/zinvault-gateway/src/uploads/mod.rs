@@ -189,21 +189,24 @@ impl Uploads {
         })
     }
 
-    /// Makes `body` durable and starts its upload, unless the account's earlier upload of it leaves nothing to do.
+    /// Makes `body` durable and starts its upload, unless it has no name and joins a pending upload.
     pub async fn submit_upload(
         self: &Arc<Self>,
         account: &Account,
         ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
-        listing: Listing,
+        mut listing: Listing,
     ) -> Result<Arc<Upload>, WireError> {
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
         if let Some(upload) = &earlier_upload {
             upload.probe_copies(&self.client, &account.key).await;
         }
-        match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
-            Some(_) if listing.has_path() => {}
-            Some(upload) => return Ok(upload),
+        let is_paid = match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
+            Some(upload) if !listing.has_path() && upload.result.get().is_none() => return Ok(upload),
+            Some(_) => true,
             None => account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?,
+        };
+        if is_paid {
+            Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
         let (uploads, account) = (self.clone(), account.key.clone());
         // A separate task, so that a disconnect cannot leave a spool record without an upload.

@@ -86,18 +86,24 @@ impl Reservation {
         self.amount = amount;
         Ok(())
     }
-}
 
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        let mut usage = self.quota.usage.lock();
-        usage.total -= self.amount;
+    /// Lowers the reservation to at most `amount`.
+    pub fn shrink_to(&mut self, amount: u64) {
+        let (excess, mut usage) = (self.amount.saturating_sub(amount), self.quota.usage.lock());
+        self.amount -= excess;
+        usage.total -= excess;
         if let Entry::Occupied(mut entry) = usage.by_account.entry(self.account_id) {
-            *entry.get_mut() -= self.amount;
+            *entry.get_mut() -= excess;
             if *entry.get() == 0 {
                 entry.remove();
             }
         }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 

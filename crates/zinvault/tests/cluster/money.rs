@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde_json::Value;
 
-use crate::harness::{Devnet, build_command, parse_success, run_command, run_failing_command};
+use crate::harness::{Devnet, build_command, parse_success, run_command, run_failing_command, wait_until};
 
 #[test]
 fn repeated_and_mistaken_commands_move_no_credits() {
@@ -75,4 +75,22 @@ fn repeated_and_mistaken_commands_move_no_credits() {
     std::fs::copy(&new_key_path, node.config.with_extension("key")).unwrap();
     let message = run_failing_command(&[&"node", &"--config", &node.config]);
     assert!(message.contains("operator_id") && message.contains(&node.operator_id.unwrap().to_string()), "{message}");
+}
+
+#[test]
+fn further_name_that_the_account_cannot_pay_for_is_refused() {
+    let mut devnet = Devnet::start("--operators 4");
+    let send_upload = |devnet: &Devnet, name: &str| {
+        let url = format!("{}/v1/files?name={name}&wait_ms=25000", devnet.cluster.gateways[0].url);
+        devnet.http.post(url).bearer_auth(&devnet.cluster.clients[0].token).body("content").send().unwrap().status()
+    };
+    assert_eq!(send_upload(&devnet, "first"), 201);
+    let (balance, config) = (devnet.get_balance().to_string(), &devnet.cluster.clients[0].config);
+    run_command(&[&"withdraw", &balance, &"--reference=all", &"--config", config]);
+    wait_until("an empty account", devnet.get_intervals(60), || devnet.get_balance() == 0);
+    for _ in 0..2 {
+        assert_eq!(send_upload(&devnet, "second&wait=false"), 402);
+        assert_eq!(send_upload(&devnet, "first"), 201);
+        devnet.crash_and_restart_gateway();
+    }
 }

@@ -5,6 +5,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import object_checks
+import order_checks
 import outage_checks
 import request_checks
 import tool_checks
@@ -26,8 +27,9 @@ def run_checks(fixture, modules, name_part):
 
 def main(cluster_path, name_part=""):
     with Fixture(cluster_path) as fixture:
-        results = run_checks(fixture, [object_checks, request_checks, tool_checks], name_part)
-        results += run_checks(fixture, [outage_checks], name_part)
+        results = run_checks(fixture, [object_checks, order_checks, request_checks, tool_checks], name_part)
+        for name in [name for name in vars(outage_checks) if name.startswith("check_") and name_part in name]:
+            results += run_checks(fixture, [outage_checks], name)
     assert results
     return not all(results)
 

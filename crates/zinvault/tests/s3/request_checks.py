@@ -1,9 +1,10 @@
 """Every part of a request is either carried out or refused."""
 
 import http.client
+import json
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from urllib.parse import quote, urlsplit
 from xml.etree import ElementTree
 
@@ -186,3 +187,61 @@ def check_parts_are_deleted_with_their_bucket(fixture):
     with expect_error("NoSuchUpload"):
         first.list_parts(**first_upload)
     wait_until(lambda: not list(fixture.directory.glob(pattern)))
+
+
+def check_plus_in_a_copy_source_is_a_space(fixture):
+    client = fixture.create_client("plus")
+    for key in ["lot 1", "lot+1"]:
+        client.put_object(Bucket="plus", Key=key, Body=key.encode())
+    for source, expected in [("lot+1", b"lot 1"), ("lot%2B1", b"lot+1")]:
+        assert send_signed_request(fixture, "PUT", "/plus/copy", {"x-amz-copy-source": f"plus/{source}"}).status == 200
+        assert client.get_object(Bucket="plus", Key="copy")["Body"].read() == expected
+
+
+def check_search_by_file_id_has_pages(fixture):
+    client, keys = fixture.create_client("pages"), ["a", "b", "c"]
+    file_id = fixture.get_receipt(client.put_object(Bucket="pages", Key="a", Body=os.urandom(100)))["file_id"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda key: client.copy_object(Bucket="pages", Key=key, CopySource="pages/a"), keys[1:]))
+    url = f"{fixture.gateway['url']}/v1/account/files?search={file_id}&limit=2"
+    headers = {"authorization": f"Bearer {fixture.get_credentials()[1]}"}
+    first = json.loads(send_request(url, headers=headers)[1])
+    second = json.loads(send_request(f"{url}&cursor={first['next_cursor']}", headers=headers)[1])
+    paths = [[file["path"] for file in page["files"]] for page in [first, second]]
+    assert (paths, second["next_cursor"]) == ([["pages/a", "pages/b"], ["pages/c"]], None)
+
+
+def check_path_that_is_not_utf8_is_listed_and_can_be_read(fixture):
+    (fixture.directory / "latin").mkdir()
+    (fixture.directory / "latin" / os.fsdecode(b"M\xfcller")).write_bytes(b"latin")
+    fixture.run_zinvault("put", "latin")
+    client, key = fixture.create_client(), "M\U0010fefcller"
+    wait_until(lambda: list_keys(client, "latin") is not None)
+    assert list_keys(client, "latin") == [key]
+    assert client.get_object(Bucket="latin", Key=key)["Body"].read() == b"latin"
+
+
+def check_directory_marker_does_not_block_publishing(fixture):
+    client = fixture.create_client("markers")
+    for key, content in [("a/", b""), ("a/b", b"marked")]:
+        client.put_object(Bucket="markers", Key=key, Body=content)
+    assert fixture.run_zinvault("publish", "markers")[-1]["file_count"] == 1
+
+
+def check_repeated_metadata_header_keeps_every_value(fixture):
+    client, address = fixture.create_client("repeats"), urlsplit(fixture.gateway["s3_url"]).netloc
+    request = AWSRequest("PUT", f"http://{address}/repeats/key", {"content-length": "0"})
+    for value in ["a", "b"]:
+        request.headers.add_header("x-amz-meta-party", value)
+    S3SigV4Auth(Credentials(*fixture.get_credentials()), "s3", "us-east-1").add_auth(request)
+    with closing(http.client.HTTPConnection(address)) as connection:
+        connection.request("PUT", "/repeats/key", headers=request.headers)
+        assert connection.getresponse().status == 200
+    assert client.head_object(Bucket="repeats", Key="key")["Metadata"] == {"party": "a,b"}
+
+
+def check_search_finds_a_decomposed_name(fixture):
+    fixture.create_client("composition").put_object(Bucket="composition", Key="Mu\u0308ller", Body=b"decomposed")
+    url = f"{fixture.gateway['url']}/v1/account/files?prefix=composition&search=m%C3%BCller"
+    _, body = send_request(url, headers={"authorization": f"Bearer {fixture.get_credentials()[1]}"})
+    assert len(json.loads(body)["files"]) == 1

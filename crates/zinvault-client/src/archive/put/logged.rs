@@ -22,7 +22,7 @@ impl Run {
         let is_name_taken = |entry: &Entry| entry.digest.file_id != file_id && is_foreign(entry, &file.root);
         let attached_write = Some(&write).filter(|_| !old_entry.as_ref().is_some_and(is_name_taken));
         let receipt = self.obtain_receipt(file, progress, attached_write).await?;
-        let mut is_attached = self.catalog.is_attached(&write, &receipt)?;
+        let mut is_attached = self.catalog.is_attached(&write, &receipt);
         if let Err(error) = check_unchanged(file).await {
             match is_attached {
                 true => apply_timeout(timeout, self.revert_write(&write, &receipt, old_entry)).await?,

@@ -10,7 +10,7 @@ use super::*;
 
 pub(super) const HOUR_MS: u64 = 3_600_000;
 
-fn build_write(path: &str) -> Write {
+pub(super) fn build_write(path: &str) -> Write {
     Naming { path: Some(path.into()), ..Naming::default() }.into()
 }
 

@@ -15,7 +15,7 @@ use s3s::{HttpRequest, S3Result, s3_error};
 use zinvault_client::wire::WireError;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
 
-use super::object::get_header;
+use super::object::{get_header, join_repeated_headers};
 use super::parameters::parse_query;
 use crate::admission::Reservation;
 
@@ -80,6 +80,7 @@ pub(super) fn admit_request(request: Request) -> S3Result<HttpRequest> {
     };
     check_request_form(&parts)?;
     check_signed_headers(&parts)?;
+    join_repeated_headers(&mut parts.headers);
     if parts.method == Method::POST && find_parameter(&parts, "delete").is_some() {
         state.lock().xml_body = Some(Vec::new());
     }

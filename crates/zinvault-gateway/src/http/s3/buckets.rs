@@ -35,7 +35,7 @@ impl Session<'_> {
         self.check_view()?;
         for upload in self.backend.parts.list_uploads(|it| (it.account_id, &*it.bucket) == (self.account_id(), bucket))
         {
-            self.backend.parts.abort_upload(upload).await?;
+            self.backend.abort_upload(upload).await?;
         }
         self.set_bucket(bucket, false).await
     }

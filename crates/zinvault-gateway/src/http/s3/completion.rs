@@ -9,7 +9,7 @@ use s3s::crypto::{Checksum, Md5};
 use s3s::dto::{ChecksumType, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::SetOnce;
-use zinvault_client::catalog::{Condition, Entry};
+use zinvault_client::catalog::{Condition, Entry, PendingWrite};
 use zinvault_ledger::ids::FileId;
 
 use super::assembly::assemble_parts;
@@ -94,6 +94,7 @@ impl Session<'_> {
     pub async fn complete_upload(
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
+        reserved: Option<PendingWrite>,
     ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
         let S3Request { input, headers, .. } = request;
         let upload = match self.get_upload(&input.bucket, &input.key, &input.upload_id) {
@@ -108,7 +109,7 @@ impl Session<'_> {
                 return entry.map(|entry| build_response(&input, &entry)).ok_or(error);
             }
         };
-        let completion = self.start_or_join_completion(upload, input, headers)?;
+        let completion = self.start_or_join_completion(upload, input, headers, reserved)?;
         tokio::select! {
             biased;
             result = completion.wait_for_response() => result,
@@ -121,6 +122,7 @@ impl Session<'_> {
         upload: Arc<OpenUpload>,
         input: CompleteMultipartUploadInput,
         headers: HeaderMap,
+        reserved: Option<PendingWrite>,
     ) -> S3Result<Arc<Completion>> {
         let (condition, mut state) = (parse_condition(&headers, "")?, upload.state.lock());
         match &*state {
@@ -136,7 +138,8 @@ impl Session<'_> {
         drop(state);
         let (backend, account, task_completion) = (self.backend.clone(), self.account.clone(), completion.clone());
         tokio::spawn(async move {
-            let result = backend.open_account(&account).await.run_completion(&upload, &task_completion, headers).await;
+            let session = backend.open_account(&account).await;
+            let result = session.run_completion(&upload, &task_completion, headers, reserved).await;
             if result.is_err() {
                 *upload.state.lock() = UploadState::AcceptingParts;
             } else if let Err(error) = backend.parts.remove_upload(upload).await {
@@ -152,9 +155,10 @@ impl Session<'_> {
         upload: &Arc<OpenUpload>,
         completion: &Completion,
         headers: HeaderMap,
+        reserved: Option<PendingWrite>,
     ) -> S3Result<Entry> {
         let (input, mut attributes) = (&completion.input, upload.description.attributes.clone());
-        let write = self.begin_write(build_path(&input.bucket, &input.key), &headers).await?;
+        let write = self.begin_write(build_path(&input.bucket, &input.key), &headers, reserved).await?;
         let parts = get_stated_parts(input);
         let (received, checksums) =
             assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers).await?;

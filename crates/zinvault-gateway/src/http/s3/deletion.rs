@@ -1,20 +1,19 @@
 //! `DeleteObject` and `DeleteObjects`. They remove names; the files stay stored, public and renewed.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use axum::http::HeaderMap;
-use futures::FutureExt;
 use futures::future::join_all;
 use s3s::dto::*;
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
-use zinvault_client::catalog::{Change, Condition, Entry, EtagSet, Write, compute_next_time};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use zinvault_client::catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite, compute_next_time};
 
 use super::admission::SharedBodyState;
 use super::checksums::BodyCheck;
 use super::conditions::{check_condition, parse_condition, parse_date};
 use super::listing::MAX_PAGE_LENGTH;
 use super::session::{Session, build_path, check_version_id};
+use super::to_s3_error;
 
 /// The deletions of one catalog entry end above this size, which leaves room for the longest key.
 const TARGET_ENTRY_BYTES: usize = 24 << 10;
@@ -58,9 +57,68 @@ fn build_checked_path(bucket: &str, key: &str, version_id: Option<&str>) -> S3Re
     s3s::path::check_key(key).then(|| build_path(bucket, key)).ok_or_else(|| s3_error!(KeyTooLongError))
 }
 
+/// The deletion that one catalog entry makes.
+pub(super) enum Deletion {
+    /// It has begun on the arrival of its request, so that no wait lets a later request precede it.
+    Unconditional(Box<PendingWrite>),
+    Conditional {
+        path: Vec<u8>,
+        condition: Condition,
+    },
+}
+
+/// Records the deletion of an unknown key too, since a view may lack that key.
+fn build_change(path: &[u8]) -> Change {
+    let mut change = Change::default();
+    change.remove_entry(path, compute_next_time(None));
+    change
+}
+
+fn begin_deletion(catalog: &Catalog, change: Change) -> Deletion {
+    Deletion::Unconditional(catalog.begin_write(change.into()).into())
+}
+
+pub(super) fn plan_deletion(catalog: &Catalog, request: &S3Request<DeleteObjectInput>) -> S3Result<Deletion> {
+    let (condition, input) = (parse_condition(&request.headers, "")?, &request.input);
+    let path = build_checked_path(&input.bucket, &input.key, input.version_id.as_deref())?;
+    Ok(match condition.is_empty() {
+        true => begin_deletion(catalog, build_change(&path)),
+        false => Deletion::Conditional { path, condition },
+    })
+}
+
+/// The deletions of `DeleteObjects`, each with the indices of its objects.
+pub(super) type PlannedDeletions = Vec<(S3Result<Deletion>, Vec<usize>)>;
+
+/// Groups the objects without a condition in as few entries as possible.
+pub(super) fn plan_deletions(catalog: &Catalog, request: &S3Request<DeleteObjectsInput>) -> S3Result<PlannedDeletions> {
+    check_xml_body(request)?;
+    let DeleteObjectsInput { bucket, delete: Delete { objects, .. }, .. } = &request.input;
+    if objects.len() > MAX_PAGE_LENGTH as usize {
+        return Err(s3_error!(MalformedXML, "a request may delete {MAX_PAGE_LENGTH} objects, not {}", objects.len()));
+    }
+    let (mut groups, mut deletions) = (Vec::<(Change, Vec<usize>)>::new(), Vec::new());
+    for (index, object) in objects.iter().enumerate() {
+        match (build_checked_path(bucket, &object.key, object.version_id.as_deref()), build_condition(object)) {
+            (Ok(path), condition) if condition.is_empty() => {
+                let group = groups.pop_if(|(change, _)| change.count_bytes() < TARGET_ENTRY_BYTES);
+                let (mut change, mut indices) = group.unwrap_or_default();
+                change.remove_entry(&path, compute_next_time(None));
+                indices.push(index);
+                groups.push((change, indices));
+            }
+            (path, condition) => {
+                deletions.push((path.map(|path| Deletion::Conditional { path, condition }), vec![index]))
+            }
+        }
+    }
+    deletions.extend(groups.into_iter().map(|(change, indices)| (Ok(begin_deletion(catalog, change)), indices)));
+    Ok(deletions)
+}
+
 impl Session<'_> {
-    /// Starts a change that deletes objects. A bucket that only `put` has filled must outlast its last object.
-    async fn start_deletion(&self, bucket: &str) -> Change {
+    /// Builds the change by which a bucket that only `put` has filled outlasts its last object.
+    async fn build_bucket_change(&self, bucket: &str) -> Change {
         let mut change = Change::default();
         if self.find_bucket_setting(bucket).await.is_none_or(|setting| !setting.is_enabled) {
             change.set_bucket(bucket, true, compute_next_time(None));
@@ -68,75 +126,44 @@ impl Session<'_> {
         change
     }
 
-    /// Records the deletion of an unknown key too, since the view may lack that key.
-    async fn delete_path(&self, bucket: &str, path: Vec<u8>, condition: Condition) -> S3Result {
-        let mut change = self.start_deletion(bucket).await;
-        change.remove_entry(&path, compute_next_time(None));
-        if condition.is_empty() {
-            return self.apply_write(change.into()).await.map(drop);
-        }
+    async fn delete_if_matching(&self, bucket: &str, path: &[u8], condition: &Condition) -> S3Result {
         let check_entry =
-            |entry: Option<&Entry>| check_condition(&condition, Some(entry.ok_or(S3ErrorCode::NoSuchKey)?));
+            |entry: Option<&Entry>| check_condition(condition, Some(entry.ok_or(S3ErrorCode::NoSuchKey)?));
         loop {
-            let guard = match self.guard_path(&path, check_entry).await {
+            let mut pending = match self.begin_guarded_write(path, build_change(path).into(), false, check_entry).await
+            {
                 Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(()),
-                result => Some(result?),
+                result => result?,
             };
-            if self.apply_write(Write { guard, ..change.clone().into() }).await? {
+            pending.add_change(self.build_bucket_change(bucket).await);
+            if self.catalog.apply_write(&pending, None).await.map_err(to_s3_error)? {
                 return Ok(());
             }
         }
     }
 
-    /// Deletes `objects`, those without a condition in as few entries as possible. Returns the errors by index.
-    async fn delete_keys(&self, bucket: &str, objects: &[ObjectIdentifier]) -> BTreeMap<usize, Arc<S3Error>> {
-        let (mut errors, mut groups, mut deletions) = (BTreeMap::new(), Vec::<(Change, Vec<usize>)>::new(), Vec::new());
-        for (index, object) in objects.iter().enumerate() {
-            match (build_checked_path(bucket, &object.key, object.version_id.as_deref()), build_condition(object)) {
-                (Err(error), _) => drop(errors.insert(index, Arc::new(error))),
-                (Ok(path), condition) if condition.is_empty() => {
-                    let (mut change, mut indices) = match groups.pop_if(|it| it.0.count_bytes() < TARGET_ENTRY_BYTES) {
-                        Some(group) => group,
-                        None => (self.start_deletion(bucket).await, Vec::new()),
-                    };
-                    change.remove_entry(&path, compute_next_time(None));
-                    indices.push(index);
-                    groups.push((change, indices));
-                }
-                (Ok(path), condition) => {
-                    deletions.push((self.delete_path(bucket, path, condition).boxed(), vec![index]))
-                }
+    pub async fn apply_deletion(&self, bucket: &str, deletion: Deletion) -> S3Result {
+        match deletion {
+            Deletion::Conditional { path, condition } => {
+                Box::pin(self.delete_if_matching(bucket, &path, &condition)).await
+            }
+            Deletion::Unconditional(mut pending) => {
+                Box::pin(self.check_current_bucket(bucket)).await?;
+                pending.add_change(self.build_bucket_change(bucket).await);
+                Box::pin(self.catalog.apply_write(&pending, None)).await.map(drop).map_err(to_s3_error)
             }
         }
-        let apply_change = |change: Change| self.apply_write(change.into()).map(|result| result.map(drop)).boxed();
-        deletions.extend(groups.into_iter().map(|(change, indices)| (apply_change(change), indices)));
+    }
+
+    pub async fn delete_objects(&self, input: DeleteObjectsInput, deletions: PlannedDeletions) -> DeleteObjectsOutput {
+        let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = input;
         let (deletions, indices): (Vec<_>, Vec<_>) = deletions.into_iter().unzip();
-        for (result, indices) in join_all(deletions).await.into_iter().zip(indices) {
-            if let Err(error) = result.map_err(Arc::new) {
-                errors.extend(indices.into_iter().map(|index| (index, error.clone())));
-            }
+        let apply_deletion = |deletion: S3Result<Deletion>| async { self.apply_deletion(&bucket, deletion?).await };
+        let results = join_all(deletions.into_iter().map(apply_deletion)).await;
+        let (mut errors_by_index, mut deleted, mut errors) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (result, indices) in results.iter().zip(indices) {
+            errors_by_index.extend(indices.into_iter().filter_map(|index| Some((index, result.as_ref().err()?))));
         }
-        errors
-    }
-
-    pub async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> S3Result {
-        let (condition, input) = (parse_condition(&request.headers, "")?, request.input);
-        let path = build_checked_path(&input.bucket, &input.key, input.version_id.as_deref())?;
-        self.delete_path(&input.bucket, path, condition).await
-    }
-
-    pub async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> S3Result<DeleteObjectsOutput> {
-        check_xml_body(&request)?;
-        let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = request.input;
-        if objects.len() > MAX_PAGE_LENGTH as usize {
-            return Err(s3_error!(
-                MalformedXML,
-                "a request may delete {MAX_PAGE_LENGTH} objects, not {}",
-                objects.len()
-            ));
-        }
-        let (errors_by_index, mut deleted, mut errors) =
-            (self.delete_keys(&bucket, &objects).await, Vec::new(), Vec::new());
         for (index, ObjectIdentifier { key, version_id, .. }) in objects.into_iter().enumerate() {
             match errors_by_index.get(&index) {
                 None => deleted.push(DeletedObject { key: Some(key), version_id, ..Default::default() }),
@@ -146,10 +173,10 @@ impl Session<'_> {
                 }
             }
         }
-        Ok(DeleteObjectsOutput {
+        DeleteObjectsOutput {
             deleted: (quiet != Some(true)).then_some(deleted),
             errors: Some(errors),
             request_charged: None,
-        })
+        }
     }
 }

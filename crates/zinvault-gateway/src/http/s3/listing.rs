@@ -5,6 +5,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 
+use super::keys::encode_key;
 use super::object::{get_etag, to_timestamp};
 use super::response::is_xml_text;
 use super::session::{Session, build_path, is_live};
@@ -75,8 +76,10 @@ impl Session<'_> {
         }
         let (mut page, mut last_item) = (Page::default(), None);
         while let Some(entry) = entries.read_entry().await {
-            let key = str::from_utf8(&entry.path[query.bucket.len() + 1..]);
-            let Some(key) = key.ok().filter(|_| is_live(&entry)) else { continue };
+            let key = &*encode_key(&entry.path[query.bucket.len() + 1..]);
+            if !is_live(&entry) || !key.starts_with(&query.prefix) {
+                continue;
+            }
             if page.objects.len() + page.prefixes.len() == query.max_keys {
                 page.next_marker = last_item;
                 break;

@@ -8,6 +8,7 @@ mod checksums;
 mod completion;
 mod conditions;
 mod deletion;
+mod keys;
 mod listing;
 mod multipart;
 mod object;

@@ -1,39 +1,50 @@
 //! Starting, filling, listing and expiring multipart uploads.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tempfile::NamedTempFile;
+use zinvault_client::catalog::Setting;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::WireError;
 
 use super::checksums::{CHECKSUM_TYPE_HEADER, CheckedBody, Digests, Hasher};
 use super::listing::{Query, resolve_page_length};
-use super::object::{build_headers, get_header, parse_attributes, to_timestamp};
+use super::object::{UPLOAD_ID_ATTRIBUTE, build_headers, get_header, parse_attributes, to_timestamp};
 use super::part_store::{OpenUpload, UploadDescription};
 use super::response::is_xml_text;
-use super::session::Session;
+use super::session::{Session, build_path};
 use super::{Backend, to_s3_error};
-use crate::http::body::{BUFFER_LENGTH, read_part};
+use crate::http::Services;
+use crate::http::body::{BUFFER_LENGTH, PartReader};
+use crate::spool::GrowingFile;
 use crate::uploads::run_blocking;
 
 const MAX_PART_NUMBER: i32 = 10_000;
 const MAX_UPLOAD_AGE_MS: u64 = 7 * 24 * 3600 * 1000;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
-async fn receive_part(upload: Arc<OpenUpload>, body: &mut CheckedBody) -> Result<NamedTempFile, WireError> {
-    let mut file = run_blocking(move || upload.create_part_file()).await?;
-    let (capacity, mut chunks) = (body.size.min(BUFFER_LENGTH), futures::StreamExt::fuse(body.read_chunks()));
-    loop {
-        let bytes = read_part(&mut chunks, capacity).await?;
-        if bytes.is_empty() {
-            return Ok(file);
-        }
-        file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await?;
+async fn receive_part(
+    services: &Services,
+    upload: Arc<OpenUpload>,
+    body: &mut CheckedBody,
+) -> Result<NamedTempFile, WireError> {
+    let (buffer_length, mut chunks) = (body.size.min(BUFFER_LENGTH), body.read_chunks());
+    let mut reader =
+        PartReader::new(&services.buffer_quota, upload.description.account_id, &mut chunks, buffer_length)?;
+    let mut file = run_blocking(move || upload.create_part_file().and_then(GrowingFile::new)).await?;
+    while !reader.is_finished {
+        let bytes = reader.read_part().await?;
+        file = run_blocking(move || file.append_bytes(&bytes).map(|()| file)).await?;
     }
+    run_blocking(move || file.into_open_file()).await
+}
+
+/// A bucket that is unknown, or was deleted before `time_ms`, may only be missing from a stale view.
+fn is_deleted_after(bucket_setting: Option<Setting>, time_ms: u64) -> bool {
+    bucket_setting.is_some_and(|setting| !setting.is_enabled && setting.time_ms > time_ms)
 }
 
 impl Backend {
@@ -42,7 +53,7 @@ impl Backend {
         loop {
             for upload in self.parts.list_uploads(|_| true) {
                 if self.is_abandoned(&upload.description).await
-                    && let Err(error) = self.parts.abort_upload(upload).await
+                    && let Err(error) = self.abort_upload(upload).await
                 {
                     tracing::debug!(%error, "cannot abort an abandoned multipart upload yet");
                 }
@@ -51,12 +62,26 @@ impl Backend {
         }
     }
 
+    /// Aborts `upload`, unless a completion that a restart has interrupted may still take effect.
+    pub(super) async fn abort_upload(&self, upload: Arc<OpenUpload>) -> S3Result {
+        let UploadDescription { account_id, bucket, key, .. } = &upload.description;
+        if self.services.accounts.find_by_id(account_id).is_some() {
+            let writes = self.services.uploads.get_catalog(account_id).list_abandoned_writes(&build_path(bucket, key));
+            if writes.iter().any(|it| it.headers.get(UPLOAD_ID_ATTRIBUTE) == Some(&upload.id.to_string())) {
+                return Err(s3_error!(OperationAborted, "the multipart upload {} is being completed", upload.id));
+            }
+        }
+        self.parts.abort_upload(upload).await
+    }
+
     async fn is_abandoned(&self, upload: &UploadDescription) -> bool {
         if get_current_time_ms().saturating_sub(upload.started_at_ms) > MAX_UPLOAD_AGE_MS {
             return true;
         }
         let Some(account) = self.services.accounts.find_by_id(&upload.account_id) else { return false };
-        matches!(self.open_account(account).await.has_bucket(&upload.bucket).await, Ok(false))
+        let session = self.open_account(account).await;
+        is_deleted_after(session.find_bucket_setting(&upload.bucket).await, upload.started_at_ms)
+            && matches!(session.has_bucket(&upload.bucket).await, Ok(false))
     }
 }
 
@@ -66,6 +91,17 @@ impl Session<'_> {
         let stated = &upload.description;
         let is_match = (stated.account_id, &*stated.bucket, &*stated.key) == (self.account_id(), bucket, key);
         is_match.then_some(upload).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    /// Fails with `NoSuchUpload` if an interrupted completion has made the upload an object.
+    pub async fn abort_upload(&self, input: &AbortMultipartUploadInput) -> S3Result {
+        self.backend.abort_upload(self.get_upload(&input.bucket, &input.key, &input.upload_id)?).await?;
+        let session = self.backend.open_account(self.account).await;
+        let entry = session.find_object(&build_path(&input.bucket, &input.key)).await?;
+        match entry.is_some_and(|it| it.attributes.headers.get(UPLOAD_ID_ATTRIBUTE) == Some(&input.upload_id)) {
+            true => Err(s3_error!(NoSuchUpload, "the multipart upload {} has been completed", input.upload_id)),
+            false => Ok(()),
+        }
     }
 
     pub async fn create_upload(
@@ -114,10 +150,7 @@ impl Session<'_> {
         drop(parts);
         services.client.network().check_file_size(other_size.saturating_add(body.size)).map_err(to_s3_error)?;
         let spool_bytes = services.uploads.spool_quota.try_reserve(account_id, body.size).map_err(to_s3_error)?;
-        let _buffer =
-            services.buffer_quota.try_reserve(account_id, body.size.min(BUFFER_LENGTH)).map_err(to_s3_error)?;
-
-        let file = receive_part(upload.clone(), &mut body).await.map_err(to_s3_error)?;
+        let file = receive_part(services, upload.clone(), &mut body).await.map_err(to_s3_error)?;
         let digests = body.verify_body()?;
         let md5 = digests.md5.clone();
         let is_stored =
@@ -136,7 +169,7 @@ impl Session<'_> {
     pub async fn copy_part(&self, request: S3Request<UploadPartCopyInput>) -> S3Result<UploadPartCopyOutput> {
         let input = &request.input;
         let upload = self.get_upload(&input.bucket, &input.key, &input.upload_id)?;
-        let source = self.get_copy_source(&input.copy_source, &request.headers).await?;
+        let source = self.get_copy_source(&request.headers).await?;
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..source.digest.size,
             Some(Ok(Range::Int { first, last: Some(last) })) if last < source.digest.size => first..last + 1,
@@ -219,5 +252,16 @@ impl Session<'_> {
             upload_id_marker,
             ..Default::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_are_dropped_only_for_a_deletion_after_their_start() {
+        let deletion = Some(Setting { time_ms: 5, is_enabled: false });
+        assert!(is_deleted_after(deletion, 4) && !is_deleted_after(deletion, 6) && !is_deleted_after(None, 4));
     }
 }

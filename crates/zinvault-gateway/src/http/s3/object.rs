@@ -34,12 +34,26 @@ pub(super) fn build_file_id_header(file_id: FileId) -> HeaderMap {
     build_headers([(FILE_ID_HEADER, file_id.to_string())])
 }
 
+fn is_stored_header(name: &str) -> bool {
+    name.starts_with(METADATA_PREFIX) || STORED_HEADERS.contains(&name)
+}
+
+/// Joins the values of each repeated header that is stored with an object, as its signature does. `s3s` refuses repeats.
+pub(super) fn join_repeated_headers(headers: &mut HeaderMap) {
+    for name in Vec::from_iter(headers.keys().filter(|name| is_stored_header(name.as_str())).cloned()) {
+        let values = Vec::from_iter(headers.get_all(&name).iter().map(HeaderValue::as_bytes));
+        if let Ok(value) = HeaderValue::from_bytes(&values.join(&b',')) {
+            headers.insert(name, value);
+        }
+    }
+}
+
 /// Collects the headers that are stored with an object.
 pub(super) fn parse_attributes(headers: &HeaderMap) -> S3Result<Attributes> {
     let content_type = get_header(headers, "content-type").filter(|text| !text.is_empty()).map(str::to_owned);
     let mut attributes = Attributes { content_type, ..Attributes::default() };
     for name in headers.keys().map(|name| name.as_str()) {
-        if name.starts_with(METADATA_PREFIX) || STORED_HEADERS.contains(&name) {
+        if is_stored_header(name) {
             let value = get_header(headers, name).ok_or_else(|| s3_error!(InvalidArgument, "{name} is not UTF-8"))?;
             attributes.headers.insert(name.to_owned(), value.to_owned());
         }

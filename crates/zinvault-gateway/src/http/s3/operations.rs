@@ -5,6 +5,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
 use super::Backend;
+use super::deletion::{plan_deletion, plan_deletions};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -79,21 +80,25 @@ impl S3 for Backend {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        self.open_bucket_to_write(&request, &request.input.bucket).await?.put_object(request).await
+        let reserved = self.reserve_write(&request, &request.input.bucket, &request.input.key)?;
+        self.open_bucket_to_write(&request, &request.input.bucket).await?.put_object(request, reserved).await
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-        self.open_bucket(&request, &request.input.bucket).await?.copy_object(request).await
+        let reserved = self.reserve_write(&request, &request.input.bucket, &request.input.key)?;
+        self.open_bucket(&request, &request.input.bucket).await?.copy_object(request, reserved).await
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
+        let deletion = plan_deletion(self.find_catalog(&request)?, &request)?;
         let session = self.open_bucket_to_write(&request, &request.input.bucket).await?;
-        session.delete_object(request).await.map(build_empty_response)
+        session.apply_deletion(&request.input.bucket, deletion).await.map(build_empty_response)
     }
 
     async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
+        let deletions = plan_deletions(self.find_catalog(&request)?, &request)?;
         let session = self.open_bucket_to_write(&request, &request.input.bucket).await?;
-        session.delete_objects(request).await.map(S3Response::new)
+        Ok(S3Response::new(session.delete_objects(request.input, deletions).await))
     }
 
     async fn create_multipart_upload(
@@ -117,7 +122,8 @@ impl S3 for Backend {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Reply<CompleteMultipartUploadOutput> {
-        self.open_bucket(&request, &request.input.bucket).await?.complete_upload(request).await
+        let reserved = self.reserve_write(&request, &request.input.bucket, &request.input.key)?;
+        self.open_bucket(&request, &request.input.bucket).await?.complete_upload(request, reserved).await
     }
 
     async fn abort_multipart_upload(
@@ -125,8 +131,7 @@ impl S3 for Backend {
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
         let session = self.open_session(&request).await?;
-        let upload = session.get_upload(&request.input.bucket, &request.input.key, &request.input.upload_id)?;
-        self.parts.abort_upload(upload).await.map(build_empty_response)
+        session.abort_upload(&request.input).await.map(build_empty_response)
     }
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {

@@ -143,8 +143,7 @@ pub(super) struct PartStore {
 impl PartStore {
     /// Reads the uploads in `directory`, and counts them against the limits of `pipeline`. Blocks the thread.
     pub fn open(directory: PathBuf, pipeline: &Uploads) -> io::Result<Self> {
-        zinvault_fs::create_directory(&directory)?;
-        zinvault_fs::remove_temporary_files(&directory)?;
+        crate::spool::prepare_directory(&directory)?;
         let mut uploads = HashMap::new();
         for (id, path) in list_own_files(&directory, |name| name.strip_suffix(UPLOAD_SUFFIX)?.parse::<Hash>().ok())? {
             let scan = scan_log(&path, &std::fs::File::open(&path)?)?;

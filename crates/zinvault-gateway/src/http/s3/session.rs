@@ -6,17 +6,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use s3s::dto::Owner;
 use s3s::{S3Request, S3Result, s3_error};
-use zinvault_client::catalog::{Catalog, Entry, Guard, View, Write};
+use zinvault_client::ClientError;
+use zinvault_client::catalog::{Catalog, Entry, Guard, PendingWrite, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::ids::AccountId;
 
+pub(super) use super::keys::build_path;
 use super::object::get_header;
 use super::{Backend, to_s3_error};
 use crate::accounts::Account;
-
-pub(super) fn build_path(bucket: &str, key: &str) -> Vec<u8> {
-    format!("{bucket}/{key}").into()
-}
 
 /// An expired object counts as absent, so that a client's next sync stores it again.
 pub(super) fn is_live(entry: &Entry) -> bool {
@@ -64,6 +62,11 @@ pub(super) struct Session<'a> {
 }
 
 impl Backend {
+    /// Returns the catalog of the account of `request`, without waiting for the network.
+    pub(super) fn find_catalog<T>(&self, request: &S3Request<T>) -> S3Result<&Arc<Catalog>> {
+        Ok(self.services.uploads.get_catalog(&self.find_account(request)?.key.id))
+    }
+
     fn find_account<T>(&self, request: &S3Request<T>) -> S3Result<&Arc<Account>> {
         let access_key_id = request.credentials.as_ref().map(|credentials| &credentials.access_key);
         let account = access_key_id.and_then(|id| self.services.accounts.find_by_access_key(id));
@@ -148,6 +151,17 @@ impl Session<'_> {
         exists.then_some(()).ok_or_else(|| s3_error!(NoSuchBucket, "the account has no bucket {bucket}"))
     }
 
+    /// Like [`Session::check_bucket`], in a recent view. It waits out an outage of the network.
+    pub async fn check_current_bucket(&self, bucket: &str) -> S3Result {
+        loop {
+            let session = self.backend.open_account(self.account).await;
+            if !matches!(session.view.check_runs_readable(), Err(ClientError::Unavailable(_))) {
+                return session.check_bucket(bucket).await;
+            }
+            tokio::time::sleep(self.backend.services.client.network().time_unit()).await;
+        }
+    }
+
     pub async fn find_object(&self, path: &[u8]) -> S3Result<Option<Entry>> {
         let entry = self.view.find_entry(path).await.filter(is_live);
         self.check_view().map(|()| entry)
@@ -168,10 +182,24 @@ impl Session<'_> {
         Box::pin(self.catalog.apply_write(&self.catalog.begin_write(write), None)).await.map_err(to_s3_error)
     }
 
+    /// Begins `write` if `check_entry` accepts the object at `path`, after the gateway's earlier writes to it have ended.
+    /// With `may_preempt`, it does not wait for uploads, which fail if `write` applies first.
+    pub async fn begin_guarded_write(
+        &self,
+        path: &[u8],
+        write: Write,
+        may_preempt: bool,
+        check_entry: impl Fn(Option<&Entry>) -> S3Result,
+    ) -> S3Result<PendingWrite> {
+        let earlier_writes = self.catalog.wait_for_writes(path, may_preempt).await;
+        let guard = Some(self.guard_path(path, check_entry).await?);
+        Ok(self.catalog.begin_write_after(Write { guard, ..write }, &earlier_writes).await)
+    }
+
     /// Returns the guard of a write to `path`, if `check_entry` accepts its current object.
     ///
     /// A view that lags can only make the guard fail. A refusal needs one with every acknowledged change.
-    pub async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
+    async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
         let mut view = self.catalog.get_recent_view().await.with_manifest_terms();
         let (mut entry, mut guard) = view.find_guarded_entry(path).await;
         if check_entry(entry.as_ref().filter(|entry| is_live(entry))).is_err() {

@@ -11,9 +11,11 @@ use zinvault_ledger::deal::DealEntry;
 
 use super::checksums::{CHECKSUM_PREFIX, CheckedBody};
 use super::conditions::{check_condition, evaluate_read_conditions, parse_condition};
-use super::object::{ETAG_HEADER, build_file_id_header, build_headers, get_etag, parse_attributes, to_timestamp};
+use super::object::{
+    ETAG_HEADER, build_file_id_header, build_headers, get_etag, get_header, parse_attributes, to_timestamp,
+};
 use super::session::{PathClaim, Session, build_path};
-use super::to_s3_error;
+use super::{Backend, to_s3_error};
 use crate::http::body::receive_upload;
 use crate::uploads::{Commitment, Listing, ReceivedUpload};
 
@@ -26,22 +28,63 @@ pub(super) struct ObjectWrite<'a> {
     _claim: Option<PathClaim<'a>>,
 }
 
+/// Returns the bucket, key and version id in `x-amz-copy-source`. A `+` is a space there, but `s3s` keeps it.
+fn parse_copy_source(headers: &HeaderMap) -> S3Result<(String, String, Option<Box<str>>)> {
+    match CopySource::parse(&get_header(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20")) {
+        Ok(CopySource::Bucket { bucket, key, version_id }) => Ok((bucket.into(), key.into(), version_id)),
+        Ok(_) => Err(s3_error!(NotImplemented, "access points and outposts are not implemented")),
+        Err(error) => Err(s3_error!(InvalidArgument, "invalid x-amz-copy-source: {error}")),
+    }
+}
+
+fn build_unsaved_write(path: Vec<u8>) -> Write {
+    Naming { path: Some(path), ..Naming::default() }.into()
+}
+
+impl Backend {
+    /// Begins the write of a request on its arrival, so that no wait lets a later request precede it.
+    ///
+    /// Returns `None` for a conditional request, whose write begins once its condition is evaluated.
+    pub(super) fn reserve_write<T>(
+        &self,
+        request: &S3Request<T>,
+        bucket: &str,
+        key: &str,
+    ) -> S3Result<Option<PendingWrite>> {
+        let (catalog, is_unconditional) =
+            (self.find_catalog(request)?, parse_condition(&request.headers, "")?.is_empty());
+        Ok(is_unconditional.then(|| catalog.begin_write(build_unsaved_write(build_path(bucket, key)))))
+    }
+}
+
 impl<'a> Session<'a> {
-    /// Evaluates the conditions in `headers`, before anything is paid.
-    pub async fn begin_write(&self, path: Vec<u8>, headers: &HeaderMap) -> S3Result<ObjectWrite<'a>> {
+    /// Evaluates the conditions in `headers`, before anything is paid. `reserved` is from [`Backend::reserve_write`].
+    pub async fn begin_write(
+        &self,
+        path: Vec<u8>,
+        headers: &HeaderMap,
+        reserved: Option<PendingWrite>,
+    ) -> S3Result<ObjectWrite<'a>> {
         let condition = parse_condition(headers, "")?;
         let claim_path = || self.backend.path_locks.claim_path(self.account_id(), &path);
         let claim = (!condition.is_empty()).then(claim_path).transpose()?;
-        let write = Naming { path: Some(path.clone()), ..Naming::default() }.into();
-        Ok(ObjectWrite { pending: self.guard_write(&path, &condition, write).await?, path, condition, _claim: claim })
+        let pending = match reserved {
+            Some(pending) => pending,
+            None => self.guard_write(&path, &condition, build_unsaved_write(path.clone()), true).await?,
+        };
+        pending.allow_preemption();
+        Ok(ObjectWrite { pending, path, condition, _claim: claim })
     }
 
-    /// Begins `write` if `condition` holds for `path`.
-    async fn guard_write(&self, path: &[u8], condition: &Condition, mut write: Write) -> S3Result<PendingWrite> {
-        if !condition.is_empty() {
-            write.guard = Some(Box::pin(self.guard_path(path, |entry| check_condition(condition, entry))).await?);
-        }
-        Ok(self.catalog.begin_write(write))
+    /// Begins `write` if `condition` holds for `path`. See [`Session::begin_guarded_write`] for `may_preempt`.
+    async fn guard_write(
+        &self,
+        path: &[u8],
+        condition: &Condition,
+        write: Write,
+        may_preempt: bool,
+    ) -> S3Result<PendingWrite> {
+        Box::pin(self.begin_guarded_write(path, write, may_preempt, |entry| check_condition(condition, entry))).await
     }
 
     /// Applies `write` for a saved file. After another writer's change of `path`, it evaluates `condition` again.
@@ -53,7 +96,7 @@ impl<'a> Session<'a> {
         deal: Option<DealEntry>,
     ) -> S3Result {
         loop {
-            let pending = self.guard_write(path, condition, write.clone()).await?;
+            let pending = self.guard_write(path, condition, write.clone(), false).await?;
             if self.catalog.apply_write(&pending, deal).await.map_err(to_s3_error)? {
                 return Ok(());
             }
@@ -80,17 +123,24 @@ impl<'a> Session<'a> {
         let upload = upload.await.map_err(to_s3_error)?;
         let is_applied = listing_receiver.await.unwrap_or(Ok(false)).map_err(to_s3_error)?;
         let deal = *upload.result.wait().await.as_ref().map_err(|error| to_s3_error(error.clone()))?.entry();
-        if !is_applied {
+        if !is_applied && condition.is_empty() {
+            return Err(s3_error!(OperationAborted, "a later conditional request has written this key first"));
+        } else if !is_applied {
             let naming = Naming { path: Some(path.clone()), attributes: attributes.clone() };
             Box::pin(self.write_object(&path, &condition, naming.into(), Some(deal))).await?;
         }
         Ok(Entry::new(path, &deal, attributes, get_current_time_ms()))
     }
 
-    pub async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
+    pub async fn put_object(
+        &self,
+        mut request: S3Request<PutObjectInput>,
+        reserved: Option<PendingWrite>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
         let mut attributes = parse_attributes(&request.headers)?;
-        let write = self.begin_write(build_path(&request.input.bucket, &request.input.key), &request.headers).await?;
-        let blob = request.input.body.take();
+        let path = build_path(&request.input.bucket, &request.input.key);
+        let write = self.begin_write(path, &request.headers, reserved).await?;
+        let (blob, bucket) = (request.input.body.take(), request.input.bucket.clone());
         let mut body = self.open_request_body(&request, blob)?;
         // It shares the connection's read buffer, which a waiting request should not keep alive.
         drop(request);
@@ -98,6 +148,8 @@ impl<'a> Session<'a> {
         let received = receive_upload(services, self.account_id(), &mut body.read_chunks(), size).await;
         let (received, digests) = (received.map_err(to_s3_error)?, body.verify_body()?);
         attributes.headers.extend(digests.checksum.clone().into_iter().chain([(ETAG_HEADER.into(), digests.md5)]));
+        // The session has the last known state, which may be from long before the bucket's deletion.
+        Box::pin(self.check_current_bucket(&bucket)).await?;
 
         let entry = self.save_object(write, received, attributes).await?;
         let mut headers = build_file_id_header(entry.digest.file_id);
@@ -106,20 +158,17 @@ impl<'a> Session<'a> {
     }
 
     /// Finds the object to copy, and evaluates the conditions on it in `headers`.
-    pub async fn get_copy_source(&self, source: &CopySource, headers: &HeaderMap) -> S3Result<Entry> {
-        let CopySource::Bucket { bucket, key, version_id } = source else {
-            return Err(s3_error!(NotImplemented, "access points and outposts are not implemented"));
-        };
-        let entry = self.get_entry(bucket, key, version_id.as_deref()).await?;
+    pub async fn get_copy_source(&self, headers: &HeaderMap) -> S3Result<Entry> {
+        let (bucket, key, version_id) = parse_copy_source(headers)?;
+        let entry = self.get_entry(&bucket, &key, version_id.as_deref()).await?;
         let is_modified = evaluate_read_conditions(headers, "x-amz-copy-source-", &entry)?;
         is_modified.then_some(entry).ok_or_else(|| s3_error!(PreconditionFailed))
     }
 
-    /// Gives a saved file another name. It shares the source's deal and receipt.
-    pub async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> S3Result<S3Response<CopyObjectOutput>> {
+    /// Builds the entry that `request` gives `path`, from the source in the session's view.
+    async fn build_copy(&self, request: &S3Request<CopyObjectInput>, path: Vec<u8>) -> S3Result<(Entry, Change)> {
         let (input, headers) = (&request.input, &request.headers);
-        let (source, path) =
-            (self.get_copy_source(&input.copy_source, headers).await?, build_path(&input.bucket, &input.key));
+        let source = self.get_copy_source(headers).await?;
         let stored_headers = &source.attributes.headers;
         let attributes = match input.metadata_directive.as_ref().map_or(MetadataDirective::COPY, |it| it.as_str()) {
             MetadataDirective::COPY if path != source.path => {
@@ -146,7 +195,53 @@ impl<'a> Session<'a> {
         let (entry, mut change) =
             (Entry { path, attributes, modified_at_ms: compute_next_time(None), ..source }, Change::default());
         change.set_entry(&entry);
-        Box::pin(self.write_object(&entry.path, &parse_condition(headers, "")?, change.into(), None)).await?;
+        Ok((entry, change))
+    }
+
+    /// Replaces the metadata at `path`. The content is read and written back, so it must not change in between.
+    async fn copy_onto_itself(
+        &mut self,
+        request: &S3Request<CopyObjectInput>,
+        path: &[u8],
+        condition: &Condition,
+    ) -> S3Result<Entry> {
+        let earlier_writes = self.catalog.wait_for_writes(path, false).await;
+        loop {
+            self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
+            // The guard is read first, because a refresh can add changes to the view.
+            let (old_entry, guard) = self.view.find_guarded_entry(path).await;
+            let (entry, change) = self.build_copy(request, path.to_vec()).await?;
+            check_condition(condition, old_entry.as_ref())?;
+            let write = Write { guard: Some(guard), ..change.into() };
+            let pending = self.catalog.begin_write_after(write, &earlier_writes).await;
+            if self.catalog.apply_write(&pending, None).await.map_err(to_s3_error)? {
+                return Ok(entry);
+            }
+        }
+    }
+
+    /// Gives a saved file another name. It shares the source's deal and receipt.
+    pub async fn copy_object(
+        mut self,
+        request: S3Request<CopyObjectInput>,
+        reserved: Option<PendingWrite>,
+    ) -> S3Result<S3Response<CopyObjectOutput>> {
+        let (path, condition) =
+            (build_path(&request.input.bucket, &request.input.key), parse_condition(&request.headers, "")?);
+        let (source_bucket, source_key, _) = parse_copy_source(&request.headers)?;
+        let entry = if path == build_path(&source_bucket, &source_key) {
+            drop(reserved);
+            Box::pin(self.copy_onto_itself(&request, &path, &condition)).await?
+        } else {
+            let (entry, change) = self.build_copy(&request, path).await?;
+            if let Some(mut pending) = reserved {
+                pending.replace_naming(change);
+                Box::pin(self.catalog.apply_write(&pending, None)).await.map_err(to_s3_error)?;
+            } else {
+                Box::pin(self.write_object(&entry.path, &condition, change.into(), None)).await?;
+            }
+            entry
+        };
         let listed_entry = self.catalog.get_recent_view().await.find_entry(&entry.path).await;
         let entry =
             Entry { modified_at_ms: listed_entry.map_or_else(get_current_time_ms, |it| it.modified_at_ms), ..entry };

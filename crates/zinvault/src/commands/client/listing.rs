@@ -219,7 +219,7 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
         let stored_entries = archive.list_stored_entries(&view, path).await?;
         selection.check_results(&view, view.list_tree(path).read_entry().await.is_some())?;
         let mut entries = Vec::new();
-        for entry in stored_entries {
+        for entry in stored_entries.into_iter().filter(|entry| !entry.is_directory_marker()) {
             entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });
         }
         ensure!(!entries.is_empty(), "the catalog of account {} lists no files to publish", archive.account.id);

@@ -1,0 +1,9 @@
+# A confirmed repeat of the current content lost to an earlier write
+
+A model tester of the gateway uploaded a path's current content again, after a killed `put` of other content. The upload was
+confirmed without a record, so the resumed change looked newer. The same skip explains a missing version that a tester saw,
+and could drop a write after a stale read. The gateway and `upload_named_file` now write the name again. The gateway still
+skips a resumed write, and a repeat that the account cannot pay for.
+
+Tests: `check_repeated_upload_gives_its_name_a_new_time`.
+Cost: about 1,500 credits and the time of an upload for each repeat.

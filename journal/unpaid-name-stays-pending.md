@@ -1,0 +1,10 @@
+# A second name that the account could not pay for stayed pending
+
+A model tester of the gateway emptied an account and stored saved bytes under a new name. The gateway answered 202 and retried
+the name without end, while the file's receipt answered 202 too. Saved bytes had skipped the check of the balance. The price of
+the name is now checked against a current balance. If other payments use that up after the 202, the name waits for a deposit.
+
+Found by reading, and fixed with it: an unnamed upload of stored bytes that had no path got none.
+
+Tests: `further_name_that_the_account_cannot_pay_for_is_refused`, `check_unnamed_upload_of_bytes_without_a_path_gets_one`.
+Cost: one read of the account for each upload of stored bytes.
