@@ -3,7 +3,8 @@
 A review of the transport found both. The rate limit saw only the messages that gossipsub delivers, and it delivers no control message. Handshake slots were
 shared by source address, so some dozens of addresses held them all.
 
-The multiplexer now follows the length prefixes of an inbound gossip stream, charges each frame like a message, and stops reading while the peer is over its rate.
+The multiplexer now follows the length prefixes of an inbound gossip stream, charges each frame like a message, and stops reading while the peer is over four times its rate.
+At the rate itself, a flood of messages was slowed but no longer banned.
 A second pool of handshake slots serves only addresses that the ledger gives an operator or that one has used. The tests are
 `flood_of_control_frames_pauses_only_a_gossip_stream` and `silent_connections_of_many_addresses_leave_handshakes_for_operators`. The cost is twice as many pending handshakes.
 

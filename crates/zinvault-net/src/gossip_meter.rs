@@ -14,7 +14,7 @@ pub(crate) struct GossipMeter {
 
 impl GossipMeter {
     pub fn new() -> Self {
-        Self { rate_limit: TokenBucket::for_messages(), prefix: (0, 0), remaining_length: 0 }
+        Self { rate_limit: TokenBucket::for_gossip_frames(), prefix: (0, 0), remaining_length: 0 }
     }
 
     /// Charges the frames that start in `bytes`, and returns how long the stream must not be read.
@@ -47,6 +47,6 @@ mod tests {
         assert!(
             [&long_frame[..1], &long_frame[1..9], &long_frame[9..]].iter().all(|it| meter.consume_bytes(it).is_zero())
         );
-        assert!(meter.consume_bytes(&[1, 0xff].repeat(1_000_000)) > Duration::from_secs(1));
+        assert!(meter.consume_bytes(&[1, 0xff].repeat(4_000_000)) > Duration::from_secs(1));
     }
 }

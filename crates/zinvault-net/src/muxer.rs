@@ -252,8 +252,8 @@ mod tests {
             tokio::spawn(future::poll_fn(move |context| server.poll_unpin(context)));
             inbound.write_all(protocol.as_bytes()).await.unwrap();
 
-            // A million empty frames are a minute's allowance.
-            let (frames, mut buffer) = (vec![0; 1 << 20], vec![0; 4096]);
+            // Four million empty frames are a minute's allowance.
+            let (frames, mut buffer) = (vec![0; 4 << 20], vec![0; 4096]);
             let read_until_paused = async {
                 let mut length = 0;
                 while length < frames.len() && inbound.pause.is_none() {

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+const MESSAGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+
 /// Allows `rate_per_second` tokens on average, and bursts of `capacity`.
 #[derive(Debug)]
 pub(crate) struct TokenBucket {
@@ -18,8 +20,13 @@ impl TokenBucket {
 
     /// Builds the limit on one peer's gossip or direct messages, to be charged by [`Self::consume_message`].
     pub fn for_messages() -> Self {
-        const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-        Self::new(BYTES_PER_SECOND, 2.0 * BYTES_PER_SECOND)
+        Self::new(MESSAGE_BYTES_PER_SECOND, 2.0 * MESSAGE_BYTES_PER_SECOND)
+    }
+
+    /// Builds the limit on all gossip frames. It is four times that on messages, so that a flood of those still exceeds
+    /// its own limit, which leads to a ban.
+    pub fn for_gossip_frames() -> Self {
+        Self::new(4.0 * MESSAGE_BYTES_PER_SECOND, 8.0 * MESSAGE_BYTES_PER_SECOND)
     }
 
     /// Charges a message of `length` bytes. The fixed part limits a peer to 16,384 messages a second.

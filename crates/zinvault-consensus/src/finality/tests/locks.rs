@@ -203,6 +203,7 @@ fn nothing_of_the_next_set_counts_or_is_relayed_in_place_of_the_handover() {
         assert!(network.now_ms < deadline_ms, "the certificate of the handover was not relayed");
         network.run_for(20);
     }
+    // Each of the two messages above and the one below takes 20 ms of the wait.
     network.run_for(CONFLICT_WAIT_MS - 80);
     assert_eq!(network.list_final_heights(), [handover.height - 1]);
     gossip_message(&mut network, |network| FinalityMessage::Votes(make_locks(network, handover, &[1, 2])));
