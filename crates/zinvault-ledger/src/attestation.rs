@@ -127,6 +127,11 @@ impl Replica {
 }
 
 impl Volume {
+    /// Lists the copies that the holders attest: their own, the replacements' and then the standbys'.
+    pub fn list_attestable_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().chain(&self.standby_replicas)
+    }
+
     /// Lists the other holders that have not attested `version` of `replica`.
     pub fn list_missing_attesters(&self, replica: &Replica, version: &ReplicaVersion) -> Vec<OperatorId> {
         let version_id = version.compute_id(&replica.operator_id);

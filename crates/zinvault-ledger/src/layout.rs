@@ -231,8 +231,9 @@ define_layouts! {
             departed_chunk_count: 0,
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
+            standby_replicas: Vec::new(),
         }
-        version4 adds { standby_grace_count, salvaged_copies }
+        version4 adds { standby_grace_count, standby_replicas, salvaged_copies }
     }
 
     Append {

@@ -177,7 +177,11 @@ impl Volume {
             return u64::MAX;
         }
         let counts = |it: &&Standby| it.status == StandbyStatus::Active && !self.holder_ids().contains(&it.operator_id);
-        self.standbys.copies.iter().filter(counts).map(|it| it.version.sealed_chunk_count).max().unwrap_or(0)
+        let count_checked_chunks = |standby: &Standby| {
+            let replica = self.standby_replicas.iter().find(|replica| replica.operator_id == standby.operator_id);
+            replica.map_or(standby.version.sealed_chunk_count, |replica| replica.attested_chunk_count())
+        };
+        self.standbys.copies.iter().filter(counts).map(count_checked_chunks).max().unwrap_or(0)
     }
 
     /// Counts the standbys that the volume should have. Every node has the founding file.

@@ -98,6 +98,9 @@ pub struct Volume {
     /// How often a late standby was given time to catch up instead of being replaced.
     #[borsh(skip)]
     pub standby_grace_count: u8,
+    /// While the volume takes deals: the records of each standby, for the holders to attest.
+    #[borsh(skip)]
+    pub standby_replicas: Vec<Replica>,
 }
 
 impl Volume {
@@ -125,6 +128,7 @@ impl Volume {
             standbys: VolumeStandbys::default(),
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
+            standby_replicas: Vec::new(),
         }
     }
 

@@ -91,7 +91,7 @@ pub(crate) struct Attester {
 fn find_replica<'a>(state: &'a State, own_id: &OperatorId, key: ReplicaKey) -> Option<(&'a Volume, &'a Replica)> {
     let (volume_id, holder_id) = key;
     let volume = state.get_volume(volume_id).filter(|it| holder_id != *own_id && it.holder_ids().contains(own_id))?;
-    Some((volume, volume.find_replica(&holder_id)?))
+    Some((volume, volume.list_attestable_replicas().find(|replica| replica.operator_id == holder_id)?))
 }
 
 fn is_recorded(replica: &Replica, version: &ReplicaVersion) -> bool {
@@ -122,7 +122,9 @@ impl Attester {
     /// Finds the records that no announcement has named: those of repairs and refreshes, and of lost messages.
     pub fn handle_tip(&mut self, context: &Context, changed_ids: &BTreeSet<VolumeId>) {
         for volume in changed_ids.iter().filter_map(|volume_id| context.tip().get_volume(*volume_id)) {
-            for replica in volume.replicas.iter().filter(|replica| replica.operator_id != context.operator_id) {
+            for replica in
+                volume.list_attestable_replicas().filter(|replica| replica.operator_id != context.operator_id)
+            {
                 for record in replica.unattested().iter().filter(|it| needs_attestation(volume, replica, &it.version)) {
                     self.add_candidate(context, (volume.id, replica.operator_id), record.version);
                 }

@@ -66,7 +66,11 @@ impl SealBatcher {
     /// Asks the co-holders to check the records for which receipts wait.
     fn announce_versions(&self, context: &mut Context) {
         for (&volume_id, record) in &self.records {
-            for holder_id in find_awaited_volume(context, volume_id).map(Volume::holder_ids).into_iter().flatten() {
+            let is_standby =
+                |volume: &&Volume| volume.standby_replicas.iter().any(|it| it.operator_id == context.operator_id);
+            let volume =
+                find_awaited_volume(context, volume_id).or(context.tip().get_volume(volume_id).filter(is_standby));
+            for holder_id in volume.map(Volume::holder_ids).into_iter().flatten() {
                 if holder_id != context.operator_id {
                     context.push_action(Action::AnnounceVersion { volume_id, holder_id, version: record.to_version() });
                 }

@@ -127,11 +127,7 @@ impl Triple {
     fn run_block(&mut self, mut batches: Vec<VerifiedBatch>) -> usize {
         let holder_batches = self.run_holders();
         batches.extend(holder_batches.iter().cloned());
-        let chain = &self.viewed.chain;
-        for operator in chain.state.list_operators() {
-            let records = chain.build_standby_records(&operator.id);
-            batches.extend((!records.is_empty()).then(|| chain.sign_seals(operator.id, records)));
-        }
+        batches.extend(self.viewed.chain.sign_attested_standby_records());
         self.viewed.produce_block(batches);
         holder_batches.len()
     }

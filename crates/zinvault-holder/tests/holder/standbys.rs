@@ -104,3 +104,21 @@ fn standby_reports_the_loss_of_its_copy_and_stops_counting() {
     (0..2).for_each(|_| viewed.run_block(Vec::new()));
     assert_eq!(count_standbys(&viewed), 2);
 }
+
+#[test]
+fn holders_check_and_attest_the_record_of_a_standby() {
+    let (mut viewed, volume_id, holder_ids, standby_id) = record_file();
+    viewed.produce_block(vec![viewed.chain.sign_seals(standby_id, viewed.chain.build_standby_records(&standby_id))]);
+    let (mut holders, mut batches) = (viewed.start_holders(), Vec::new());
+    for holder_id in &holder_ids[..2] {
+        let holder = holders.get_mut(holder_id).unwrap();
+        let find_check = |action| if let Action::RunSpotCheck { check, .. } = action { Some(check) } else { None };
+        let mut checks = holder.take_actions().into_iter().filter_map(find_check);
+        let is_attestation = |check: &SpotCheck| matches!(check.kind, SpotCheckKind::Attestation { .. });
+        let check = checks.find(|check| check.holder_id == standby_id && is_attestation(check)).unwrap();
+        batches.extend(list_batches(&holder.give_events([Event::SpotCheckFinished { check, result: Ok(()) }])));
+        batches.extend(list_batches(&holder.advance_time(500)));
+    }
+    viewed.produce_block(batches);
+    assert_eq!(viewed.chain.state.get_volume(volume_id).unwrap().standby_replicas[0].attested_chunk_count(), 40);
+}

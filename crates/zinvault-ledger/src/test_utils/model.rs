@@ -77,7 +77,7 @@ impl ModelNetwork {
         records.sort_by_key(|record| record.volume_id);
         let mut attestations = Vec::new();
         for volume in state.list_operator_volumes(&operator_id).filter(|it| it.holder_ids().contains(&operator_id)) {
-            for replica in volume.replicas.iter().filter(|replica| replica.operator_id != operator_id) {
+            for replica in volume.list_attestable_replicas().filter(|replica| replica.operator_id != operator_id) {
                 let version_id = replica.unattested().last().map(|it| it.version.compute_id(&replica.operator_id));
                 attestations.extend(version_id.map(|version_id| Attestation { volume_id: volume.id, version_id }));
             }

@@ -6,6 +6,7 @@ use zinvault_seal::content::{ContentDigest, hash_content};
 use super::{TestChain, derive_treasury_keyring};
 use crate::attestation::Attestation;
 use crate::batch::{Batch, VerifiedBatch};
+use crate::chunk_proof::ReplicaVersion;
 use crate::crypto::{Keyring, PublicKey};
 use crate::deal::Deal;
 use crate::ids::{AccountId, Credits, OperatorId, VolumeId};
@@ -92,6 +93,21 @@ impl TestChain {
         }))
     }
 
+    /// Signs the records of every standby, and the holders' attestations of only those.
+    pub fn sign_attested_standby_records(&self) -> Vec<VerifiedBatch> {
+        let mut batches = Vec::new();
+        for standby_id in self.state.list_operators().map(|operator| operator.id) {
+            for record in self.build_standby_records(&standby_id) {
+                let (volume_id, version_id) = (record.volume_id, record.to_version().compute_id(&standby_id));
+                let holder_ids = self.state.get_volume(volume_id).expect("the volume exists").holder_ids();
+                batches.push(self.sign_seals(standby_id, vec![record]));
+                let attestations = vec![Attestation { volume_id, version_id }];
+                batches.extend(holder_ids.map(|id| self.sign_seal_batch(id, Vec::new(), attestations.clone())));
+            }
+        }
+        batches
+    }
+
     /// Signs seal records.
     pub fn sign_seals(&self, operator_id: OperatorId, records: Vec<SealRecord>) -> VerifiedBatch {
         self.sign_seal_batch(operator_id, records, Vec::new())
@@ -118,15 +134,17 @@ impl TestChain {
             }
         }
         for volume in self.state.list_operator_volumes(&operator_id) {
-            for replica in &volume.replicas {
+            for replica in volume.list_attestable_replicas() {
                 versions.extend(replica.unattested().iter().map(|it| (volume.id, replica.operator_id, it.version)));
             }
         }
+        // See `build_standby_records`.
+        let is_standby_root = |version: &ReplicaVersion| version.replica_root == version.prefix.deal_root;
         versions.retain(|(volume_id, holder_id, version)| {
             self.state.get_volume(*volume_id).is_some_and(|volume| volume.holder_ids().contains(&operator_id))
                 && *holder_id != operator_id
                 && !self.offline_ids.contains(holder_id)
-                && self.holdings.is_sealed(holder_id, *volume_id, version)
+                && (is_standby_root(version) || self.holdings.is_sealed(holder_id, *volume_id, version))
         });
         let attestations = Vec::from_iter(versions.iter().map(|&(volume_id, holder_id, version)| Attestation {
             volume_id,

@@ -33,7 +33,7 @@ pub(crate) fn find_scan_time_ms(volume: &Volume, replica: &Replica, parameters: 
 }
 
 fn list_unattested_ids(volume: &Volume) -> Vec<Hash> {
-    let replicas = volume.replicas.iter();
+    let replicas = volume.list_attestable_replicas();
     replicas.flat_map(|it| it.unattested().iter().map(|record| record.version.compute_id(&it.operator_id))).collect()
 }
 
@@ -52,8 +52,9 @@ impl Transition<'_> {
         ensure!(is_attester, BatchError::NotHolder { operator_id, volume_id });
 
         let unattested_ids = list_unattested_ids(&volume);
-        let attested_ids =
-            Vec::from_iter(volume.replicas.iter().map(|it| it.attested().version.compute_id(&it.operator_id)));
+        let attested_ids = Vec::from_iter(
+            volume.list_attestable_replicas().map(|it| it.attested().version.compute_id(&it.operator_id)),
+        );
         let expects_records = volume.has_waiting_receipts();
         let (attester, mut result) = (&mut volume.replicas[index], Err(BatchError::Stale));
         for Attestation { version_id, .. } in attestations.iter().take(MAX_WAITING_ATTESTATIONS) {
@@ -70,7 +71,9 @@ impl Transition<'_> {
 
     /// Makes each copy's newest version with two attesters count, and drops the attestations that are no longer needed.
     pub(crate) fn count_attestations(&self, volume: &mut Volume) {
+        self.update_standby_replicas(volume);
         let previous_ids = list_unattested_ids(volume);
+        self.count_standby_attestations(volume);
         for index in 0..volume.replicas.len() {
             let replica = &volume.replicas[index];
             let other_holder_count = REPLICA_COUNT - usize::from(replica.is_holder());

@@ -40,6 +40,7 @@ pub(crate) mod seals;
 mod share_tests;
 mod stalls;
 mod standby_assignment;
+mod standby_attestations;
 mod standbys;
 mod transfers;
 mod volume_queue;

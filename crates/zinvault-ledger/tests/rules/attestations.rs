@@ -83,8 +83,7 @@ fn save_two_files(parameters: Parameters, attested_indices: std::ops::Range<usiz
         }
         chain.produce_block(batches);
     }
-    let standby_ids = get_volume(&chain, volume_id).standbys.copies.iter().map(|standby| standby.operator_id);
-    let mut batches = Vec::from_iter(standby_ids.map(|id| chain.sign_seals(id, chain.build_standby_records(&id))));
+    let mut batches = chain.sign_attested_standby_records();
     for &(holder_id, record) in &records[attested_indices] {
         let attester_ids = holder_ids.into_iter().filter(|attester_id| *attester_id != holder_id);
         batches.extend(attester_ids.map(|attester_id| sign_attestation(&chain, attester_id, holder_id, record)));

@@ -1,10 +1,11 @@
 //! Standbys: what a receipt waits for, and what silent standbys and false reports achieve.
 
+use zinvault_ledger::Hash;
 use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::records::{OperatorAction, SealRecord};
 use zinvault_ledger::standby::{Protection, StandbyStatus};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::TestChain;
@@ -163,15 +164,21 @@ fn late_standby_is_replaced_if_it_does_not_catch_up_or_is_late_a_third_time() {
     }
 }
 
-/// The standbys of a [`TestChain`] seal nothing, and record roots that no holder checks.
 #[test]
-#[should_panic(expected = "known issue: standbys count before their first check")]
 fn file_is_not_saved_on_the_word_of_its_standbys() {
-    let mut chain = start_chain();
-    let (volume_id, _) = record_upload(&mut chain, 5 << 10);
-    chain.run_block(Vec::new());
-    let volume = get_volume(&chain, volume_id);
-    let mut standbys = volume.standbys.copies.iter();
-    let has_sealed_copy = standbys.any(|it| chain.holdings.is_sealed(&it.operator_id, volume_id, &it.version));
-    assert!(has_sealed_copy || volume.has_waiting_receipts(), "known issue: standbys count before their first check");
+    let is_saved = |version| {
+        let mut chain = start_chain_with(build_parameters().to_version(version), 7);
+        let (volume_id, _) = record_upload(&mut chain, 5 << 10);
+        let standby_ids = list_standby_ids(&chain, volume_id);
+        chain.offline_ids.extend(&standby_ids);
+        let sign_false_record = |id: &OperatorId| {
+            let record = SealRecord { replica_root: Hash([1; 32]), ..chain.build_standby_records(id)[0] };
+            chain.sign_seals(*id, vec![record])
+        };
+        let batches = standby_ids.iter().map(sign_false_record).collect();
+        chain.run_block(batches);
+        chain.run_until(State::is_idle);
+        chain.state.get_volume(volume_id).is_some_and(|volume| volume.saved_prefix.deal_count > 0)
+    };
+    assert_eq!([3, 4].map(is_saved), [true, false]);
 }

@@ -80,7 +80,8 @@ async fn answer_request(
 fn find_holder(context: &NodeContext, volume_id: VolumeId, peer: PublicKey) -> Option<OperatorId> {
     let state = &context.chain.get_view().tip.state;
     let is_peer = |id: &OperatorId| state.get_operator(id).is_some_and(|operator| operator.keys.transport_key == peer);
-    state.get_volume(volume_id)?.holder_ids().into_iter().find(is_peer)
+    let volume = state.get_volume(volume_id)?;
+    volume.holders().iter().chain(&volume.standby_replicas).map(|replica| replica.operator_id).find(is_peer)
 }
 
 /// Tells `holder_id` of a new version. If that fails, it learns of the version from the seal record.
