@@ -154,3 +154,16 @@ fn deal_that_nobody_seals_is_refunded_and_saved_deals_remain() {
     let volume = get_volume(&chain, volume_id);
     assert_eq!((volume.prefix, volume.count_good_copies()), (saved_prefix, 3));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a large file is accepted beyond its holders' capacity")]
+fn file_above_the_capacity_of_every_operator_is_refused() {
+    let mut genesis = build_genesis(build_parameters(), 7, 1);
+    let capacity_bytes = 16 * genesis.parameters.volume_bytes;
+    genesis.founders.iter_mut().for_each(|founder| founder.profile.capacity_bytes = capacity_bytes);
+    let mut chain = TestChain::from_genesis(genesis);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &generate_file(0, capacity_bytes as usize + 1));
+    let result = chain.state.check_batch(&upload);
+    assert!(result.is_err(), "known issue: a large file is accepted beyond its holders' capacity");
+}
