@@ -9,7 +9,8 @@ for half a time unit, which `withhold` waits out. The first attempt asked peers 
 protocol, so nodes ask only from protocol version 4 on.
 
 One case has no fix. A holder that reaches nobody sees the same whether it is the last one up or is cut off from a new order,
-and in the first case it must serve.
+and in the first case it must serve. `withhold` could send the proven order to holders that it reaches itself, which would narrow
+this case but is not built. `holder_without_peers_withholds_the_file` is expected to fail.
 
 Cost: a new peer protocol; one more round trip for a read on an idle chain; up to 6 s for a read from a lone holder; 5 s for `withhold`.
 

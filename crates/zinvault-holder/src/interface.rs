@@ -10,7 +10,7 @@ use zinvault_ledger::crypto::{Keyring, SigningDigest};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::obligation::{Obligation, ObligationId};
 use zinvault_ledger::parity::ShardDigests;
-use zinvault_ledger::records::{AuditAnswer, KeyedSignature};
+use zinvault_ledger::records::{KeyedSignature, OperatorAction};
 use zinvault_ledger::salvage::SalvageRecord;
 use zinvault_seal::Hash;
 
@@ -124,7 +124,7 @@ pub enum Event {
     },
     AnswerBuilt {
         obligation_id: ObligationId,
-        result: Result<AuditAnswer, String>,
+        result: Result<OperatorAction, String>,
     },
     /// `missing_versions` are certainly not stored. An I/O error does not make a version missing.
     VersionsSearched {

@@ -41,9 +41,7 @@ impl Outbox {
     }
 
     pub fn has_answer(&self, obligation_id: ObligationId) -> bool {
-        self.records.iter().any(
-            |record| matches!(&record.action, OperatorAction::AnswerAudit(it) if it.obligation_id == obligation_id),
-        )
+        self.records.iter().any(|record| record.action.as_answer().is_some_and(|it| it.obligation_id == obligation_id))
     }
 
     /// Submits each record at most once per tip, with a `Resume` if the ledger waits for one.

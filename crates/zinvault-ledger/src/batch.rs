@@ -24,6 +24,8 @@ pub const MAX_BATCH_RECORDS: usize = 4_096;
 pub const MAX_DEMAND_POSITIONS: usize = 32;
 /// The most operators of which one record requests a heartbeat.
 pub const MAX_HEARTBEAT_REQUESTS: usize = 8;
+/// Above the confirmations that the largest parity groups require of an answer.
+const MAX_CONFIRMATIONS: usize = 1_024;
 /// The limit on addresses and payment references, in bytes.
 pub const MAX_TEXT_LENGTH: usize = 256;
 
@@ -56,11 +58,11 @@ impl Batch {
                 }
             }
             Self::Seals(signed) => hash_value("seals-leaf", &signed.body),
-            Self::Operator(Signed { body, .. }) => match &body.action {
-                OperatorAction::AnswerAudit(answer) => {
+            Self::Operator(Signed { body, .. }) => match (&body.action, body.action.as_answer()) {
+                (_, Some(answer)) => {
                     hash_value("answer-leaf", &(body.operator_id, answer.volume_id, answer.obligation_id))
                 }
-                OperatorAction::ReportBadChunk(report) | OperatorAction::ReportFraud { report, .. } => {
+                (OperatorAction::ReportBadChunk(report) | OperatorAction::ReportFraud { report, .. }, _) => {
                     hash_value("bad-chunk-leaf", &(body.operator_id, report.volume_id, report.holder_id))
                 }
                 _ => hash_value("operator-leaf", body),
@@ -106,7 +108,14 @@ impl Batch {
                 holder_checks.chain(batch.list_acknowledged_deals().map(|deal| deal.to_check(network_id))).collect()
             }
             Self::Seals(signed) => vec![signed.to_check(network_id)],
-            Self::Operator(signed) => vec![signed.to_check(network_id)],
+            Self::Operator(signed) => {
+                let mut checks = vec![signed.to_check(network_id)];
+                if let OperatorAction::AnswerWithheldAudit(answer) = &signed.body.action {
+                    let digest = answer.confirmation.compute_digest(network_id);
+                    checks.extend(answer.signers.iter().map(|signer| signer.to_check(digest)));
+                }
+                checks
+            }
             Self::Account(signed) => match &signed.body.action {
                 AccountAction::RegisterOperator { keys, .. } | AccountAction::RotateOperatorKeys { keys, .. } => {
                     vec![signed.to_check(network_id), keys.to_check(network_id, &signed.body.account_id)]
@@ -128,6 +137,9 @@ impl Batch {
             Self::Operator(signed) => match &signed.body.action {
                 OperatorAction::DemandAudit(demand) => validate_demand(demand),
                 OperatorAction::RecordSalvage(record) => record.validate_format(),
+                OperatorAction::AnswerWithheldAudit(answer) => {
+                    check_length("signers", answer.signers.len(), 0, MAX_CONFIRMATIONS)
+                }
                 OperatorAction::RequestHeartbeats(operator_ids) => {
                     check_length("operator_ids", operator_ids.len(), 1, MAX_HEARTBEAT_REQUESTS)?;
                     check_distinct("operator_ids", operator_ids)

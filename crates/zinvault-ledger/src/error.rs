@@ -155,6 +155,8 @@ pub enum BatchError {
     WrongSamples { obligation_id: ObligationId },
     #[error("the answer's hits do not satisfy the scan of obligation {obligation_id}")]
     WrongHits { obligation_id: ObligationId },
+    #[error("{count} custodians have confirmed the answer, expected at least {required_count}")]
+    TooFewConfirmations { count: usize, required_count: usize },
     #[error("invalid chunk proof: {0}")]
     Proof(#[from] ProofError),
     #[error("the report does not show that the chunk at position {position} is bad")]
@@ -210,6 +212,7 @@ impl BatchError {
             | Self::UnknownObligation { .. }
             | Self::WrongSamples { .. }
             | Self::WrongHits { .. }
+            | Self::TooFewConfirmations { .. }
             | Self::Proof(_) => Rejection::NotYet,
         }
     }

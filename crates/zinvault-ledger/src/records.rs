@@ -285,6 +285,19 @@ pub enum OperatorAction {
         standby_id: OperatorId,
     },
     RecordSalvage(Box<crate::salvage::SalvageRecord>),
+    /// Answers an obligation without publishing withheld chunks.
+    AnswerWithheldAudit(Box<crate::withholding::ConfirmedAnswer>),
+}
+
+impl OperatorAction {
+    /// Returns the published proofs, if the action answers an obligation.
+    pub fn as_answer(&self) -> Option<&AuditAnswer> {
+        match self {
+            Self::AnswerAudit(answer) => Some(answer),
+            Self::AnswerWithheldAudit(answer) => Some(&answer.public_part),
+            _ => None,
+        }
+    }
 }
 
 /// An [`OperatorAction`]. Applying it twice has no further effect, so a node may sign it again at every tip.

@@ -28,7 +28,7 @@ pub enum Protocol {
     Attestation,
     /// Uploads for an entry holder.
     Relay,
-    /// New withholding orders. Peers have it from protocol version 4 on.
+    /// New withholding orders, and audits of withheld chunks. Peers have it from protocol version 4 on.
     Withholding,
 }
 

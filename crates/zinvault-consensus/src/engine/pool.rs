@@ -9,7 +9,6 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::error::{BatchError, Rejection};
 use zinvault_ledger::ids::{Height, OperatorId};
-use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::state::State;
 use zinvault_ledger::withholding::{Order, WithholdingRecord};
 use zinvault_seal::Hash;
@@ -77,7 +76,7 @@ impl Quota {
             }
             Batch::Seals(signed) => check_operator(signed.body.operator_id, signed.signer.key).map(Self::Operator),
             Batch::Operator(signed) => {
-                let is_answer = matches!(signed.body.action, OperatorAction::AnswerAudit(_));
+                let is_answer = signed.body.action.as_answer().is_some();
                 let operator_id = check_operator(signed.body.operator_id, signed.signer.key)?;
                 Some(if is_answer { Self::Answers(operator_id) } else { Self::Operator(operator_id) })
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::obligation::ObligationId;
-use zinvault_ledger::records::{AuditAnswer, OperatorAction};
+use zinvault_ledger::records::OperatorAction;
 
 use super::Inventory;
 use crate::Action;
@@ -38,12 +38,12 @@ impl Answers {
         outbox: &mut Outbox,
         inventory: &mut Inventory,
         obligation_id: ObligationId,
-        result: Result<AuditAnswer, String>,
+        result: Result<OperatorAction, String>,
     ) {
         let Some(RunningAnswer { volume_id, .. }) = self.running_answers.remove(&obligation_id) else { return };
         let retry_delay_ms = match result {
             Ok(answer) => {
-                outbox.push_record(OperatorAction::AnswerAudit(answer));
+                outbox.push_record(answer);
                 context.time_unit_ms() / 4
             }
             Err(error) => {

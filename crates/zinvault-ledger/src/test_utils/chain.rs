@@ -91,6 +91,10 @@ impl TestChain {
         let (challenge, ranges) = (self.compute_challenge(parent_witness), self.state.list_ticket_ranges(&producer_id));
         let (range, position, chunk) = (ranges.iter())
             .flat_map(|range| range.positions.clone().map(move |position| (range, position)))
+            .filter(|(range, position)| {
+                let get_entry = || self.holdings.prove_deal(range.volume_id, *position, &range.prefix).entry;
+                !self.state.has_orders() || self.state.has_blank_tickets() || !self.state.is_withheld(&get_entry())
+            })
             .map(|(range, position)| {
                 (
                     range,

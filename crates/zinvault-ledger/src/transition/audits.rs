@@ -11,9 +11,10 @@ use crate::parameters::multiply_divide;
 use crate::random::RandomStream;
 use crate::records::AuditAnswer;
 use crate::salvage::SalvageRecord;
+use crate::state::State;
 use crate::storage_estimate::{compute_expected_hit_count, compute_required_hit_count};
 use crate::volume::{Replica, Volume};
-use crate::withholding::Exemption;
+use crate::withholding::{ConfirmedAnswer, Exemption};
 
 /// A scheduled audit gets this many deadlines, because it needs a scan and may run on idle blocks.
 const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
@@ -131,6 +132,13 @@ impl Transition<'_> {
         scan: Option<Scan>,
         demand: Option<(Demander, Credits)>,
     ) {
+        // No public read shows the loss of a withheld file, so those get samples of their own.
+        if let Some(scan) = scan.as_ref().filter(|it| it.is_scheduled && self.state.audits_withheld_chunks()) {
+            let seed = (self.state.latest_challenge(), replica.operator_id, volume_id);
+            let exemption = self.state.find_exemption(volume_id, scan.positions.clone(), self.height());
+            let random = &mut RandomStream::new("withheld-samples", &seed);
+            positions.extend(exemption.draw_samples(scan, self.parameters.audit_sample_count, random));
+        }
         positions.sort_unstable();
         positions.dedup();
         let (obligation_id, operator_id) = (self.state.globals.obligation_count, replica.operator_id);
@@ -152,10 +160,12 @@ impl Transition<'_> {
         self.outcomes.push(Outcome::AuditOpened { volume_id, operator_id, obligation_id, demander });
     }
 
+    /// With `confirmed`, `answer` is its public part.
     pub(crate) fn apply_answer(
         &mut self,
         operator_id: OperatorId,
         answer: &AuditAnswer,
+        confirmed: Option<&ConfirmedAnswer>,
         is_trusted: bool,
     ) -> Result<(), BatchError> {
         let AuditAnswer { volume_id, obligation_id, .. } = *answer;
@@ -164,16 +174,24 @@ impl Transition<'_> {
         let replica = &mut volume.replicas[replica_index];
         ensure!(obligation_id < self.state.globals.obligation_count, BatchError::UnknownObligation { obligation_id });
         let index = replica.obligations.iter().position(|open| open.id == obligation_id).ok_or(BatchError::Stale)?;
-        let exemption = self.state.find_audit_exemption(volume_id, &replica.obligations[index]);
+        let mut exemption = Exemption::default();
+        if let Some(confirmed) = confirmed {
+            self.state.check_confirmation(&operator_id, &replica.obligations[index], confirmed)?;
+        }
+        if confirmed.is_some() || !self.state.audits_withheld_chunks() {
+            exemption = self.state.find_audit_exemption(volume_id, &replica.obligations[index]);
+        }
         let highest_hash = if is_trusted {
             answer.hits.first().map_or(0, |stand_in| stand_in.position)
         } else {
-            self.verify_answer(&operator_id, &replica.obligations[index], &exemption, answer)?
+            self.state.verify_answer(&operator_id, &replica.obligations[index], &exemption, answer)?
         };
 
         let obligation = replica.obligations.remove(index);
         replica.pass_scan(&obligation);
-        let range_ppm = obligation.scan.as_ref().map(|scan| exemption.estimate_stored_ppm(scan, highest_hash));
+        let complete_hash = confirmed.map(|confirmed| confirmed.confirmation.highest_hash);
+        let range_ppm =
+            obligation.scan.as_ref().map(|it| exemption.estimate_stored_ppm(it, highest_hash, complete_hash));
         self.update_storage_estimate(replica, &obligation, range_ppm);
         let payment = match obligation.demander {
             None => self.take_storage_payment(replica, volume.expires_at_ms),
@@ -210,37 +228,6 @@ impl Transition<'_> {
         }
     }
 
-    /// Returns the highest keyed hash among the hits.
-    fn verify_answer(
-        &self,
-        operator_id: &OperatorId,
-        obligation: &Obligation,
-        exemption: &Exemption,
-        answer: &AuditAnswer,
-    ) -> Result<u64, BatchError> {
-        let (obligation_id, hits) = (obligation.id, &answer.hits);
-        let is_required = |position: &&u64| !exemption.contains(**position);
-        let sample_positions = answer.samples.iter().map(|proof| &proof.position).filter(is_required);
-        let has_valid_samples = answer.samples.len() <= obligation.positions.len()
-            && sample_positions.eq(obligation.positions.iter().filter(is_required));
-        ensure!(has_valid_samples, BatchError::WrongSamples { obligation_id });
-        let keyed_hashes =
-            obligation.scan.iter().flat_map(|scan| hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)));
-        let highest_hash = keyed_hashes.max().unwrap_or(0);
-        let has_valid_hits = obligation.scan.as_ref().map_or(hits.is_empty(), |scan| {
-            let Scan { threshold, required_hit_count: min_hit_count, .. } = exemption.narrow_scan(scan);
-            (min_hit_count as usize..=scan.required_hit_count as usize).contains(&hits.len())
-                && hits.is_sorted_by(|left, right| left.position < right.position)
-                && hits.iter().all(|hit| scan.positions.contains(&hit.position))
-                && highest_hash <= threshold
-        });
-        ensure!(has_valid_hits, BatchError::WrongHits { obligation_id });
-        for proof in answer.samples.iter().chain(hits) {
-            proof.verify(self.state.network_id(), operator_id, &obligation.version, self.parameters.seal_rounds())?;
-        }
-        Ok(highest_hash)
-    }
-
     /// Marks the obligations whose deadline has passed.
     pub(crate) fn fail_overdue_obligations(&mut self, volume: &mut Volume) {
         let (volume_id, now_ms) = (volume.id, self.now_ms());
@@ -265,5 +252,38 @@ impl Transition<'_> {
         for mut obligation in replica.obligations.drain(..) {
             self.refund_demand_deposit(&mut obligation);
         }
+    }
+}
+
+impl State {
+    /// Returns the highest keyed hash among the hits.
+    pub(crate) fn verify_answer(
+        &self,
+        operator_id: &OperatorId,
+        obligation: &Obligation,
+        exemption: &Exemption,
+        answer: &AuditAnswer,
+    ) -> Result<u64, BatchError> {
+        let (obligation_id, hits) = (obligation.id, &answer.hits);
+        let is_required = |position: &&u64| !exemption.contains(**position);
+        let sample_positions = answer.samples.iter().map(|proof| &proof.position).filter(is_required);
+        let has_valid_samples = answer.samples.len() <= obligation.positions.len()
+            && sample_positions.eq(obligation.positions.iter().filter(is_required));
+        ensure!(has_valid_samples, BatchError::WrongSamples { obligation_id });
+        let keyed_hashes =
+            obligation.scan.iter().flat_map(|scan| hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)));
+        let highest_hash = keyed_hashes.max().unwrap_or(0);
+        let has_valid_hits = obligation.scan.as_ref().map_or(hits.is_empty(), |scan| {
+            let Scan { threshold, required_hit_count: min_hit_count, .. } = exemption.narrow_scan(scan);
+            (min_hit_count as usize..=scan.required_hit_count as usize).contains(&hits.len())
+                && hits.is_sorted_by(|left, right| left.position < right.position)
+                && hits.iter().all(|hit| scan.positions.contains(&hit.position))
+                && highest_hash <= threshold
+        });
+        ensure!(has_valid_hits, BatchError::WrongHits { obligation_id });
+        for proof in answer.samples.iter().chain(hits) {
+            proof.verify(self.network_id(), operator_id, &obligation.version, self.parameters().seal_rounds())?;
+        }
+        Ok(highest_hash)
     }
 }

@@ -53,7 +53,7 @@ fn get_priority(batch: &Batch) -> u8 {
     match batch {
         Batch::Operator(signed) => match signed.body.action {
             OperatorAction::ReportBadChunk(_) | OperatorAction::ReportFraud { .. } => 0,
-            OperatorAction::AnswerAudit(_) | OperatorAction::Resume => 2,
+            OperatorAction::AnswerAudit(_) | OperatorAction::AnswerWithheldAudit(_) | OperatorAction::Resume => 2,
             _ => 3,
         },
         Batch::Seals(_) => 1,

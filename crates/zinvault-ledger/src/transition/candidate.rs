@@ -58,7 +58,8 @@ fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Resul
     ensure!(salt == challenge, BlockError::WrongTip { salt, challenge });
 
     if parent.is_withheld(&proof.deal.entry) {
-        ensure!(proof.is_blank(parent, &header.producer_id), BlockError::UnlistedChunk { volume_id, position });
+        let is_valid = parent.has_blank_tickets() && proof.is_blank(parent, &header.producer_id);
+        ensure!(is_valid, BlockError::UnlistedChunk { volume_id, position });
         return Ok(());
     }
     let verify_sealing = |id| proof.verify_sealing(parent.network_id(), &id, parent.parameters().seal_rounds());

@@ -165,7 +165,7 @@ impl State {
         if signed.body.action == OperatorAction::Resume {
             return self.find_heartbeat_deadline_ms(&signed.body.operator_id);
         }
-        let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return None };
+        let answer = signed.body.action.as_answer()?;
         let obligations = &self.get_volume(answer.volume_id)?.find_replica(&signed.body.operator_id)?.obligations;
         Some(obligations.iter().find(|obligation| obligation.id == answer.obligation_id)?.deadline_ms)
     }

@@ -25,7 +25,12 @@ impl Transition<'_> {
             OperatorAction::DemandAudit(ref demand) => {
                 self.apply_demand(Demander::Operator(operator_id), demand, signing_height)?;
             }
-            OperatorAction::AnswerAudit(ref answer) => self.apply_answer(operator_id, answer, is_answer_trusted)?,
+            OperatorAction::AnswerAudit(ref answer) => {
+                self.apply_answer(operator_id, answer, None, is_answer_trusted)?
+            }
+            OperatorAction::AnswerWithheldAudit(ref answer) => {
+                self.apply_answer(operator_id, &answer.public_part, Some(answer), is_answer_trusted)?;
+            }
             OperatorAction::ReportBadChunk(ref report) => self.apply_fraud_report(&operator_id, None, report)?,
             OperatorAction::ReportFraud { version, ref report } => {
                 self.apply_fraud_report(&operator_id, Some(version), report)?

@@ -9,9 +9,14 @@ use crate::deal::VolumePrefix;
 use crate::ids::{Height, VolumeId};
 use crate::obligation::{Obligation, Scan};
 use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+use crate::random::RandomStream;
 use crate::state::State;
 use crate::storage_estimate::estimate_range_ppm;
 use crate::volume::Volume;
+
+/// Whatever custodians confirm, exempt chunks count at most this much. The estimate of a short range varies widely, so a
+/// bound of one million would bias that of an honest holder.
+const MAX_EXEMPT_PPM: u64 = 1_500_000;
 
 /// Disjoint ranges of positions, in increasing order.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -60,16 +65,33 @@ impl Exemption {
         }
     }
 
-    /// Estimates the stored part of the range of `scan` from an answer. Exempt chunks count as stored.
-    pub fn estimate_stored_ppm(&self, scan: &Scan, highest_hash: u64) -> u64 {
+    /// Draws `sample_count` of the exempt positions in the range of `scan`, if there are any.
+    pub(crate) fn draw_samples(&self, scan: &Scan, sample_count: u64, random: &mut RandomStream) -> Vec<u64> {
+        let Range { start, end } = scan.positions;
+        let exempt_count = scan.chunk_count() - self.count_public_chunks(scan);
+        let list_positions = || self.0.iter().flat_map(|range| range.start.max(start)..range.end.min(end));
+        let draw_position = |_| list_positions().nth(random.draw_below(exempt_count) as usize);
+        (0..sample_count.min(exempt_count)).filter_map(draw_position).collect()
+    }
+
+    /// Estimates the stored part of the range of `scan`, from the highest keyed hashes of an answer's public part and
+    /// of the complete answer. The first bounds what a false confirmation of the second can gain.
+    ///
+    /// Without `complete_hash`, exempt chunks count as stored.
+    pub fn estimate_stored_ppm(&self, scan: &Scan, public_hash: u64, complete_hash: Option<u64>) -> u64 {
         let (chunk_count, public_count) = (scan.chunk_count(), self.count_public_chunks(scan));
-        let public_ppm = estimate_range_ppm(public_count, scan.required_hit_count.into(), highest_hash);
-        (public_count * public_ppm + (chunk_count - public_count) * PARTS_PER_MILLION) / chunk_count.max(1)
+        let public_ppm = estimate_range_ppm(public_count, scan.required_hit_count.into(), public_hash);
+        let average_with = |exempt_ppm: u64| {
+            (public_count * public_ppm + (chunk_count - public_count) * exempt_ppm) / chunk_count.max(1)
+        };
+        complete_hash.map_or(average_with(PARTS_PER_MILLION), |hash| {
+            estimate_range_ppm(chunk_count, scan.required_hit_count.into(), hash).min(average_with(MAX_EXEMPT_PPM))
+        })
     }
 }
 
 impl State {
-    /// Finds the positions that an answer to `obligation` may leave out.
+    /// Finds the positions that a confirmed answer to `obligation` may leave out.
     pub fn find_audit_exemption(&self, volume_id: VolumeId, obligation: &Obligation) -> Exemption {
         let withheld = self.find_exemption(volume_id, 0..obligation.version.sealed_chunk_count, obligation.height);
         let salvage = self.get_volume(volume_id).and_then(|volume| volume.find_audited_salvage(obligation.id));

@@ -2,6 +2,7 @@
 //!
 //! See `docs/withholding.md`.
 
+mod confirmation;
 mod custodians;
 mod exemption;
 mod records;
@@ -11,6 +12,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::{CHUNK_LENGTH, ChunkRun, unseal_runs};
 
+pub use self::confirmation::{Confirmation, ConfirmedAnswer, Confirmers};
 pub use self::exemption::Exemption;
 pub use self::records::{DealLocations, MAX_LOCATED_DEALS, Order, OrderKind, WithholdingBatch, WithholdingRecord};
 use crate::chunk_proof::{ChunkProof, derive_seal_key};
@@ -64,6 +66,18 @@ impl OrderStatus {
 /// Computes the `sequence` of the order that follows `orders`.
 pub fn compute_next_sequence(orders: &[RecordedOrder]) -> u64 {
     orders.last().map_or(0, |last| last.order.sequence + 1)
+}
+
+impl State {
+    /// Returns whether custodians must confirm the chunks that an answer leaves out. Otherwise those count as stored.
+    pub fn audits_withheld_chunks(&self) -> bool {
+        self.protocol_version() >= 4
+    }
+
+    /// Returns whether a withheld chunk has a ticket, which is a sealing of zeros.
+    pub fn has_blank_tickets(&self) -> bool {
+        !self.audits_withheld_chunks()
+    }
 }
 
 impl Parameters {

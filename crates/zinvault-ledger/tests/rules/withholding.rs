@@ -2,20 +2,23 @@
 
 use std::ops::Range;
 
+use zinvault_ledger::Hash;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::TicketKind;
+use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
 use zinvault_ledger::ids::{FileId, OperatorId, VolumeId};
-use zinvault_ledger::obligation::Obligation;
+use zinvault_ledger::obligation::{Demander, Obligation, Scan};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction};
+use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction, OperatorRecord, Signable};
 use zinvault_ledger::state::State;
 use zinvault_ledger::storage_estimate::MIN_STORED_PPM;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::verify_candidate;
+use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion};
 use zinvault_ledger::withholding::OrderKind::{Reinstate, Withhold};
 use zinvault_ledger::withholding::*;
 
@@ -39,6 +42,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::start_at(PROTOCOL_VERSION)
+    }
+
+    fn start_at(version: ProtocolVersion) -> Self {
         let parameters = Parameters {
             audit_period_ms: 40_000,
             audits_per_scan: 1,
@@ -46,7 +53,7 @@ impl Fixture {
             parity_group_size: 1,
             ..build_parameters()
         };
-        let mut chain = start_chain_with(parameters, 7);
+        let mut chain = start_chain_with(parameters.to_version(version), 7);
         let (volume_id, content) =
             (chain.find_writable_volume().unwrap(), generate_file(1, (FILE_CHUNKS << 10) as usize));
         let uploads = [0, 1].map(|index| chain.build_upload(derive_account_id(index), volume_id, &content));
@@ -122,16 +129,43 @@ impl Fixture {
         self.chain.holdings.build_partial_answer(self.volume_id, &narrowed, |it| stored_positions.contains(&it))
     }
 
-    fn sign_answer(&self, answer: AuditAnswer) -> VerifiedBatch {
-        self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerAudit(answer))
+    /// Has `signer_ids` confirm `obligation` without verifying anything.
+    fn add_confirmations(
+        &self,
+        obligation: &Obligation,
+        public_part: AuditAnswer,
+        signer_ids: &[OperatorId],
+    ) -> ConfirmedAnswer {
+        let confirmation = Confirmation::new(&self.holder_id, obligation, 1);
+        let sign_as = |id| confirmation.sign(self.chain.state.network_id(), self.chain.get_operator_keyring(id)).signer;
+        ConfirmedAnswer { public_part, confirmation, signers: signer_ids.iter().map(sign_as).collect() }
+    }
+
+    fn list_confirmer_ids(&self) -> Vec<OperatorId> {
+        self.chain.state.list_custodian_ids(self.volume_id).into_iter().filter(|id| *id != self.holder_id).collect()
+    }
+
+    fn sign_confirmed_answer(&self, answer: ConfirmedAnswer) -> VerifiedBatch {
+        self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerWithheldAudit(answer.into()))
+    }
+
+    fn sign_answer(&self, obligation: &Obligation, public_part: AuditAnswer) -> VerifiedBatch {
+        if !self.chain.state.audits_withheld_chunks() {
+            return self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerAudit(public_part));
+        }
+        self.sign_confirmed_answer(self.add_confirmations(obligation, public_part, &self.list_confirmer_ids()))
     }
 
     /// Returns the stored part that the ledger would estimate from `answer`.
     fn measure_answer(&self, obligation: &Obligation, answer: &AuditAnswer) -> Result<u64, BatchError> {
-        self.check_batch(&self.sign_answer(answer.clone()))?;
+        self.check_batch(&self.sign_answer(obligation, answer.clone()))?;
         let scan = obligation.scan.as_ref().unwrap();
         let highest_hash = answer.hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
-        Ok(self.chain.state.find_audit_exemption(self.volume_id, obligation).estimate_stored_ppm(scan, highest_hash))
+        Ok(self.chain.state.find_audit_exemption(self.volume_id, obligation).estimate_stored_ppm(
+            scan,
+            highest_hash,
+            None,
+        ))
     }
 
     fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
@@ -222,16 +256,20 @@ fn holder_cannot_exempt_public_chunks() {
 
 #[test]
 fn audit_without_withheld_chunks_pays_and_still_measures_the_public_ones() {
-    let mut fixture = Fixture::new();
+    [3, PROTOCOL_VERSION].map(Fixture::start_at).into_iter().for_each(check_public_chunks_are_measured);
+}
+
+fn check_public_chunks_are_measured(mut fixture: Fixture) {
     let obligation = fixture.wait_for_scan();
-    let earlier_answer = fixture.sign_answer(fixture.build_answer(&obligation, 0..SECOND_FILE.end));
+    let earlier_answer = OperatorAction::AnswerAudit(fixture.build_answer(&obligation, 0..SECOND_FILE.end));
+    let earlier_answer = fixture.chain.sign_operator_action(fixture.holder_id, earlier_answer);
     fixture.withhold_first_file();
     let answer = fixture.build_answer(&obligation, SECOND_FILE);
     assert!(answer.samples.iter().chain(&answer.hits).all(|proof| SECOND_FILE.contains(&proof.position)));
     // Neither order invalidates an answer that is under way.
     assert_eq!(fixture.check_batch(&earlier_answer), Ok(()));
     fixture.record_order(Reinstate, Some(0));
-    let batch = fixture.sign_answer(answer);
+    let batch = fixture.sign_answer(&obligation, answer);
     assert_matches!(&include_batch(&mut fixture.chain, batch)[0], Outcome::AuditPassed { payment: 1.., .. });
 
     let obligation = fixture.wait_for_scan();
@@ -249,10 +287,96 @@ fn audit_without_withheld_chunks_pays_and_still_measures_the_public_ones() {
         );
         let answer = fixture.build_answer(&obligation, SECOND_FILE);
         total_ppm += fixture.measure_answer(&obligation, &answer).unwrap();
-        let batch = fixture.sign_answer(answer);
+        let batch = fixture.sign_answer(&obligation, answer);
         include_batch(&mut fixture.chain, batch);
     }
     assert_matches!(total_ppm / SCAN_COUNT, 950_000..1_050_000);
+}
+
+#[test]
+fn confirmed_answer_measures_the_withheld_chunks() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let first_obligation = fixture.wait_for_scan();
+    let TestChain { state, holdings, .. } = &fixture.chain;
+    let exemption = state.find_audit_exemption(fixture.volume_id, &first_obligation);
+    let Range { start, end } = first_obligation.scan.as_ref().unwrap().positions;
+    // Averages over scan keys. Without `first_stored_position`, accomplices confirm the lowest possible hash.
+    let measure_stored_ppm = |first_stored_position: Option<u64>| {
+        let measure_scan = |key_index: u8| {
+            let mut obligation = first_obligation.clone();
+            let scan = Scan { key: Hash([key_index; 32]), ..obligation.scan.unwrap() };
+            obligation.scan = Some(scan.clone());
+            let public_hits = fixture.build_answer(&obligation, SECOND_FILE).hits;
+            let public_hash = public_hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
+            let complete_hash = first_stored_position.map_or(Ok(1), |first_position| {
+                let answer = holdings.build_partial_answer(fixture.volume_id, &obligation, |it| it >= first_position);
+                state.confirm_answer(&fixture.holder_id, &obligation, &answer).map(|it| it.highest_hash)
+            });
+            Some(exemption.estimate_stored_ppm(&scan, public_hash, Some(complete_hash.ok()?)))
+        };
+        let estimates = Vec::from_iter((0..24).filter_map(measure_scan));
+        estimates.iter().sum::<u64>() / estimates.len() as u64
+    };
+    assert_matches!(measure_stored_ppm(Some(0)), 930_000..1_070_000);
+    // This holder keeps a quarter of the withheld file, and seals the samples on request.
+    let first_position = FILE_CHUNKS * 3 / 4;
+    let expected_ppm = 1_000_000 * (end - first_position) / (end - start);
+    assert_matches!(measure_stored_ppm(Some(first_position)).abs_diff(expected_ppm), ..70_000);
+    assert_matches!(measure_stored_ppm(None), ..1_350_000);
+}
+
+#[test]
+fn holder_that_drops_withheld_chunks_gets_no_confirmation_and_no_pay() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let (obligation, holder_id) = (fixture.wait_for_scan(), fixture.holder_id);
+    let (public_part, state) = (fixture.build_answer(&obligation, SECOND_FILE), fixture.chain.state.clone());
+    assert_matches!(state.confirm_answer(&holder_id, &obligation, &public_part), Err(BatchError::WrongSamples { .. }));
+    let unconfirmed = fixture.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(public_part.clone()));
+    assert_matches!(fixture.check_batch(&unconfirmed), Err(BatchError::WrongSamples { .. }));
+
+    let confirmer_ids = fixture.list_confirmer_ids();
+    let other_ids = Vec::from_iter(state.list_operators().map(|it| it.id).filter(|id| !confirmer_ids.contains(id)));
+    let earlier_obligation = Obligation { id: obligation.id - 1, ..obligation.clone() };
+    for (confirmed, signer_ids) in [(&obligation, &other_ids), (&earlier_obligation, &confirmer_ids)] {
+        let batch =
+            fixture.sign_confirmed_answer(fixture.add_confirmations(confirmed, public_part.clone(), signer_ids));
+        assert_matches!(fixture.check_batch(&batch), Err(BatchError::TooFewConfirmations { count: 0, .. }));
+    }
+    let mut forged = fixture.add_confirmations(&obligation, public_part, &confirmer_ids);
+    forged.confirmation.highest_hash += 1;
+    let action = OperatorAction::AnswerWithheldAudit(forged.into());
+    let record = OperatorRecord { operator_id: holder_id, challenge: state.latest_challenge(), action };
+    let batch = Batch::Operator(record.sign(state.network_id(), fixture.chain.get_operator_keyring(&holder_id)));
+    assert_eq!(batch.verify(state.network_id()).err(), Some(FormatError::BadSignature));
+}
+
+#[test]
+fn minority_of_custodians_neither_shields_a_cheater_nor_fails_an_honest_holder() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let (obligation, Fixture { volume_id, holder_id, .. }) = (fixture.wait_for_scan(), fixture.clone());
+    let demand = Obligation { demander: Some(Demander::Account(derive_account_id(2))), ..obligation.clone() };
+    let count_required =
+        |state: &State, obligation| state.find_confirmers(volume_id, &holder_id, obligation).required_count;
+    let early_state = Fixture::new().chain.state;
+    assert_eq!([count_required(&early_state, &obligation), count_required(&early_state, &demand)], [1, 0]);
+
+    fixture.chain.run_until(|state| state.list_custodian_ids(volume_id).len() > 5);
+    let demand = AuditDemand { volume_id, holder_id, positions: vec![0] };
+    let batch = fixture.chain.sign_account_action(derive_account_id(2), AccountAction::DemandAudit(demand));
+    include_batch(&mut fixture.chain, batch);
+    let (_, demand) = fixture.chain.state.list_obligations(&holder_id).find(|(_, it)| it.demander.is_some()).unwrap();
+    let (public_part, ids) = (fixture.build_answer(demand, SECOND_FILE), fixture.list_confirmer_ids());
+    let results = [[ids[0], ids[0]], [ids[0], ids[1]]].map(|signer_ids| {
+        fixture.check_batch(&fixture.sign_confirmed_answer(fixture.add_confirmations(
+            demand,
+            public_part.clone(),
+            &signer_ids,
+        )))
+    });
+    assert_eq!(results, [Err(BatchError::TooFewConfirmations { count: 1, required_count: 2 }), Ok(())]);
 }
 
 #[test]
@@ -267,14 +391,43 @@ fn demand_obtains_public_chunks_but_no_withheld_one() {
         fixture.chain.state.list_obligations(&holder_id).find(|(_, it)| it.demander.is_some()).unwrap();
     let mut answer = fixture.build_answer(obligation, SECOND_FILE);
     assert!(answer.samples.iter().map(|proof| proof.position).eq(FILE_CHUNKS..FILE_CHUNKS + 16));
-    assert_eq!(fixture.check_batch(&fixture.sign_answer(answer.clone())), Ok(()));
+    assert_eq!(fixture.check_batch(&fixture.sign_answer(obligation, answer.clone())), Ok(()));
     answer.samples.remove(0);
-    assert_matches!(fixture.check_batch(&fixture.sign_answer(answer)), Err(BatchError::WrongSamples { .. }));
+    assert_matches!(
+        fixture.check_batch(&fixture.sign_answer(obligation, answer)),
+        Err(BatchError::WrongSamples { .. })
+    );
 }
 
 #[test]
-fn withheld_chunk_has_one_ticket_which_is_blank() {
+fn withheld_chunk_has_no_ticket() {
     let mut fixture = Fixture::new();
+    let (volume_id, holder_id) = (fixture.volume_id, fixture.holder_id);
+    let has_job =
+        |state: &State| state.get_operator(&holder_id).unwrap().refresh.is_some_and(|it| it.volume_id == volume_id);
+    fixture.chain.run_until(has_job);
+    let public_state = fixture.chain.state.clone();
+    fixture.record_order(Withhold, None);
+    let chain = &fixture.chain;
+    let range = chain.state.list_ticket_ranges(&holder_id).pop().unwrap();
+    assert_eq!((range.kind, range.volume_id), (TicketKind::Refresh, volume_id));
+    for (sealing_state, is_blank) in [(&chain.state, true), (&public_state, false)] {
+        let (mut template, position) = (chain.run_lottery(), range.positions.start);
+        let salt = template.ticket.proof.chunk.salt;
+        let chunk = chain.holdings.seal_ticket(sealing_state, &holder_id, volume_id, position, salt);
+        let deal = chain.holdings.prove_deal(volume_id, position, &range.prefix);
+        let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
+        assert_eq!(proof.is_blank(&chain.state, &holder_id), is_blank);
+        (template.ticket.kind, template.ticket.volume_id, template.ticket.proof) = (range.kind, volume_id, proof);
+        (template.producer_id, template.timestamp_ms) = (holder_id, template.timestamp_ms + 1_000_000);
+        let block = chain.build_block(template, Vec::new()).block;
+        assert_matches!(verify_candidate(&chain.state, &block), Err(BlockError::UnlistedChunk { .. }));
+    }
+}
+
+#[test]
+fn withheld_chunk_has_one_blank_ticket_in_version3() {
+    let mut fixture = Fixture::start_at(3);
     let (volume_id, holder_id) = (fixture.volume_id, fixture.holder_id);
     fixture
         .chain

@@ -40,7 +40,8 @@ impl Auditor {
 
     pub async fn build_answer(self: Arc<Self>, volume_id: VolumeId, obligation: Obligation) -> Event {
         let (context, obligation_id) = (self.context.clone(), obligation.id);
-        let result = run_blocking(move || answers::build_answer(&context, volume_id, &obligation)).await;
+        let holder_id = context.operator_id.expect("only an operator has obligations");
+        let result = answers::build_answer(context, holder_id, volume_id, obligation).await;
         self.answer_count.inc_by(result.is_ok().into());
         Event::AnswerBuilt { obligation_id, result: result.map_err(|error| error.to_string()) }
     }

@@ -19,19 +19,19 @@ use super::Sealer;
 use crate::run_blocking;
 
 /// Seals the tip's refresh window, submits its best ticket and writes the window beside the old copy. Without a
-/// readable window, the ticket comes from the founding file.
+/// readable window that has a ticket, the ticket comes from the founding file.
 ///
 /// It runs outside the pool, because the pace of blocks must not depend on the sealing backlog.
 pub(super) fn seal_window(sealer: &Sealer, view: &ChainView) -> anyhow::Result<()> {
     let state = &view.tip.state;
     let job = state.get_operator(&sealer.operator_id).and_then(|operator| operator.refresh);
     let result = job.map(|job| seal_job_window(sealer, view, &job));
-    if result.as_ref().is_none_or(Result::is_err)
+    if !matches!(result, Some(Ok(true)))
         && let Some(proof) = state.seal_founding_ticket(&sealer.operator_id, view.challenge)
     {
         submit_ticket(sealer, view, proof);
     }
-    result.unwrap_or(Ok(()))
+    result.transpose().map(drop)
 }
 
 fn submit_ticket(sealer: &Sealer, view: &ChainView, proof: TicketProof) {
@@ -39,7 +39,8 @@ fn submit_ticket(sealer: &Sealer, view: &ChainView, proof: TicketProof) {
     sealer.context.chain.submit_ticket(ticket);
 }
 
-fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyhow::Result<()> {
+/// Returns whether the window has a ticket.
+fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyhow::Result<bool> {
     let (volume_id, prefix, positions) = (job.volume_id, job.prefix, job.get_window(&view.tip.state));
     let stored = sealer.context.replicas.get_volume(volume_id)?;
     let version = stored.as_ref().and_then(|stored| stored.find_version_with(&prefix));
@@ -48,19 +49,22 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     let window = reseal_positions(sealer, version, positions.clone(), salt, |_| false)?;
 
     let is_withheld = |entry: &DealEntry| view.tip.state.is_withheld(entry);
-    let mut deals = positions.clone().filter_map(|position| version.deals().find_by_position(position));
+    let is_public = |position| !version.deals().find_by_position(position).is_some_and(|(_, it)| is_withheld(it));
+    let has_blank_tickets = view.tip.state.has_blank_tickets();
     let seal_tickets = || reseal_positions(sealer, version, positions.clone(), salt, is_withheld);
-    let tickets = deals.any(|(_, entry)| is_withheld(entry)).then(seal_tickets).transpose()?;
+    let tickets = (has_blank_tickets && !positions.clone().all(is_public)).then(seal_tickets).transpose()?;
     let SealedChunks { chunks, leaves } = tickets.as_ref().unwrap_or(&window);
-    let (_, position) = leaves.iter().zip(positions.clone()).min().context("the refresh window is empty")?;
-    let deal = (version.deals().find_by_position(position))
-        .and_then(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
-        .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
-    let sealed = Box::new(chunks[(position - positions.start) as usize]);
-    let content_path = if is_withheld(&deal.entry) { Vec::new() } else { version.build_content_path(position)? };
-    let chunk = SealedChunk { sealed, salt, content_path };
-    let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
-    submit_ticket(sealer, view, TicketProof { kind: TicketKind::Refresh, volume_id, proof });
+    let best_ticket = leaves.iter().zip(positions.clone()).filter(|(_, it)| has_blank_tickets || is_public(*it)).min();
+    if let Some((_, position)) = best_ticket {
+        let deal = (version.deals().find_by_position(position))
+            .and_then(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
+            .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
+        let sealed = Box::new(chunks[(position - positions.start) as usize]);
+        let content_path = if is_withheld(&deal.entry) { Vec::new() } else { version.build_content_path(position)? };
+        let chunk = SealedChunk { sealed, salt, content_path };
+        let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
+        submit_ticket(sealer, view, TicketProof { kind: TicketKind::Refresh, volume_id, proof });
+    }
 
     // A window that is not written now counts as missed, and is sealed when the job ends.
     if sealer.holder.get_free_disk_bytes() > 0
@@ -70,7 +74,7 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     {
         tracing::warn!(%error, volume_id, "cannot write a refresh window");
     }
-    Ok(())
+    Ok(best_ticket.is_some())
 }
 
 /// Seals the missed windows of the refresh of `recorded` under `salt`, and returns the durable new copy.

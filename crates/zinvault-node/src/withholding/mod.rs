@@ -23,12 +23,13 @@ use zinvault_wire::{ErrorCode, OwnerRequest, SignedOwnerRequest, WireError};
 pub(crate) use self::locator::locate_withheld_deals;
 pub(crate) use self::missed_orders::MissedOrders;
 use self::missed_orders::OrderSequences;
+pub(crate) use self::peer_protocol::WithholdingRequest;
 use self::stall_probe::ReachableIds;
 pub(crate) use self::stall_probe::StallProbe;
 use crate::NodeContext;
 use crate::transfer::Refusal;
 
-/// Starts the services that exchange orders with other nodes.
+/// Starts the services that exchange orders and confirmations with other nodes.
 pub(crate) fn spawn_services(context: &Arc<NodeContext>) {
     context.spawn_service("order surveys", missed_orders::run_surveys(context.clone()));
     context.spawn_service("withholding server", peer_protocol::serve_peers(context.clone()));
@@ -116,11 +117,24 @@ impl Access {
     /// Returns whether anybody may have a file, without regard to its volume.
     pub fn is_public(&self, file_id: FileId, account_id: AccountId) -> bool {
         let state = &self.view.tip.state;
+        match account_id {
+            _ if self.is_missed(file_id, account_id) => false,
+            SHARD_ACCOUNT_ID => !state.has_orders(),
+            _ => !state.was_withheld_since(file_id, account_id, self.view.finalized.block.height),
+        }
+    }
+
+    /// Returns whether an order that the tip lacks may withhold chunks of `entry`.
+    pub fn has_missed_order(&self, entry: &DealEntry) -> bool {
+        self.is_missed(entry.file_id, entry.account_id)
+    }
+
+    fn is_missed(&self, file_id: FileId, account_id: AccountId) -> bool {
+        let state = &self.view.tip.state;
         let is_missed = |account_id| self.missed_orders.is_missed(state, OrderScope { file_id, account_id });
         match account_id {
-            SHARD_ACCOUNT_ID => !state.has_orders() && !self.missed_orders.is_any_missed(state),
-            _ if is_missed(None) || is_missed(Some(account_id)) => false,
-            _ => !state.was_withheld_since(file_id, account_id, self.view.finalized.block.height),
+            SHARD_ACCOUNT_ID => self.missed_orders.is_any_missed(state),
+            _ => is_missed(None) || is_missed(Some(account_id)),
         }
     }
 

@@ -1,11 +1,13 @@
-//! The protocol in which nodes list new orders.
+//! The protocol in which nodes list new orders, and custodians confirm audits of withheld chunks.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::batch::MAX_BATCH_LENGTH;
 use zinvault_ledger::codec;
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::Height;
+use zinvault_ledger::records::{AuditAnswer, KeyedSignature, Signable};
 use zinvault_net::Protocol;
 use zinvault_wire::ProvenOrders;
 
@@ -19,6 +21,8 @@ const MAX_PAGE_LENGTH: usize = 512;
 pub(crate) enum WithholdingRequest {
     /// Yields the next [`OrderPage`] of the final orders above `finalized_height`.
     ListOrders { finalized_height: Height, first_index: u64 },
+    /// Has the sender's complete answer to one of its open obligations. Yields a `KeyedSignature` of its confirmation.
+    ConfirmAnswer(AuditAnswer),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,11 +35,14 @@ pub(super) enum OrderPage {
 }
 
 pub(super) async fn serve_peers(context: Arc<NodeContext>) -> anyhow::Result<()> {
-    let answer_request = |_, request| {
+    let answer_request = |peer, request| {
         let context = context.clone();
         run_blocking(move || match request {
             WithholdingRequest::ListOrders { finalized_height, first_index } => {
                 codec::encode(&list_orders(&context, finalized_height, first_index).ok_or(Refusal::Unreadable))
+            }
+            WithholdingRequest::ConfirmAnswer(answer) => {
+                codec::encode(&confirm_answer(&context, peer, &answer).ok_or(Refusal::NotStored))
             }
         })
     };
@@ -54,4 +61,13 @@ fn list_orders(context: &NodeContext, finalized_height: Height, first_index: u64
         }
     }
     Some(OrderPage::End { is_synced: view.is_synced() })
+}
+
+fn confirm_answer(context: &NodeContext, peer: PublicKey, answer: &AuditAnswer) -> Option<KeyedSignature> {
+    let state = &context.chain.get_view().tip.state;
+    let is_peer = |id| state.get_operator(id).is_some_and(|operator| operator.keys.transport_key == peer);
+    let replica = state.get_volume(answer.volume_id)?.replicas.iter().find(|replica| is_peer(&replica.operator_id))?;
+    let obligation = replica.obligations.iter().find(|obligation| obligation.id == answer.obligation_id)?;
+    let confirmation = state.confirm_answer(&replica.operator_id, obligation, answer).ok()?;
+    Some(confirmation.sign(&context.network_id, &context.keyring).signer)
 }

@@ -9,6 +9,7 @@ use zinvault_ledger::deal::DealProof;
 use zinvault_ledger::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use zinvault_ledger::obligation::Obligation;
 use zinvault_ledger::records::AuditAnswer;
+use zinvault_ledger::records::OperatorAction;
 use zinvault_seal::{CHUNK_LENGTH, Hash, SealedChunk};
 
 use crate::world::{NodeIndex, World};
@@ -67,7 +68,9 @@ impl World {
             hits: vec![self.build_stand_in_proof(index, obligation)],
         };
         let is_stored = self.can_prove(index, volume_id, &obligation.version, &obligation.positions);
-        let result = is_stored.then_some(answer).ok_or_else(|| "the version is not stored".to_owned());
+        let result = is_stored
+            .then_some(OperatorAction::AnswerAudit(answer))
+            .ok_or_else(|| "the version is not stored".to_owned());
         let scanned_count = obligation.scan.as_ref().map_or(0, |scan| scan.chunk_count());
         let delay_ms = PROOF_READ_MS + scanned_count * CHUNK_BYTES / SCAN_BYTES_PER_MS;
         self.schedule_holder_event(index, delay_ms, Event::AnswerBuilt { obligation_id, result });

@@ -12,8 +12,7 @@ use zinvault_client::wire::{SegmentRequest, SegmentResponse};
 use zinvault_client::{AccountKey, Client, read_genesis};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::chunk_proof::ChunkProof;
-use zinvault_ledger::records::{AccountAction, AuditDemand, OperatorAction};
-use zinvault_ledger::state::State;
+use zinvault_ledger::records::{AccountAction, AuditDemand};
 use zinvault_node::config::NodeConfig;
 use zinvault_store::chain::ChainStore;
 
@@ -78,6 +77,15 @@ fn issue_treasury_order(devnet: &Devnet, kind: &str, file_id: &str) -> Value {
     run_command(&[&"treasury", &"submit", &path, &"--config", &cluster.clients[3].config]).remove(0)
 }
 
+/// Returns once the node has cut its links. If it were paused earlier, it would later read the blocks in its sockets.
+fn isolate_node(devnet: &Devnet, node_index: usize) {
+    let other_indices = Vec::from_iter((0..devnet.cluster.nodes.len()).filter(|index| *index != node_index));
+    devnet.partition_nodes(&[node_index], &other_indices);
+    wait_until("the node has no peers", devnet.get_intervals(30), || {
+        devnet.get_node_json(node_index, "/v1/status").is_some_and(|status| status["peer_count"] == 0)
+    });
+}
+
 #[test]
 fn account_withholds_its_own_deals_and_the_treasury_all() {
     let (devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 1_100_000));
@@ -97,7 +105,7 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     // A holder that is cut off keeps serving the file, as a dishonest one would. It is paused during the
     // command, which would otherwise submit the order to it too.
     let isolated_index = devnet.list_holders(&devnet.wait_for_receipt(&file_id))[0];
-    devnet.partition_nodes(&[isolated_index], &Vec::from_iter((0..5).filter(|index| *index != isolated_index)));
+    isolate_node(&devnet, isolated_index);
     let request = SegmentRequest { file_id: file_id.parse().unwrap(), segment_index: 0 };
     devnet.signal_node(isolated_index, rustix::process::Signal::STOP);
     let order = issue_order(&devnet, "withhold", 0, &file_id);
@@ -160,6 +168,20 @@ fn audit_selects_a_deal_that_its_reader_may_read() {
     run_command(&[&"audit", &file_id, &"--config", config]);
 }
 
+#[test]
+fn owner_restores_from_its_withheld_manifest() {
+    let (devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 5000));
+    let (config, output) = (&devnet.cluster.clients[0].config, devnet.get_path("restored"));
+    save_file_as(&devnet, 0, &content);
+    let publication = run_command(&[&"publish", &"filing.pdf", &"--config", config]).pop().unwrap();
+    let manifest_id = publication["manifest_id"].as_str().unwrap();
+    issue_order(&devnet, "withhold", 0, manifest_id);
+    // The cache has the manifest.
+    std::fs::remove_dir_all(config.with_file_name("client-data")).unwrap();
+    run_command(&[&"restore", &"--manifest", &manifest_id, &"--output", &output, &"--config", config]);
+    assert!(std::fs::read(output.join("filing.pdf")).unwrap() == content);
+}
+
 /// Has a stranger demand 32 withheld positions of the first holder, and waits until that holder has passed.
 fn demand_chunks(devnet: &Devnet, runtime: &Runtime, client: &Client, Target { volume_id, position, .. }: Target) {
     let (key, [holder_id, ..]) = (read_key(devnet, 1), fetch_volume(devnet, volume_id).holder_ids());
@@ -177,22 +199,20 @@ fn find_revealing_blocks(devnet: &Devnet, node_index: usize, file: Target, shard
     devnet.kill_nodes(&[node_index]);
     let genesis = read_genesis(&devnet.cluster.genesis).unwrap();
     let directory = NodeConfig::read_file(&devnet.cluster.nodes[node_index].config).unwrap().chain_directory();
-    let ((store, _), state) =
-        (ChainStore::open(&directory, &genesis, None).unwrap(), State::from_genesis(&genesis).unwrap());
+    let (store, _) = ChainStore::open(&directory, &genesis, None).unwrap();
     let is_secret = |volume_id, proof: &ChunkProof| {
         [file.volume_id, shard.volume_id, shard.volume_id + 1].contains(&volume_id)
             && (file.position..file.position + FILE_CHUNKS).contains(&proof.position)
     };
     let has_secret = |batch: &Arc<Batch>| {
         let Batch::Operator(signed) = &**batch else { return false };
-        let OperatorAction::AnswerAudit(answer) = &signed.body.action else { return false };
+        let Some(answer) = signed.body.action.as_answer() else { return false };
         answer.samples.iter().chain(&answer.hits).any(|proof| is_secret(answer.volume_id, proof))
     };
     let blocks = (1..).map_while(|height| store.read_block(height).unwrap()).map(|record| record.stored);
     Vec::from_iter(blocks.map(|stored| {
-        let (ticket, producer_id) = (&stored.block.ticket, stored.block.header().producer_id);
-        stored.batches.iter().any(has_secret)
-            || is_secret(ticket.volume_id, &ticket.proof) && !ticket.proof.is_blank(&state, &producer_id)
+        let ticket = &stored.block.ticket;
+        stored.batches.iter().any(has_secret) || is_secret(ticket.volume_id, &ticket.proof)
     }))
 }
 
@@ -238,11 +258,14 @@ fn no_route_hands_withheld_bytes_to_an_outsider() {
     let shard = Target { file_id: shard_id, volume_id: shard.id, deal_index: 0, ..file };
     outsider.assert_no_open_route(&devnet, &[], shard);
     [file, shard].into_iter().for_each(|target| demand_chunks(&devnet, &runtime, &client, target));
-    wait_until("a ticket of the withheld file wins a block", devnet.get_intervals(120), || {
-        let mut blocks =
-            (order_height + 1..).map_while(|height| devnet.get_node_json(0, &format!("/v1/blocks/{height}")));
-        blocks.any(|block| block["ticket"]["file_id"] == file_id)
-    });
+    let last_obligation_id = devnet.list_records().iter().filter_map(|it| it["obligation_id"].as_u64()).max();
+    for volume_id in [file.volume_id, shard.volume_id] {
+        // A scheduled audit has samples among the withheld chunks.
+        wait_for_record(&devnet, 0, |it| {
+            let is_new = it["obligation_id"].as_u64() > last_obligation_id;
+            it["type"] == "audit_passed" && it["volume_id"] == volume_id && is_new
+        });
+    }
 
     let holders = devnet.get_holders(&file_id);
     devnet.kill_nodes(&holders);

@@ -88,3 +88,32 @@ fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files
     devnet.kill_nodes(&devnet.list_holders(&receipts[public_index]));
     assert_eq!(list_read_statuses(&devnet, &contents[public_index]), [200; 3]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a holder that reaches no operator serves a withheld file")]
+fn holder_without_peers_withholds_the_file() {
+    let (devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 50_000));
+    let holder_index = devnet.list_holders(&devnet.save_file(&content))[0];
+    super::isolate_node(&devnet, holder_index);
+    devnet.signal_node(holder_index, Signal::STOP);
+    issue_order(&devnet, "withhold", 0, &compute_file_id(&content));
+    devnet.signal_node(holder_index, Signal::CONT);
+    let status = get_read_status(&devnet, holder_index, &content);
+    assert_ne!(status, 200, "known issue: a holder that reaches no operator serves a withheld file");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the owner cannot read a withheld file from parity")]
+fn owner_reads_a_withheld_file_from_parity() {
+    let devnet =
+        Devnet::start("--operators 10 --set volume_bytes=200000 --set parity_group_size=1 --set standby_count=0");
+    let content = generate_content(1, 250_000);
+    let (holders, file_id) = (devnet.list_holders(&devnet.save_file(&content)), compute_file_id(&content));
+    wait_until("the parity is final", devnet.get_intervals(120), || {
+        devnet.get_file_status(&file_id)["protection"] == "parity"
+    });
+    issue_order(&devnet, "withhold", 0, &file_id);
+    devnet.kill_nodes(&holders);
+    let request = devnet.build_get(&format!("/v1/files/{file_id}")).bearer_auth(&devnet.cluster.clients[0].token);
+    assert_eq!(request.send().unwrap().status(), 200, "known issue: the owner cannot read a withheld file from parity");
+}
