@@ -7,7 +7,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 use zinvault_ledger::standby::Protection;
 
-use crate::lookup::{DealState, FoundDeal};
+use crate::lookup::{DealState, FoundDeal, get_max_saved_count};
 use crate::receipt::Receipt;
 use crate::time::{format_timestamp, get_current_time_ms};
 use crate::wire::{ErrorCode, WireError};
@@ -108,16 +108,12 @@ impl Client {
     pub async fn find_deal(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<FileDeal, ClientError> {
         let mut attempt_count = 0;
         loop {
-            let mut search = self.lookup.find_deals(file_id, account_id).await;
-            let deals = search.deals.drain(..).filter(|deal| !matches!(deal.state, DealState::Voided));
-            let Some(FoundDeal { volume_id, entry, state }) = deals.max_by_key(FoundDeal::get_rank) else {
-                return Err(search.into_error(file_id));
+            let current = self.find_current_deals(file_id, account_id, get_max_saved_count(account_id)).await?;
+            let best_deal = current.deals.into_iter().max_by_key(FoundDeal::get_rank);
+            let FoundDeal { volume_id, entry, state } = best_deal.ok_or(ClientError::NotFound { file_id })?;
+            let DealState::Saved(receipt) = state else {
+                return current.error.map_or(Ok(FileDeal { volume_id, entry, receipt: None }), Err);
             };
-            let pending_deal = FileDeal { volume_id, entry, receipt: None };
-            let DealState::Saved(receipt) = state else { return Ok(pending_deal) };
-            if !receipt.is_buried(&self.light_client.get_status().await?, self.network().confirmation_depth()) {
-                return Ok(pending_deal);
-            }
             attempt_count += 1;
             match receipt.verify(&self.proofs).await {
                 Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
@@ -166,7 +162,8 @@ impl Client {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
         let (volume, access) = tokio::join!(self.state.volumes.run_query(deal.volume_id), access);
         let (volume, is_withheld) = (volume?, access.is_err_and(|error| error.is_withheld()));
-        let copies = volume.iter().flat_map(|volume| volume.list_good_copies(deal.entry.end_chunk()));
+        let copy_ids =
+            volume.iter().flat_map(|it| it.list_file_copy_ids(deal.entry.first_chunk..deal.entry.end_chunk()));
         let availability = match deal.receipt {
             None => None,
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
@@ -181,7 +178,7 @@ impl Client {
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
-            replicas: copies.map(|copy| ReplicaStatus { operator_id: copy.operator_id }).collect(),
+            replicas: copy_ids.map(|operator_id| ReplicaStatus { operator_id }).collect(),
             volume_id: Some(deal.volume_id),
             ..FileStatus::new_unrecorded(deal.entry.file_id, deal.entry.size)
         })

@@ -1,4 +1,4 @@
-//! A saved file's history: its deal and seals from its receipt, and the audits and repairs of its volume since then.
+//! A saved file's history: its deal and seals from its receipt, and the audits and repairs of its volumes since then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::saved::RecordedSeal;
 use zinvault_ledger::volume::Volume;
 
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, ReceiptSearch, build_pending_error};
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};
 use crate::wire::{HISTORY_PAGE_LENGTH, HistoryRequest};
@@ -61,7 +61,7 @@ pub struct HistoryEvent {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct FileHistory {
     pub file_id: FileId,
-    /// The volume of `events`: that of the earliest deal whose volume still exists.
+    /// The volume of the earliest deal whose volume still exists.
     pub volume_id: VolumeId,
     /// The earliest deal.
     pub deal: HistoryDeal,
@@ -69,14 +69,16 @@ pub struct FileHistory {
     pub deals: Vec<HistoryDeal>,
     /// The seal records in the receipt of `deal`.
     pub seals: [RecordedSeal; REPLICA_COUNT],
-    /// Oldest first.
+    /// The events of the volumes of `deal` and of its account's renewals, oldest first.
     pub events: Vec<HistoryEvent>,
     /// The blocks in which the ledger has counted more events than any node supplied. Oldest first. The first gap may
     /// start below the deal, and then its count includes events that precede the file.
     pub gaps: Vec<HistoryGap>,
     /// Events below this height may be missing without a gap. `None` before protocol version 3, which counts none.
     pub counted_from_height: Option<Height>,
-    /// Whether `events` is proven to have every event since the deal.
+    /// Describes the deals and terms that may be missing, and that the ledger cannot count as `gaps`.
+    pub omissions: Vec<String>,
+    /// Whether `deals` has every deal, and `events` is proven to have every event since the first.
     pub is_complete: bool,
     /// The orders that withhold or reinstate any of `deals`, oldest first.
     pub orders: Vec<OrderDocument>,
@@ -101,37 +103,96 @@ impl MergedEvents {
         gaps
     }
 
+    fn list_events(&self, deal_height: Height) -> impl Iterator<Item = HistoryEvent> {
+        (self.proofs.values())
+            .filter(move |(it, _)| {
+                it.position.height > deal_height && !matches!(it.outcome, Outcome::HistoryCounted { .. })
+            })
+            .map(|(proof, timestamp_ms)| HistoryEvent {
+                height: proof.position.height,
+                recorded_at: format_timestamp(*timestamp_ms),
+                outcome: proof.outcome.clone(),
+            })
+    }
+
     fn is_complete(&self, volume: &Volume, deal_height: Height) -> bool {
         volume.history.first_height.is_some_and(|height| height <= deal_height + 1)
             && self.find_gaps(volume, deal_height).is_empty()
     }
 }
 
+/// Describes an account's missing deals, given the `sequences` of those whose volumes have events.
+fn describe_missing_terms(sequences: BTreeSet<u32>) -> Option<String> {
+    let deal_count = sequences.last().map_or(0, |&sequence| u64::from(sequence) + 1);
+    let missing_count = deal_count - sequences.len() as u64;
+    (missing_count > 0).then(|| {
+        format!("the events of {missing_count} of the account's {deal_count} deals are missing: their volumes have expired or cannot be reached")
+    })
+}
+
 impl Client {
-    /// Fetches the history of the deal of [`Client::get_receipt`] from all holders, standbys and configured nodes,
-    /// and unless that proves complete, from the holders of its parity shards.
+    /// Fetches the history of the deal of [`Client::get_receipt`], and of its renewals.
     pub async fn get_file_history(
         &self,
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<FileHistory, ClientError> {
-        let (receipts, mut stored_deal) = (self.list_receipts(file_id, account_id).await?, None);
-        for receipt in &receipts {
+        let ReceiptSearch { receipts, error, mut omissions } =
+            self.search_receipts(file_id, account_id, usize::MAX).await?;
+        let first_receipt = receipts.first().ok_or_else(|| error.unwrap_or_else(|| build_pending_error(file_id)))?;
+        let own_receipts =
+            Vec::from_iter(receipts.iter().filter(|it| it.entry().account_id == first_receipt.entry().account_id));
+        // Each volume with the height of the account's first deal in it.
+        let (mut volumes, mut first_volume_id) = (BTreeMap::new(), None);
+        for receipt in &own_receipts {
             if let Some(volume) = self.state.volumes.run_query(receipt.saved().volume_id).await? {
-                stored_deal = Some((receipt.entry(), receipt.saved().volume_id, volume));
-                break;
+                first_volume_id.get_or_insert(volume.id);
+                volumes.entry(volume.id).or_insert((volume, receipt.entry().height));
             }
         }
-        let (entry, volume_id, volume) = stored_deal.ok_or(ClientError::NotFound { file_id })?;
+        let volume_id = first_volume_id.ok_or(ClientError::NotFound { file_id })?;
+        let kept_receipts = own_receipts.iter().filter(|receipt| volumes.contains_key(&receipt.saved().volume_id));
+        omissions.extend(describe_missing_terms(kept_receipts.map(|receipt| receipt.entry().sequence).collect()));
+
+        let account_ids = receipts.iter().map(|receipt| receipt.entry().account_id).collect();
+        let mut history = FileHistory {
+            orders: self.list_orders(file_id, account_ids).await?,
+            file_id,
+            volume_id,
+            deal: first_receipt.into(),
+            deals: receipts.iter().map(HistoryDeal::from).collect(),
+            seals: first_receipt.saved().seals,
+            events: Vec::new(),
+            gaps: Vec::new(),
+            counted_from_height: volumes[&volume_id].0.history.first_height,
+            is_complete: omissions.is_empty(),
+            omissions,
+            source_count: 0,
+        };
+        let mut source_urls = BTreeSet::new();
+        for (volume, deal_height) in volumes.values() {
+            let merged = self.collect_events(volume, *deal_height).await?;
+            history.events.extend(merged.list_events(*deal_height));
+            history.gaps.extend(merged.find_gaps(volume, *deal_height));
+            history.is_complete &= merged.is_complete(volume, *deal_height);
+            source_urls.extend(merged.source_urls);
+        }
+        history.events.sort_by_key(|event| event.height);
+        history.gaps.sort_by_key(|gap| gap.first_height);
+        Ok(FileHistory { source_count: source_urls.len(), ..history })
+    }
+
+    /// Fetches the events of `volume` from all holders, standbys and configured nodes, and unless that proves complete
+    /// above `deal_height`, from the holders of its parity shards.
+    async fn collect_events(&self, volume: &Volume, deal_height: Height) -> Result<MergedEvents, ClientError> {
+        let volume_id = volume.id;
         let holder_ids = BTreeSet::from_iter(volume.list_source_ids());
         let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
         nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
 
-        let account_ids = receipts.iter().map(|receipt| receipt.entry().account_id).collect();
-        let orders = self.list_orders(file_id, account_ids).await?;
         let mut merged = MergedEvents::default();
         self.merge_events(&nodes, volume_id, &mut merged).await;
-        if !merged.is_complete(&volume, entry.height) {
+        if !merged.is_complete(volume, deal_height) {
             let shards = join_all(volume.list_shard_ids().map(|id| self.state.volumes.run_query(id))).await;
             let mut keeper_ids = BTreeSet::new();
             for shard in shards.into_iter().flatten().flatten() {
@@ -145,7 +206,7 @@ impl Client {
         let recent_height =
             self.light_client.get_finalized_height().saturating_sub(self.network().parameters().confirmation_depth);
         for _ in 0..MAX_RECENT_GAP_RETRY_COUNT {
-            if !merged.find_gaps(&volume, recent_height).is_empty() {
+            if !merged.find_gaps(volume, recent_height).is_empty() {
                 tokio::time::sleep(self.network().time_unit() / 10).await;
                 self.merge_events(&nodes, volume_id, &mut merged).await;
             }
@@ -155,28 +216,7 @@ impl Client {
                 format!("no node supplied the history of volume {volume_id} ({})", merged.failures.join("; "));
             return Err(ClientError::Unavailable(message));
         }
-        let events = (merged.proofs.values())
-            .filter(|(it, _)| {
-                it.position.height > entry.height && !matches!(it.outcome, Outcome::HistoryCounted { .. })
-            })
-            .map(|(proof, timestamp_ms)| HistoryEvent {
-                height: proof.position.height,
-                recorded_at: format_timestamp(*timestamp_ms),
-                outcome: proof.outcome.clone(),
-            });
-        Ok(FileHistory {
-            orders,
-            file_id,
-            volume_id,
-            deal: (&receipts[0]).into(),
-            deals: receipts.iter().map(HistoryDeal::from).collect(),
-            seals: receipts[0].saved().seals,
-            events: events.collect(),
-            gaps: merged.find_gaps(&volume, entry.height),
-            counted_from_height: volume.history.first_height,
-            is_complete: merged.is_complete(&volume, entry.height),
-            source_count: merged.source_urls.len(),
-        })
+        Ok(merged)
     }
 
     async fn merge_events(&self, nodes: &[std::sync::Arc<Node>], volume_id: VolumeId, merged: &mut MergedEvents) {
@@ -229,5 +269,16 @@ impl Client {
     ) -> Result<T, CallError> {
         let response = tokio::time::timeout(3 * self.network().time_unit(), call);
         response.await.map_err(|_| CallError::Timeout)?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_names_each_term_whose_volume_is_gone() {
+        assert_eq!(describe_missing_terms([0, 1].into()), None);
+        assert!(describe_missing_terms([1, 3].into()).unwrap().contains("2 of the account's 4 deals"));
     }
 }

@@ -50,3 +50,11 @@ async fn outdated_client_asks_for_a_newer_release() {
     let expected = format!("protocol version is {}", zinvault_ledger::version::PROTOCOL_VERSION + 1);
     assert!(error.contains(&expected) && error.contains("install a newer release"), "{error}");
 }
+
+#[tokio::test]
+async fn account_is_not_read_from_a_lone_operator() {
+    let network = MockNetwork::start().await;
+    network.set_behavior(1..mock_network::OPERATOR_COUNT, Behavior::Unavailable);
+    let error = network.start_client().get_account_entry(Default::default()).await.unwrap_err().to_string();
+    assert!(error.contains("the last final block from 3 operators"), "{error}");
+}

@@ -8,8 +8,10 @@ use zinvault_ledger::saved::SavedProof;
 
 /// The unit of a verified read. A segment is one subtree of the file's BLAKE3 tree.
 pub const SEGMENT_LENGTH: u64 = zinvault_seal::content::SEGMENT_LENGTH as u64;
-/// The most volumes that a node lists for one file. It lists the newest and the oldest.
+/// The most volumes that a node lists for one file. A [`LookupPageRequest`] gets those that a full list omits.
 pub const MAX_FILE_VOLUMES: usize = 1024;
+/// A full list in a [`LookupResponse`] starts with this many of the newest volumes. The others are the oldest.
+pub const NEWEST_FILE_VOLUMES: usize = MAX_FILE_VOLUMES / 4 * 3;
 /// The most deals that a holder returns for one [`DealQuery`]. It prefers the first, then saved and newer ones.
 pub const MAX_QUERY_DEALS: usize = 8;
 
@@ -19,7 +21,14 @@ pub struct LookupRequest {
     pub file_ids: Vec<FileId>,
 }
 
-/// A hint. It may list a volume that does not contain the file, but omits none up to `indexed_height`.
+/// Asks for the newest [`MAX_FILE_VOLUMES`] volumes below `before_volume_id` that may contain one file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LookupPageRequest {
+    pub file_id: FileId,
+    pub before_volume_id: VolumeId,
+}
+
+/// A hint. It may list a volume that does not contain the file. Only a full list omits any up to `indexed_height`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LookupResponse {
     /// The index covers every deal up to this final block. A node whose index has gaps answers `Syncing`.

@@ -71,6 +71,7 @@ define_routes! {
     "/rpc/v1/header-proof": HeaderProofRequest => HeaderProofResponse, 8;
     "/rpc/v1/chain-proof": ChainProofRequest => zinvault_ledger::light::ChainProof, 8;
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
+    "/rpc/v1/lookup-page": LookupPageRequest => LookupResponse, 1;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;

@@ -34,6 +34,7 @@ pub fn list_cases() -> Vec<Case> {
         })),
         build_route_cases::<wire::ChainProofRequest>(None),
         build_route_cases::<wire::LookupRequest>(None),
+        build_route_cases::<wire::LookupPageRequest>(None),
         build_route_cases::<wire::DealsRequest>(Some(Default::default())),
         build_route_cases::<wire::SegmentRequest>(None),
         build_route_cases::<wire::HistoryRequest>(Some(wire::HistoryResponse { anchor, events: Vec::new() })),

@@ -11,7 +11,7 @@ use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 
 use super::LightClient;
 use crate::transport::{CallError, Hedge, Node, OperatorUrls};
-use crate::wire::{ErrorCode, FinalityRequest, WireError};
+use crate::wire::{ErrorCode, FinalityRequest, TipRequest, WireError};
 use crate::{ClientError, Network, SetupError};
 use zinvault_config::write_checkpoint;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
@@ -100,6 +100,39 @@ impl LightClient {
             if hedge.wait_for_response().await.is_none() && response_count == 0 {
                 return Err(hedge.build_error("a finality proof"));
             }
+        }
+        Ok(())
+    }
+
+    /// Fails unless a quorum of operators has confirmed the checkpoint within a time unit. A few nodes that are cut off
+    /// have valid proofs of an old state, which would hide an account's later changes.
+    pub async fn confirm_checkpoint(&self) -> Result<(), ClientError> {
+        let mut confirmation_time = self.confirmation_time.lock().await;
+        if confirmation_time.is_some_and(|time| time.elapsed() < self.network.time_unit()) {
+            return Ok(());
+        }
+        if self.ask_quorum_for_finality().await.is_err() {
+            // The operators may have moved.
+            self.refresh_directory_briefly().await;
+            self.ask_quorum_for_finality().await?;
+        }
+        *confirmation_time = Some(Instant::now());
+        Ok(())
+    }
+
+    async fn ask_quorum_for_finality(&self) -> Result<(), ClientError> {
+        let mut hedge = Hedge::new(self.directory.list_operators(), &self.query_delay, |node| async move {
+            let tip = node.send_request(&TipRequest::default()).await?;
+            if !tip.is_synced {
+                return Err(CallError::Refused(WireError::new(ErrorCode::Syncing, "the node is catching up")));
+            }
+            self.fetch_finality(&node, tip.finalized_height).await
+        });
+        let quorum = self.directory.get_quorum();
+        hedge.start_calls(quorum);
+        for _ in 0..quorum {
+            let response = hedge.wait_for_response().await;
+            response.ok_or_else(|| hedge.build_error(&format!("the last final block from {quorum} operators")))?;
         }
         Ok(())
     }

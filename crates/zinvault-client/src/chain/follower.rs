@@ -189,6 +189,29 @@ impl LightClient {
         status.map_err(|_| ClientError::Unavailable(cause.unwrap_or("no synced node has reported the tip".into())))
     }
 
+    /// Raises the heights of `known` to those that a quorum of nodes reports now.
+    pub async fn fetch_status(&self, known: ChainStatus) -> ChainStatus {
+        let mut hedge = self.hedge_across_nodes(|node| async move { node.send_request(&TipRequest::default()).await });
+        let (quorum, mut responses) = (self.directory.get_quorum(), Vec::new());
+        hedge.start_calls(quorum);
+        while responses.len() < quorum
+            && let Some((_, response)) = hedge.wait_for_response().await
+        {
+            responses.push(response);
+        }
+        // The bounds of `publish_status` limit what a false report can do.
+        let mut final_heights = Vec::from_iter(responses.iter().map(|response| response.finalized_height));
+        final_heights.sort_by_key(|&height| std::cmp::Reverse(height));
+        let known_height = known.reported_final_height;
+        let reported_final_height = final_heights
+            .get(1)
+            .map_or(0, |&height| height)
+            .clamp(known_height, known_height + self.get_max_unverified_count());
+        let max_tip_height = reported_final_height + self.network.confirmation_depth();
+        let tip_heights = responses.iter().map(|response| response.tip.height.min(max_tip_height));
+        ChainStatus { tip_height: tip_heights.fold(known.tip_height, Height::max), reported_final_height, ..known }
+    }
+
     /// Waits until some node has reported a tip and `condition` holds.
     pub async fn wait_for_status(&self, condition: impl Fn(&ChainStatus) -> bool) -> ChainStatus {
         let mut receiver = self.status.subscribe();

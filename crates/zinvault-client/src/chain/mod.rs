@@ -44,6 +44,8 @@ pub(crate) struct LightClient {
     reports: follower::Reports,
     /// `None` until a header of at least the height of the stored checkpoint has been verified.
     final_tick: Mutex<Option<Tick>>,
+    /// When a quorum of operators last knew no later final block. Held while they are asked.
+    confirmation_time: tokio::sync::Mutex<Option<Instant>>,
     first_checkpoint_update: tokio::sync::OnceCell<()>,
     /// Held while a finality proof is fetched, so that the tip pollers do not all fetch the same one.
     finality_fetch_lock: tokio::sync::Mutex<()>,
@@ -66,6 +68,7 @@ impl LightClient {
             checkpoint_time: Mutex::default(),
             reports: Mutex::default(),
             final_tick: Mutex::default(),
+            confirmation_time: Default::default(),
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),

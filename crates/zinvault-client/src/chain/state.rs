@@ -54,6 +54,9 @@ impl StateReader {
 
 async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (StateOrigin, Option<Account>)>) {
     let ids = list_distinct_keys(&batch);
+    if let Err(error) = Box::pin(light_client.confirm_checkpoint()).await {
+        return send_results(batch, &ids, Err(error));
+    }
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
     let result = light_client.fetch_state(request, |header, response| {
         let origin = StateOrigin { height: header.height, protocol_version: header.protocol_version };

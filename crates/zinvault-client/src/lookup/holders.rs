@@ -88,10 +88,15 @@ impl UnverifiedReceipt {
         self.volume.proof.saved.seal_height()
     }
 
-    /// Returns whether a chain at `status` is long enough to prove the receipt.
+    /// Returns whether a chain at `status` proves the receipt without a wait.
     pub fn is_buried(&self, status: &ChainStatus, confirmation_depth: u64) -> bool {
-        status.tip_height >= self.seal_height().saturating_add(confirmation_depth)
+        self.is_buried_at(status.tip_height, confirmation_depth)
             && status.reported_final_height >= self.volume.proof.outcome_height
+    }
+
+    /// Returns whether a chain of `tip_height` is long enough to prove the receipt.
+    pub fn is_buried_at(&self, tip_height: Height, confirmation_depth: u64) -> bool {
+        tip_height >= self.seal_height().saturating_add(confirmation_depth).max(self.volume.proof.outcome_height)
     }
 
     /// Fetches the chain proof and verifies the receipt.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use zinvault_ledger::ids::{FileId, Height};
+use zinvault_ledger::ids::{FileId, Height, VolumeId};
 
 use crate::ClientError;
 use crate::chain::LightClient;
 use crate::transport::{Batch, CallError, Hedge, Node};
-use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, VolumeLocation};
+use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, NEWEST_FILE_VOLUMES, VolumeLocation};
 
 /// One certificate can finalize several blocks, and the client may get it just before a healthy node does.
 const MAX_LAG_RETRIES: u32 = 3;
@@ -16,6 +16,8 @@ const MAX_LAG_RETRIES: u32 = 3;
 #[derive(Default)]
 pub(super) struct FileVolumes {
     pub volumes: Vec<VolumeLocation>,
+    /// Set if an operator's list was full. It may omit volumes below this one.
+    pub page_volume_id: Option<VolumeId>,
     /// Set if fewer than a quorum of operators answered.
     pub error: Option<ClientError>,
     /// Set with `error` if the operators' URLs have changed since the query began.
@@ -47,14 +49,17 @@ pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(
     let mut hedge = Hedge::new(operators.clone(), &light_client.query_delay, call_node);
     hedge.start_calls(quorum);
 
-    let mut volumes_by_file = vec![Vec::new(); batch.len()];
+    let mut volumes_by_file = vec![(Vec::new(), None); batch.len()];
     let mut error = None;
     for _ in 0..quorum {
         let Some((_, files)) = hedge.wait_for_response().await else {
             error = Some(hedge.build_error(&format!("the file index of {quorum} operators")));
             break;
         };
-        for (volumes, listed_volumes) in volumes_by_file.iter_mut().zip(files) {
+        for ((volumes, page_volume_id), listed_volumes) in volumes_by_file.iter_mut().zip(files) {
+            if listed_volumes.len() >= MAX_FILE_VOLUMES {
+                *page_volume_id = Some(listed_volumes[NEWEST_FILE_VOLUMES - 1].volume_id).max(*page_volume_id);
+            }
             volumes.extend(listed_volumes.into_iter().take(MAX_FILE_VOLUMES));
         }
     }
@@ -63,16 +68,17 @@ pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(
         let was_listed = |node: &Arc<Node>| operators.iter().any(|listed| Arc::ptr_eq(listed, node));
         !light_client.directory.list_operators().iter().all(was_listed)
     };
-    for ((_, sender), volumes) in batch.into_iter().zip(volumes_by_file) {
+    for ((_, sender), (volumes, page_volume_id)) in batch.into_iter().zip(volumes_by_file) {
         let _ = sender.send(Ok(FileVolumes {
             volumes: merge_locations(volumes),
+            page_volume_id,
             error: error.clone(),
             is_directory_outdated,
         }));
     }
 }
 
-fn merge_locations(mut locations: Vec<VolumeLocation>) -> Vec<VolumeLocation> {
+pub(super) fn merge_locations(mut locations: Vec<VolumeLocation>) -> Vec<VolumeLocation> {
     locations.sort_by_key(|location| std::cmp::Reverse(location.volume_id));
     locations.dedup_by(|duplicate, kept| {
         let is_same_volume = duplicate.volume_id == kept.volume_id;

@@ -2,6 +2,7 @@
 
 mod holders;
 mod index;
+mod pages;
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use index::FileVolumes;
 use crate::ClientError;
 use crate::chain::LightClient;
 use crate::transport::Batcher;
-use crate::wire::{DealQuery, VolumeLocation};
+use crate::wire::{DealQuery, MAX_QUERY_DEALS, VolumeLocation};
 
 const MAX_CONCURRENT_VOLUMES: usize = 32;
 
@@ -28,6 +29,14 @@ pub(crate) struct DealSearch {
     pub index_error: Option<ClientError>,
     /// Set if too few holders of some volume answered, so that there may be other deals in it.
     pub holder_error: Option<ClientError>,
+    /// Set, with `holder_error`, if the indexes did not list the rest of a full list of volumes.
+    pub page_error: Option<ClientError>,
+    /// Whether a search for the deals of any account may have omitted some, because there are too many.
+    pub is_truncated: bool,
+    /// The volumes that the indexes listed.
+    pub volumes: Vec<VolumeLocation>,
+    /// Those whose holders did not answer.
+    pub failed_volumes: Vec<(VolumeLocation, ClientError)>,
 }
 
 impl DealSearch {
@@ -35,6 +44,11 @@ impl DealSearch {
     pub fn into_error(self, file_id: FileId) -> ClientError {
         self.index_error.or(self.holder_error).unwrap_or(ClientError::NotFound { file_id })
     }
+}
+
+/// Returns the number of saved deals among which one with the latest expiry is chosen.
+pub(crate) fn get_max_saved_count(account_id: Option<AccountId>) -> usize {
+    if account_id.is_some() { usize::MAX } else { MAX_CONCURRENT_VOLUMES }
 }
 
 /// The batch queues of both steps.
@@ -57,8 +71,7 @@ impl Lookup {
 
     /// Finds the final deals for `file_id`: all of those of `account_id`, or else some of any account.
     pub async fn find_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealSearch {
-        let max_saved_count = if account_id.is_some() { usize::MAX } else { MAX_CONCURRENT_VOLUMES };
-        self.search_volumes(file_id, account_id, max_saved_count).await
+        self.search_volumes(file_id, account_id, get_max_saved_count(account_id)).await
     }
 
     /// Searches the newest volumes first, and stops once it has found `max_saved_count` saved deals.
@@ -68,13 +81,17 @@ impl Lookup {
         account_id: Option<AccountId>,
         max_saved_count: usize,
     ) -> DealSearch {
+        self.search_final_deals(file_id, account_id, max_saved_count, self.get_min_height().await).await
+    }
+
+    /// Returns the height that a node must have indexed to know every deal with a receipt.
+    pub async fn get_min_height(&self) -> Height {
         let finalized_height = self.light_client.get_recent_final_block().await.height;
         // The deal of every file with a receipt lies below a final block that has k others on top.
         let tip_height = self.light_client.status.borrow().tip_height;
         let confirmed_height =
             tip_height.saturating_sub(self.light_client.network.confirmation_depth()).min(finalized_height);
-        let min_height = finalized_height.saturating_sub(MAX_LAG_BLOCKS).max(confirmed_height.saturating_sub(1));
-        self.search_final_deals(file_id, account_id, max_saved_count, min_height).await
+        finalized_height.saturating_sub(MAX_LAG_BLOCKS).max(confirmed_height.saturating_sub(1))
     }
 
     /// Like [`Self::find_deals`], for an upload. It may omit the newest deals, whose ids the ledger still remembers.
@@ -98,15 +115,30 @@ impl Lookup {
         max_saved_count: usize,
         min_height: Height,
     ) -> DealSearch {
-        let FileVolumes { volumes, error, .. } = Box::pin(self.find_volumes(file_id, min_height)).await;
+        let FileVolumes { mut volumes, page_volume_id, error, .. } =
+            Box::pin(self.find_volumes(file_id, min_height)).await;
         let mut search = DealSearch { index_error: error, ..DealSearch::default() };
-        let mut results = futures::stream::iter(volumes)
-            .map(|location| self.find_deals_in_volume(file_id, account_id, location, min_height))
-            .buffer_unordered(MAX_CONCURRENT_VOLUMES);
-        while let Some(result) = results.next().await {
+        // A full list has the oldest and the newest volumes, but one account's deal may lie in any.
+        if let Some(volume_id) = page_volume_id.filter(|_| account_id.is_some()) {
+            let pages = pages::fetch_pages(&self.light_client, file_id, volume_id, min_height, &mut volumes);
+            search.page_error = Box::pin(pages).await.err();
+            (search.holder_error, volumes) = (search.page_error.clone(), index::merge_locations(volumes));
+        }
+        (search.is_truncated, search.volumes) = (page_volume_id.is_some() && account_id.is_none(), volumes.clone());
+        let query_volume = |location: VolumeLocation| async move {
+            (self.find_deals_in_volume(file_id, account_id, location.clone(), min_height).await, location)
+        };
+        let mut results = futures::stream::iter(volumes).map(query_volume).buffer_unordered(MAX_CONCURRENT_VOLUMES);
+        while let Some((result, location)) = results.next().await {
             match result {
-                Ok(deals) => search.deals.extend(deals),
-                Err(error) => search.holder_error = Some(error),
+                Ok(deals) => {
+                    search.is_truncated |= deals.len() >= MAX_QUERY_DEALS;
+                    search.deals.extend(deals);
+                }
+                Err(error) => {
+                    search.holder_error = Some(error.clone());
+                    search.failed_volumes.push((location, error));
+                }
             }
             let saved_deals = search.deals.iter().filter(|deal| matches!(deal.state, DealState::Saved(_)));
             if saved_deals.count() >= max_saved_count {

@@ -1,5 +1,6 @@
 //! Receipts, and the verified proofs that they consist of.
 
+mod current_deals;
 mod document;
 mod search;
 mod verifier;
@@ -16,6 +17,7 @@ use zinvault_ledger::saved::{Saved, SavedError, SavedProof, VerifiedSaved};
 use zinvault_ledger::{Hash, codec};
 
 pub use self::document::{ProofsDocument, ReceiptDocument, ReceiptForm, ReplicaDocument};
+pub(crate) use self::search::{ReceiptSearch, build_pending_error};
 pub use self::verifier::ReceiptVerifier;
 use self::verifier::compare_fields;
 pub use crate::time::{format_timestamp, get_current_time_ms};

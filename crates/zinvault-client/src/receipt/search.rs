@@ -6,9 +6,10 @@ use futures::{StreamExt, TryStreamExt};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId};
 
+use super::current_deals::CurrentDeals;
 use super::{Receipt, ReceiptProofs, VolumeProof};
 use crate::file_status::RECEIPT_ATTEMPT_COUNT;
-use crate::lookup::{DealState, UnverifiedReceipt};
+use crate::lookup::{DealState, FoundDeal, UnverifiedReceipt};
 use crate::wire::ChainProofRequest;
 use crate::{Client, ClientError};
 
@@ -20,12 +21,21 @@ enum ProofSource {
     Catalog(Box<ReceiptProofs>),
 }
 
-fn build_pending_error(file_id: FileId) -> ClientError {
+/// The receipts that a search found, earliest first. The other fields are those of [`CurrentDeals`].
+pub(crate) struct ReceiptSearch {
+    pub receipts: Vec<Receipt>,
+    pub error: Option<ClientError>,
+    pub omissions: Vec<String>,
+}
+
+pub(crate) fn build_pending_error(file_id: FileId) -> ClientError {
     ClientError::Unavailable(format!("file {file_id} is recorded but not saved yet"))
 }
 
 impl Client {
-    /// Fetches and verifies the earliest receipt of `account_id`, or of any account. A pending file is an error.
+    /// Fetches and verifies the earliest receipt of `account_id`, or of any account.
+    ///
+    /// A pending file is an error, and so is an unreachable volume that may have an earlier deal.
     pub async fn get_receipt(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<Receipt, ClientError> {
         self.find_receipt(file_id, account_id).await?.ok_or_else(|| build_pending_error(file_id))
     }
@@ -36,7 +46,10 @@ impl Client {
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<Option<Receipt>, ClientError> {
-        Ok(self.search_receipts(file_id, account_id, 1).await?.pop())
+        let ReceiptSearch { mut receipts, error, .. } = self.search_receipts(file_id, account_id, 1).await?;
+        // No volume has an earlier deal of the account than its first.
+        let is_first = account_id.is_some() && receipts.first().is_some_and(|receipt| receipt.entry().sequence == 0);
+        error.filter(|_| !is_first).map_or(Ok(receipts.pop()), Err)
     }
 
     /// Like [`Client::get_receipt`], for the deal of [`Client::find_deal`].
@@ -56,45 +69,36 @@ impl Client {
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<Vec<Receipt>, ClientError> {
-        let receipts = self.search_receipts(file_id, account_id, usize::MAX).await?;
-        if receipts.is_empty() { Err(build_pending_error(file_id)) } else { Ok(receipts) }
+        let ReceiptSearch { receipts, error, .. } = self.search_receipts(file_id, account_id, usize::MAX).await?;
+        error.or_else(|| receipts.is_empty().then(|| build_pending_error(file_id))).map_or(Ok(receipts), Err)
     }
 
-    async fn search_receipts(
+    /// Verifies the earliest `max_count` saved deals among those that can be reached.
+    pub(crate) async fn search_receipts(
         &self,
         file_id: FileId,
         account_id: Option<AccountId>,
         max_count: usize,
-    ) -> Result<Vec<Receipt>, ClientError> {
+    ) -> Result<ReceiptSearch, ClientError> {
         let mut attempt_count = 0;
         loop {
-            let mut deals = self.find_saved_deals(file_id, account_id).await?;
+            let CurrentDeals { deals, error, omissions } =
+                Box::pin(self.find_current_deals(file_id, account_id, usize::MAX)).await?;
+            let mut deals = self.list_proof_sources(file_id, deals).await;
             deals.sort_by_key(|(entry, _)| (entry.height, entry.account_id));
             let receipts: Vec<_> = deals.into_iter().take(max_count).map(|(_, it)| self.verify_proofs(it)).collect();
             attempt_count += 1;
             match futures::stream::iter(receipts).buffered(MAX_CONCURRENT_VERIFICATIONS).try_collect().await {
                 Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
-                result => return result,
+                result => return result.map(|receipts| ReceiptSearch { receipts, error, omissions }),
             }
         }
     }
 
-    async fn find_saved_deals(
-        &self,
-        file_id: FileId,
-        account_id: Option<AccountId>,
-    ) -> Result<Vec<(DealEntry, ProofSource)>, ClientError> {
-        let mut search = self.lookup.search_volumes(file_id, account_id, usize::MAX).await;
-        search.deals.retain(|deal| !matches!(deal.state, DealState::Voided));
-        if search.deals.is_empty() {
-            return Err(search.into_error(file_id));
-        }
-        let (status, confirmation_depth) = (self.light_client.get_status().await?, self.network().confirmation_depth());
+    async fn list_proof_sources(&self, file_id: FileId, found_deals: Vec<FoundDeal>) -> Vec<(DealEntry, ProofSource)> {
         let (mut deals, mut min_sequences) = (Vec::new(), BTreeMap::<AccountId, u32>::new());
-        for deal in search.deals {
-            if let DealState::Saved(receipt) = deal.state
-                && receipt.is_buried(&status, confirmation_depth)
-            {
+        for deal in found_deals {
+            if let DealState::Saved(receipt) = deal.state {
                 let min_sequence = min_sequences.entry(deal.entry.account_id).or_insert(u32::MAX);
                 *min_sequence = deal.entry.sequence.min(*min_sequence);
                 deals.push((deal.entry, ProofSource::Holder(receipt)));
@@ -109,7 +113,7 @@ impl Client {
                 deals.push((proofs.deal.entry, ProofSource::Catalog(proofs)));
             }
         }
-        Ok(deals)
+        deals
     }
 
     async fn verify_proofs(&self, source: ProofSource) -> Result<Receipt, ClientError> {

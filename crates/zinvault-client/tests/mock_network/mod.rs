@@ -6,7 +6,7 @@ mod chain;
 mod operator;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -31,6 +31,8 @@ pub struct MockNetwork {
     pub query_count: AtomicUsize,
     pub event_request_count: AtomicUsize,
     pub finality_request_count: AtomicUsize,
+    /// No block is added while it is set.
+    pub is_paused: AtomicBool,
     behaviors: Mutex<[Behavior; OPERATOR_COUNT]>,
     block_signal: tokio::sync::Notify,
 }
@@ -58,6 +60,7 @@ impl MockNetwork {
             query_count: AtomicUsize::new(0),
             event_request_count: AtomicUsize::new(0),
             finality_request_count: AtomicUsize::new(0),
+            is_paused: AtomicBool::new(false),
             behaviors: Mutex::new([Behavior::Honest; OPERATOR_COUNT]),
             block_signal: tokio::sync::Notify::new(),
         });
@@ -71,7 +74,9 @@ impl MockNetwork {
     async fn produce_blocks(self: Arc<Self>) {
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(BLOCK_INTERVAL_MS)).await;
-            self.chain.lock().add_block();
+            if !self.is_paused.load(Ordering::SeqCst) {
+                self.chain.lock().add_block();
+            }
             self.block_signal.notify_waiters();
         }
     }

@@ -54,6 +54,12 @@ pub enum Behavior {
     DropsUploads,
     /// Claims that no account can pay.
     RefusesUploads,
+    /// Fills the list of a file's volumes with others, so that only the second page has the real one.
+    ListsManyVolumes,
+    /// Also lists a volume whose holders are unknown.
+    ListsUnreachableVolume,
+    /// Reports saved deals as pending unless the request asks for the last final block.
+    LagsBehindFinality,
 }
 
 #[derive(Clone)]
@@ -71,7 +77,17 @@ impl Operator {
         let is_known = self.network.chain.lock().list_final_deals(file_id).next().is_some();
         let operator_ids = self.network.genesis.founders[HOLDERS].iter().map(|founder| founder.compute_id()).collect();
         let location = VolumeLocation { volume_id: 0, operator_ids };
-        Vec::from_iter((is_known && self.get_behavior() != Behavior::DeniesFiles).then_some(location))
+        match self.get_behavior() {
+            _ if !is_known => Vec::new(),
+            Behavior::DeniesFiles => Vec::new(),
+            Behavior::ListsManyVolumes => {
+                Vec::from_iter((0..2_000).rev().map(|volume_id| VolumeLocation { volume_id, ..location.clone() }))
+            }
+            Behavior::ListsUnreachableVolume => {
+                vec![VolumeLocation { volume_id: 1, operator_ids: Vec::new() }, location]
+            }
+            _ => vec![location],
+        }
     }
 }
 
@@ -85,6 +101,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route_request(get_finality)
         .route_request(get_chain_proof)
         .route_request(look_up_files)
+        .route_request(look_up_page)
         .route_request(get_deals)
         .route_request(get_segment)
         .route_request(recover_segment)
@@ -181,13 +198,27 @@ async fn get_chain_proof(operator: Operator, request: ChainProofRequest) -> Resu
 
 async fn look_up_files(operator: Operator, request: LookupRequest) -> Result<LookupResponse, WireError> {
     let indexed_height = operator.network.chain.lock().get_finalized_height();
-    Ok(LookupResponse { indexed_height, files: request.file_ids.iter().map(|id| operator.locate_file(*id)).collect() })
+    let list_volumes =
+        |file_id: &FileId| Vec::from_iter(operator.locate_file(*file_id).into_iter().take(MAX_FILE_VOLUMES));
+    Ok(LookupResponse { indexed_height, files: request.file_ids.iter().map(list_volumes).collect() })
+}
+
+async fn look_up_page(operator: Operator, request: LookupPageRequest) -> Result<LookupResponse, WireError> {
+    let indexed_height = operator.network.chain.lock().get_finalized_height();
+    let volumes =
+        operator.locate_file(request.file_id).into_iter().filter(|it| it.volume_id < request.before_volume_id);
+    Ok(LookupResponse { indexed_height, files: vec![volumes.take(MAX_FILE_VOLUMES).collect()] })
 }
 
 async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsResponse, WireError> {
     let mut response = operator.network.chain.lock().find_deals(&request.queries);
-    for deals in response.results.iter_mut().flatten() {
+    let is_stale = request.min_height < operator.network.chain.lock().get_finalized_height();
+    for (query, deals) in request.queries.iter().zip(response.results.iter_mut().flatten()) {
         match (operator.get_behavior(), deals.first_mut()) {
+            _ if query.volume_id != 0 => deals.clear(),
+            (Behavior::LagsBehindFinality, Some(StoredDeal::Saved { proof, .. })) if is_stale => {
+                *deals = vec![StoredDeal::Pending(proof.entry)];
+            }
             (Behavior::DeniesFiles, _) => deals.clear(),
             (Behavior::WrongDealProofs, Some(StoredDeal::Saved { proof, .. })) => proof.entry.price -= 1,
             _ => {}

@@ -19,7 +19,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::history::HistoryStore;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
-use zinvault_wire::{MAX_FILE_VOLUMES, Segment, VolumeLocation};
+use zinvault_wire::{MAX_FILE_VOLUMES, NEWEST_FILE_VOLUMES, Segment, VolumeLocation};
 
 pub(crate) use self::deals::{describe_saved_deal, is_match};
 use self::recent_saves::RecentSaves;
@@ -216,16 +216,29 @@ pub(crate) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) ->
         .collect()
 }
 
-/// Lists the volumes of `entries`, newest first, without expired volumes and voided deals.
-pub(crate) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec<VolumeLocation> {
-    let locate_volume = |entries: &[IndexEntry]| {
+/// Lists the volumes of `entries`, oldest first, without expired volumes and voided deals.
+fn locate_volumes(entries: &[IndexEntry], final_state: &State) -> impl DoubleEndedIterator<Item = VolumeLocation> {
+    entries.chunk_by(|left, right| left.volume_id == right.volume_id).filter_map(|entries| {
         let IndexEntry { volume_id, deal_index, .. } = entries[0];
         let volume = final_state.get_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;
         Some(VolumeLocation { volume_id, operator_ids: volume.list_source_ids() })
-    };
-    let entries_by_volume = entries.chunk_by(|left, right| left.volume_id == right.volume_id);
+    })
+}
+
+/// Lists up to [`MAX_FILE_VOLUMES`] volumes of `entries`, newest first.
+pub(crate) fn list_locations(entries: &[IndexEntry], final_state: &State) -> Vec<VolumeLocation> {
     // The newest volumes last longest, and the oldest have the deal that proves the filing date.
-    let mut locations = entries_by_volume.filter_map(locate_volume);
-    let oldest_locations: Vec<_> = locations.by_ref().take(MAX_FILE_VOLUMES / 4).collect();
-    locations.rev().take(MAX_FILE_VOLUMES - oldest_locations.len()).chain(oldest_locations.into_iter().rev()).collect()
+    let mut locations = locate_volumes(entries, final_state);
+    let oldest_locations: Vec<_> = locations.by_ref().take(MAX_FILE_VOLUMES - NEWEST_FILE_VOLUMES).collect();
+    locations.rev().take(NEWEST_FILE_VOLUMES).chain(oldest_locations.into_iter().rev()).collect()
+}
+
+/// Lists the newest [`MAX_FILE_VOLUMES`] volumes of `entries` below `before_volume_id`, newest first.
+pub(crate) fn list_location_page(
+    entries: &[IndexEntry],
+    final_state: &State,
+    before_volume_id: VolumeId,
+) -> Vec<VolumeLocation> {
+    let entry_count = entries.partition_point(|entry| entry.volume_id < before_volume_id);
+    locate_volumes(&entries[..entry_count], final_state).rev().take(MAX_FILE_VOLUMES).collect()
 }

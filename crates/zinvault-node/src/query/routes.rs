@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use axum::Router;
 use zinvault_ledger::chunk_proof::ChunkProof;
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::light::{ChainProof, FinalityProof};
-use zinvault_ledger::state::{OrderProof, ParametersProof};
+use zinvault_ledger::state::{OrderProof, ParametersProof, State};
 use zinvault_store::StoreResult;
+use zinvault_store::index::IndexEntry;
 use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
 
@@ -17,7 +18,7 @@ use super::indexer::KeptVolumes;
 use super::proofs::Prover;
 use super::{QueryService, events, recovery};
 use crate::NodeContext;
-use crate::catalog::list_locations;
+use crate::catalog::{list_location_page, list_locations};
 use crate::chain::{load_headers, load_proof};
 use crate::context::report_store_error;
 use crate::transfer::Refusal;
@@ -43,6 +44,7 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(super::catalog_log::handle_log)
         .route_request(super::catalog_log::handle_change)
         .route_request(handle_lookup)
+        .route_request(handle_lookup_page)
         .route_request(handle_deals)
         .route_request(|service, request| handle_segment(service, request, Reader::Public))
         .route_request(handle_owner_segment)
@@ -125,11 +127,25 @@ async fn handle_key_owner(service: Service, request: KeyOwnerRequest) -> Result<
 
 async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {
     check_batch_length("file_ids", &request.file_ids)?;
+    locate_files(service, request.file_ids, list_locations).await
+}
+
+async fn handle_lookup_page(service: Service, request: LookupPageRequest) -> Result<LookupResponse, WireError> {
+    let LookupPageRequest { file_id, before_volume_id } = request;
+    locate_files(service, vec![file_id], move |entries, state| list_location_page(entries, state, before_volume_id))
+        .await
+}
+
+async fn locate_files(
+    service: Service,
+    file_ids: Vec<FileId>,
+    select_locations: impl Fn(&[IndexEntry], &State) -> Vec<VolumeLocation> + Send + 'static,
+) -> Result<LookupResponse, WireError> {
     let indexed = service.wait_for_index(0).await?;
     let look_up_files = move |service: &QueryService| {
         let catalog = &service.context.catalog;
-        let locate_file = |file_id| Ok(list_locations(&catalog.index.look_up(file_id)?, &indexed.state));
-        let files = request.file_ids.iter().map(locate_file).collect::<StoreResult<_>>().map_err(report_store_error)?;
+        let locate_file = |file_id| Ok(select_locations(&catalog.index.look_up(file_id)?, &indexed.state));
+        let files = file_ids.iter().map(locate_file).collect::<StoreResult<_>>().map_err(report_store_error)?;
         if !catalog.is_complete_for(&indexed) {
             return Err(WireError::new(ErrorCode::Syncing, "the node's file index is incomplete"));
         }
@@ -244,7 +260,7 @@ async fn handle_chunk_proofs(
     reader: Reader,
 ) -> Result<Vec<ChunkProof>, WireError> {
     service.context.require_synced()?;
-    let access = Access::new(&service.context, reader);
+    let access = Access::wait_until_current(&service.context, reader).await?;
     service.run_query(move |service| Ok(crate::audit::build_proofs(&service.context.replicas, &access, request)?)).await
 }
 

@@ -63,6 +63,7 @@ fn format_history(history: &FileHistory) -> String {
     let title = format!("{file_id}: {size} bytes in volume {volume_id}, first recorded at {recorded_at}");
     let verdict = match history.counted_from_height {
         _ if history.is_complete => "The ledger proves that no event is missing.".to_owned(),
+        _ if !history.omissions.is_empty() => format!("The history is incomplete: {}.", history.omissions.join("; ")),
         _ if !history.gaps.is_empty() => "The history is incomplete.".to_owned(),
         Some(height) => format!("No event is missing from block {height} on. The ledger did not count earlier ones."),
         None => "This network's protocol version cannot prove that no event is missing.".to_owned(),
