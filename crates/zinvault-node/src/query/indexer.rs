@@ -12,6 +12,7 @@ use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_ledger::transition::build_saved_proofs;
 use zinvault_store::StoreResult;
 
+use super::saved_lengths::SavedLengths;
 use crate::{NodeContext, run_blocking};
 
 /// Bounds the blocks that are processed again after a crash.
@@ -48,20 +49,31 @@ fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height:
     let (cursor, final_height) = (&context.catalog.processed_height, view.finalized.block.height);
     let oldest_height = context.chain_store.find_retention_start(cursor.load(Ordering::SeqCst), &view.finalized.state);
     let mut heights = cursor.load(Ordering::SeqCst).max(oldest_height) + 1..=final_height;
-    let result = heights
-        .try_for_each(|height| process_block(context, view, height).map(|()| cursor.store(height, Ordering::SeqCst)));
+    let mut lengths = SavedLengths::default();
+    if let Some(indexed) = context.catalog.subscribe().borrow().as_ref() {
+        lengths.reset_to(&indexed.state);
+    }
+    let mut process_height = |height| process_block(context, view, height, &mut lengths);
+    let result = heights.try_for_each(|height| process_height(height).map(|()| cursor.store(height, Ordering::SeqCst)));
     if let Err(error) = result {
         let retried_heights = heights.filter(|&height| height > attempted_height);
-        let failed_block_count =
-            1 + retried_heights.filter(|&height| process_block(context, view, height).is_err()).count();
+        let failed_block_count = 1 + retried_heights.filter(|&height| process_height(height).is_err()).count();
         tracing::warn!(%error, failed_block_count, "cannot index final blocks");
     }
 }
 
 /// Skips a block that the node does not have. Its deals and proofs then come from peers.
-fn process_block(context: &NodeContext, view: &ChainView, height: Height) -> StoreResult<()> {
-    let process_results = |appended: &[AppendedDeals], outcomes: &[Outcome]| {
-        let stored = store_proofs(context, view, height, outcomes);
+fn process_block(
+    context: &NodeContext,
+    view: &ChainView,
+    height: Height,
+    lengths: &mut SavedLengths,
+) -> StoreResult<()> {
+    if let Some(parent) = view.find_recent_block(height - 1) {
+        lengths.reset_to(&parent.applied.state);
+    }
+    let mut process_results = |appended: &[AppendedDeals], outcomes: &[Outcome]| {
+        let stored = store_proofs(context, view, height, outcomes, &lengths.apply_block(height, outcomes));
         let insert_deals = |deals: &AppendedDeals| {
             context.catalog.insert_entries(deals.volume_id, deals.first_deal_index, &deals.entries)
         };
@@ -102,15 +114,21 @@ impl<'a> KeptVolumes<'a> {
 }
 
 /// A failure for one volume does not keep the proofs of the others from being stored.
-fn store_proofs(context: &NodeContext, view: &ChainView, height: Height, outcomes: &[Outcome]) -> StoreResult<()> {
+fn store_proofs(
+    context: &NodeContext,
+    view: &ChainView,
+    height: Height,
+    outcomes: &[Outcome],
+    previous_counts: &[u64],
+) -> StoreResult<()> {
     let kept_volumes = KeptVolumes::new(context, view);
     if !outcomes.iter().filter_map(Outcome::volume_id).any(|volume_id| kept_volumes.has_history(volume_id)) {
         return Ok(());
     }
     let mut result = Ok(());
-    for proof in build_saved_proofs(height, outcomes) {
+    for (proof, &previous_count) in build_saved_proofs(height, outcomes).into_iter().zip(previous_counts) {
         if kept_volumes.is_held(proof.saved.volume_id) {
-            result = result.and(context.replicas.add_saved_proofs(proof.saved.volume_id, &[proof]));
+            result = result.and(context.replicas.add_saved_proofs(proof.saved.volume_id, previous_count, &[proof]));
         }
     }
     for (volume_id, proof) in build_history_proofs(height, outcomes, |volume_id| kept_volumes.has_history(volume_id)) {

@@ -15,6 +15,7 @@ mod proof_recovery;
 mod proofs;
 mod recovery;
 mod routes;
+mod saved_lengths;
 #[cfg(test)]
 mod tests;
 

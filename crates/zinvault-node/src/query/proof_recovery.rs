@@ -33,19 +33,20 @@ pub(super) fn scan_blocks(store: &ChainStore, volume_id: VolumeId, first_height:
 /// Makes one attempt to store the proofs that this node's copy of a volume lacks, as of `final_state`.
 pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId) {
     let try_peers = async {
-        for peer in draw_peers(context, final_state) {
+        for peer in [None].into_iter().chain(draw_peers(context, final_state).into_iter().map(Some)) {
             match copy_proofs(context, peer, final_state, volume_id).await {
                 Ok(()) => return,
-                Err(error) => tracing::debug!(%error, %peer, volume_id, "cannot recover receipt proofs"),
+                Err(error) => tracing::debug!(%error, ?peer, volume_id, "cannot recover receipt proofs"),
             }
         }
     };
     let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.time_unit(), try_peers).await;
 }
 
+/// Without a `peer`, it reads this node's own blocks.
 async fn copy_proofs(
     context: &Arc<NodeContext>,
-    peer: PublicKey,
+    peer: Option<PublicKey>,
     final_state: &State,
     volume_id: VolumeId,
 ) -> anyhow::Result<()> {
@@ -53,18 +54,22 @@ async fn copy_proofs(
     let replicas = context.replicas.clone();
     let first_unproven_deal = run_blocking(move || replicas.get_volume(volume_id)).await?.and_then(|stored| {
         let (_, entry) =
-            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.saved_chunk_count())?;
+            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.proven_chunk_count())?;
         Some(*entry).filter(|entry| entry.first_chunk < saved_prefix.chunk_count)
     });
     let Some(deal) = first_unproven_deal else { return Ok(()) };
 
     for first_height in (deal.height + 1..=final_state.height()).step_by(PAGE_BLOCK_COUNT) {
-        let response = send_request(context, peer, PeerRequest::SavedProofs { volume_id, first_height }).await;
+        let shared = context.clone();
+        let response = match peer {
+            Some(peer) => send_request(context, peer, PeerRequest::SavedProofs { volume_id, first_height }).await,
+            None => run_blocking(move || scan_blocks(&shared.chain_store, volume_id, first_height)).await,
+        };
         let proofs: Vec<SavedProof> =
             response.with_context(|| format!("no response for first_height {first_height}"))?;
         let Some(proven_chunk_count) = proofs.last().map(|proof| proof.saved.saved_chunk_count) else { continue };
         let shared = context.clone();
-        run_blocking(move || store_proofs(&shared, volume_id, &proofs)).await?;
+        run_blocking(move || store_proofs(&shared, volume_id, deal.first_chunk, &proofs)).await?;
         if proven_chunk_count >= saved_prefix.chunk_count {
             return Ok(());
         }
@@ -72,8 +77,13 @@ async fn copy_proofs(
     anyhow::bail!("no proof reaches saved_chunk_count {}", saved_prefix.chunk_count)
 }
 
-fn store_proofs(context: &Arc<NodeContext>, volume_id: VolumeId, proofs: &[SavedProof]) -> anyhow::Result<()> {
+fn store_proofs(
+    context: &Arc<NodeContext>,
+    volume_id: VolumeId,
+    previous_count: u64,
+    proofs: &[SavedProof],
+) -> anyhow::Result<()> {
     verify_saved_proofs(volume_id, proofs, |heights| crate::chain::read_final_headers(context, heights))?;
-    context.replicas.add_saved_proofs(volume_id, proofs)?;
+    context.replicas.add_saved_proofs(volume_id, previous_count, proofs)?;
     Ok(context.replicas.sync()?)
 }

@@ -20,6 +20,8 @@ use super::plaintext::{list_sealed_deals, restore_orphaned_files};
 use crate::{NodeContext, run_blocking};
 
 const MAX_CONCURRENT_PROOF_FETCHES: usize = 8;
+/// After twelve hours in the production profile, no node retains the blocks with the missing proofs.
+const MAX_GAP_PASS_COUNT: u32 = 4320;
 
 /// A volume that passes visit until nothing about it can change any more.
 #[derive(Default)]
@@ -29,6 +31,8 @@ struct WatchedVolume {
     released_chunk_count: u64,
     /// The final saved length at the previous pass. The indexer has had one pass to store the proofs up to it.
     expected_saved_chunk_count: u64,
+    /// The consecutive passes that have found receipt proofs missing.
+    gap_pass_count: u32,
     /// Set while only the passage of blocks can allow further deletions.
     is_waiting_to_settle: bool,
 }
@@ -86,9 +90,9 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
         let source = sealer.build_source(&view.tip.state, volume, true);
         let proofs =
             source.fetch_saved_proofs(min_chunk_count..=final_volume.saved_prefix.chunk_count, read_headers).await?;
-        anyhow::Ok(
-            run_blocking(move || replicas.add_saved_proofs(volume_id, &proofs).and_then(|()| replicas.sync())).await?,
-        )
+        let store_proofs =
+            move || replicas.add_saved_proofs(volume_id, min_chunk_count - 1, &proofs).and_then(|()| replicas.sync());
+        anyhow::Ok(run_blocking(store_proofs).await?)
     };
     if let Err(error) = copy_proofs.await {
         tracing::debug!(volume_id, "cannot copy receipt proofs: {error:#}");
@@ -109,7 +113,7 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
         };
         let replicas = sealer.context.replicas.clone();
         let store_proof =
-            move || replicas.add_saved_proofs(volume_id, &[(*proof).clone()]).and_then(|()| replicas.sync());
+            move || replicas.add_saved_proofs(volume_id, 0, &[(*proof).clone()]).and_then(|()| replicas.sync());
         if let Err(error) = run_blocking(store_proof).await {
             tracing::warn!(%error, volume_id, "cannot store a receipt proof");
         }
@@ -195,9 +199,15 @@ fn maintain_volume(
     let Some(stored) = stored else { return Ok(!retention.is_settled()) };
 
     let saved_chunk_count = volume.saved_prefix.chunk_count;
-    let proven_chunk_count = if volume.is_shard() { saved_chunk_count } else { stored.saved_chunk_count() };
+    let proven_chunk_count = if volume.is_shard() { saved_chunk_count } else { stored.proven_chunk_count() };
     if proven_chunk_count < std::mem::replace(&mut watched.expected_saved_chunk_count, saved_chunk_count) {
         proof_gaps.push((volume_id, proven_chunk_count + 1));
+        watched.gap_pass_count = watched.gap_pass_count.saturating_add(1);
+    } else {
+        watched.gap_pass_count = 0;
+    }
+    if watched.gap_pass_count > MAX_GAP_PASS_COUNT {
+        replicas.abandon_proof_gap(volume_id)?;
     }
     // Without the recorded version, the others are what a rebuild starts from.
     let Some(final_version) = stored.find_version(&recorded) else { return Ok(true) };

@@ -156,14 +156,37 @@ impl ReplicaStore {
         if numbers.is_empty() { Ok(()) } else { slot.append_removal(&mut log, LogRecord::RetireVersions(numbers)) }
     }
 
-    /// Stores the proofs of final `Saved` outcomes, in any order, and skips known ones. See [`Self::sync`].
-    pub fn add_saved_proofs(&self, volume_id: VolumeId, proofs: &[SavedProof]) -> StoreResult<()> {
+    /// Stores the proofs of consecutive final `Saved` outcomes, and skips known ones. See [`Self::sync`].
+    ///
+    /// The volume has no other outcome between position `previous_count` and the last of `proofs`. If the stored proofs
+    /// end below that position, the rest becomes a gap, which a later call fills.
+    pub fn add_saved_proofs(&self, volume_id: VolumeId, previous_count: u64, proofs: &[SavedProof]) -> StoreResult<()> {
+        let Some(last_proof) = proofs.last() else { return Ok(()) };
         let slot = self.get_slot(volume_id)?;
+        let mut log = slot.log.lock();
         let volume = slot.get_snapshot();
+        let gap = volume.compute_proof_gap(previous_count, last_proof.saved.saved_chunk_count);
         let proofs: Vec<_> = proofs.iter().filter(|proof| !volume.contains_saved_proof(proof)).cloned().collect();
-        if !proofs.is_empty() {
-            slot.append_records(&mut slot.log.lock(), &[LogRecord::AddSavedProofs(proofs)], Durability::Deferred)?;
+        let mut records = Vec::from_iter((!proofs.is_empty()).then_some(LogRecord::AddSavedProofs(proofs)));
+        if gap != volume.proof_gap {
+            // No prefix of the log may understate the gap.
+            let is_growing = previous_count > volume.saved_chunk_count();
+            records.insert(if is_growing { 0 } else { records.len() }, LogRecord::SetProofGap(gap));
+        }
+        if !records.is_empty() {
+            slot.append_records(&mut log, &records, Durability::Deferred)?;
+            drop(log);
             self.unsynced_volumes.lock().insert(volume_id);
+        }
+        Ok(())
+    }
+
+    /// Gives up on the missing proofs of a volume, so that the next later proof serves their files.
+    pub fn abandon_proof_gap(&self, volume_id: VolumeId) -> StoreResult<()> {
+        let slot = self.get_slot(volume_id)?;
+        let mut log = slot.log.lock();
+        if slot.get_snapshot().proof_gap.is_some() {
+            slot.append_records(&mut log, &[LogRecord::SetProofGap(None)], Durability::Deferred)?;
         }
         Ok(())
     }

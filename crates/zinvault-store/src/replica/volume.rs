@@ -31,6 +31,8 @@ pub(super) enum LogRecord {
     /// Removes the windows with these first positions.
     RemoveRefreshWindows(Vec<u64>),
     ClearRefresh,
+    /// Replaces the positions whose proofs may be missing. It precedes the proofs that follow them.
+    SetProofGap(Option<(u64, u64)>),
 }
 
 /// An immutable snapshot of a volume copy. Writers publish a new snapshot and never block the readers of an old one.
@@ -42,12 +44,14 @@ pub struct StoredVolume {
     versions: Vec<Arc<StoredVersion>>,
     /// Ascending by `saved_chunk_count`.
     saved_proofs: Vector<Arc<SavedProof>>,
+    /// Proofs with a `saved_chunk_count` above the first value and up to the second may be missing.
+    pub(super) proof_gap: Option<(u64, u64)>,
 }
 
 impl StoredVolume {
     pub(super) fn new_empty(files: VolumeFiles) -> Self {
         let (refresh, last_version_number, versions, saved_proofs) = Default::default();
-        Self { files, refresh, last_version_number, versions, saved_proofs }
+        Self { files, refresh, last_version_number, versions, saved_proofs, proof_gap: None }
     }
 
     /// Returns the versions, oldest first.
@@ -68,15 +72,33 @@ impl StoredVolume {
         candidates.max_by_key(|version| version.chunk_count().min(prefix.chunk_count))
     }
 
-    /// Finds the earliest proof that saves the file that ends at `end_chunk`.
+    /// Finds the proof in the first receipt of the file that ends at `end_chunk`, and never a later one instead.
     pub fn find_saved_proof(&self, end_chunk: u64) -> Option<&SavedProof> {
         self.list_saved_proofs(end_chunk).next()
     }
 
-    /// Lists the proofs whose `saved_chunk_count` is at least `min_chunk_count`, in ascending order.
+    /// Lists the proofs whose `saved_chunk_count` is at least `min_chunk_count`, in ascending order, up to a gap.
     pub fn list_saved_proofs(&self, min_chunk_count: u64) -> impl DoubleEndedIterator<Item = &SavedProof> {
-        (self.count_saved_proofs_below(min_chunk_count)..self.saved_proofs.len())
-            .map(|index| &*self.saved_proofs[index])
+        let end_index = match self.proof_gap {
+            Some((start, end)) if min_chunk_count <= end => self.count_saved_proofs_below(start + 1),
+            _ => self.saved_proofs.len(),
+        };
+        (self.count_saved_proofs_below(min_chunk_count)..end_index).map(|index| &*self.saved_proofs[index])
+    }
+
+    /// Returns the position up to which no proof is missing.
+    pub fn proven_chunk_count(&self) -> u64 {
+        self.proof_gap.map_or(self.saved_chunk_count(), |(start, _)| start)
+    }
+
+    /// Computes the gap that remains after adding all proofs above `previous_count` and up to `last_count`.
+    pub(super) fn compute_proof_gap(&self, previous_count: u64, last_count: u64) -> Option<(u64, u64)> {
+        if previous_count > self.saved_chunk_count() {
+            return Some((self.proven_chunk_count(), previous_count));
+        }
+        let (start, end) = self.proof_gap?;
+        let start = if previous_count <= start { start.max(last_count) } else { start };
+        (start < end).then_some((start, end))
     }
 
     /// Returns the highest `saved_chunk_count` of any stored proof, or zero.
@@ -113,6 +135,7 @@ impl StoredVolume {
                 positions.iter().for_each(|position| self.refresh.remove_window(*position))
             }
             LogRecord::ClearRefresh => self.refresh = RefreshDraft::default(),
+            LogRecord::SetProofGap(gap) => self.proof_gap = *gap,
         }
         Ok(())
     }
@@ -128,13 +151,16 @@ impl StoredVolume {
                 delta: version.compute_delta(&base),
             }
         });
-        let saved_proofs = LogRecord::AddSavedProofs(self.list_saved_proofs(0).cloned().collect());
-        versions.chain([saved_proofs]).chain(self.refresh.list_windows().copied().map(LogRecord::AddRefreshWindow))
+        let saved_proofs =
+            LogRecord::AddSavedProofs(self.saved_proofs.iter().map(|it| SavedProof::clone(it)).collect());
+        (versions.chain(self.proof_gap.map(|gap| LogRecord::SetProofGap(Some(gap)))).chain([saved_proofs]))
+            .chain(self.refresh.list_windows().copied().map(LogRecord::AddRefreshWindow))
     }
 
     pub(super) fn contains_saved_proof(&self, proof: &SavedProof) -> bool {
         let chunk_count = proof.saved.saved_chunk_count;
-        self.find_saved_proof(chunk_count).is_some_and(|stored| stored.saved.saved_chunk_count == chunk_count)
+        let next_proof = self.saved_proofs.get(self.count_saved_proofs_below(chunk_count));
+        next_proof.is_some_and(|stored| stored.saved.saved_chunk_count == chunk_count)
     }
 
     /// Lists the packs that a version or the refresh copy uses.

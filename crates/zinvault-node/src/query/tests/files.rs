@@ -3,18 +3,21 @@
 use tempfile::TempDir;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id};
 use zinvault_ledger::transition::build_saved_proofs;
 use zinvault_seal::content::{SEGMENT_LENGTH, Subtree};
 use zinvault_seal::{Hash, hash_leaves, pad_to_chunks};
+use zinvault_store::index::IndexEntry;
 use zinvault_store::replica::DEFAULT_CACHE_BYTES;
 use zinvault_store::replica::test_utils::{SealedFile, open_store};
 use zinvault_wire::{DealQuery, DealsResponse, StoredDeal};
 
 use crate::catalog::Catalog;
-use crate::catalog::list_locations;
+use crate::catalog::{list_location_page, list_locations};
+use crate::query::saved_lengths::SavedLengths;
 
 /// One holder of one volume. Tests decide which of the chain's results reach its catalog.
 struct Holder {
@@ -42,6 +45,7 @@ impl Holder {
         blocks
             .iter()
             .flat_map(|block| build_saved_proofs(block.applied.state.height(), &block.applied.outcomes))
+            .filter(|proof| proof.saved.volume_id == self.volume_id)
             .collect()
     }
 
@@ -91,7 +95,7 @@ fn saved_deals_come_with_their_proofs_or_not_at_all() {
     let saved_proofs = holder.settle_deals();
     assert_eq!(holder.query_deals(entries[0].file_id, None).results, [None]);
 
-    holder.catalog.replicas.add_saved_proofs(holder.volume_id, &saved_proofs).unwrap();
+    holder.catalog.replicas.add_saved_proofs(holder.volume_id, 0, &saved_proofs).unwrap();
     let response = holder.query_deals(entries[0].file_id, None);
     let verify_deal = |deal: &StoredDeal| {
         let StoredDeal::Saved { proof, saved_proof_index } = deal else { panic!("{deal:?} is not saved") };
@@ -99,6 +103,67 @@ fn saved_deals_come_with_their_proofs_or_not_at_all() {
         proof.entry
     };
     assert!(response.results[0].iter().flatten().map(verify_deal).eq([entries[1], entries[0]]));
+}
+
+#[test]
+fn holder_that_missed_a_block_serves_no_later_proof_instead() {
+    let mut holder = Holder::new();
+    let mut lengths = SavedLengths::default();
+    lengths.reset_to(&holder.chain.state);
+    let saves =
+        [b"a", b"b", b"c", b"d"].map(|content| (holder.record_deal(0, content), holder.settle_deals().remove(0)));
+    holder.store_entries(&saves.each_ref().map(|(entry, _)| *entry));
+    let (replicas, volume_id) = (&holder.catalog.replicas, holder.volume_id);
+    let first_height = saves[0].0.height;
+    // The indexer skips the block of the second outcome.
+    for height in (first_height..=holder.chain.state.height()).filter(|&it| it != saves[1].1.outcome_height) {
+        let proofs = Vec::from_iter(saves.iter().map(|it| it.1.clone()).filter(|it| it.outcome_height == height));
+        let outcomes = Vec::from_iter(proofs.iter().map(|proof| Outcome::Saved(proof.saved)));
+        for previous_count in lengths.apply_block(height, &outcomes) {
+            replicas.add_saved_proofs(volume_id, previous_count, &proofs).unwrap();
+        }
+    }
+    let list_served = |catalog: &Catalog| {
+        let stored = catalog.replicas.get_volume(volume_id).unwrap().unwrap();
+        let find_proof = |(entry, _): &(DealEntry, _)| holder.query_deals(entry.file_id, None).saved_proofs.pop();
+        (stored.proven_chunk_count(), saves.each_ref().map(find_proof))
+    };
+    let [a, b, c, d] = saves.each_ref().map(|(_, proof)| Some(proof.clone()));
+    assert_eq!(list_served(&holder.catalog), (saves[0].0.end_chunk(), [a.clone(), None, None, d.clone()]));
+
+    let fetched = [saves[1].1.clone(), saves[2].1.clone()];
+    replicas.add_saved_proofs(volume_id, saves[0].0.end_chunk(), &fetched).unwrap();
+    assert_eq!(list_served(&holder.catalog), (saves[3].0.end_chunk(), [a, b, c, d]));
+}
+
+#[test]
+fn proofs_that_a_damaged_log_lost_become_a_gap_that_survives_a_restart() {
+    let mut holder = Holder::new();
+    let saves = [b"a", b"b"].map(|content| (holder.record_deal(0, content), holder.settle_deals()));
+    holder.store_entries(&saves.each_ref().map(|(entry, _)| *entry));
+    holder.catalog.replicas.add_saved_proofs(holder.volume_id, saves[0].0.end_chunk(), &saves[1].1).unwrap();
+    holder.catalog.replicas.sync().unwrap();
+    let Holder { volume_id, catalog, _directory: directory, .. } = holder;
+    drop(catalog);
+    let replicas = open_store(directory.path(), DEFAULT_CACHE_BYTES);
+    let find_proofs = || {
+        let stored = replicas.get_volume(volume_id).unwrap().unwrap();
+        saves.each_ref().map(|(entry, _)| stored.find_saved_proof(entry.end_chunk()).cloned())
+    };
+    let later_proof = Some(saves[1].1[0].clone());
+    assert_eq!(find_proofs(), [None, later_proof.clone()]);
+    replicas.abandon_proof_gap(volume_id).unwrap();
+    assert_eq!(find_proofs(), [later_proof.clone(), later_proof]);
+}
+
+#[test]
+fn page_lists_the_volumes_below_its_bound() {
+    let holder = Holder::new();
+    let state = &holder.chain.state;
+    let volumes = Vec::from_iter(state.list_volumes().filter(|it| it.prefix.deal_count > 0).map(|it| it.id));
+    let entries = volumes.iter().map(|&volume_id| IndexEntry { key: (&Hash::ZERO).into(), volume_id, deal_index: 0 });
+    let page = list_location_page(&Vec::from_iter(entries), state, volumes[2]);
+    assert_eq!(Vec::from_iter(page.iter().map(|location| location.volume_id)), [volumes[1], volumes[0]]);
 }
 
 #[test]
