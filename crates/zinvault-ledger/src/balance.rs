@@ -37,7 +37,7 @@ impl BalanceTotals {
     }
 
     /// An overflow would take 2^63 changes.
-    pub(crate) fn add_change(&mut self, cause: BalanceCause, amount: i128) {
+    pub fn add_change(&mut self, cause: BalanceCause, amount: i128) {
         self.0[cause as usize] += amount;
     }
 }

@@ -224,6 +224,12 @@ pub struct Operator {
 }
 
 impl Operator {
+    /// Returns whether the owner may replace the keys. A draining operator still votes and is audited.
+    pub fn may_rotate_keys(&self, rules: &crate::rules::Rules) -> bool {
+        self.membership == Membership::Active
+            || (self.membership == Membership::Draining && rules.rotates_draining_keys)
+    }
+
     /// Creates an operator without copies or active capacity.
     pub(crate) fn new(
         registration_index: u32,

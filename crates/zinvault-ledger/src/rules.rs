@@ -53,6 +53,12 @@ define_rules! {
     /// The earlier attested records that a copy keeps, so that a receipt names the first one that covers its file.
     pub(crate) max_superseded_records: usize = 0 => 24;
 
+    // Accounts and operators
+    /// Whether an operator may replace its keys until its copies are replaced, and not only until it exits.
+    pub(crate) rotates_draining_keys: bool = false => false => true;
+    /// Whether an account's first deposit also brings it the deposits that named its id as a key.
+    pub(crate) recovers_deposits_to_ids: bool = false => false => true;
+
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].
     pub has_balance_totals: bool = false => true;

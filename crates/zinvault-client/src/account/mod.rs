@@ -9,7 +9,7 @@ use serde::Serialize;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
-use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
 
@@ -168,9 +168,20 @@ impl Client {
         }
     }
 
+    /// Waits until every read of the state shows the effects of the blocks that any node has now.
+    pub async fn wait_until_tip_is_visible(&self) -> Result<(), ClientError> {
+        let tip_height = self.light_client.fetch_status(self.light_client.get_status().await?).await.tip_height;
+        self.wait_until_block_is_visible(tip_height).await;
+        Ok(())
+    }
+
     /// Waits until no read of the state can return an older one than this client has seen.
     pub async fn wait_until_state_is_visible(&self) {
-        let height = self.light_client.get_finalized_height() + MAX_STATE_LAG_BLOCKS;
+        self.wait_until_block_is_visible(self.light_client.get_finalized_height()).await;
+    }
+
+    async fn wait_until_block_is_visible(&self, block_height: Height) {
+        let height = block_height + MAX_STATE_LAG_BLOCKS;
         self.light_client.wait_for_status(|status| status.reported_final_height >= height).await;
         self.light_client.get_recent_final_block().await;
         self.light_client.wait_for_status(|status| status.finalized_height >= height).await;

@@ -144,13 +144,20 @@ impl Node {
 
     /// Fetches what the node says about itself.
     pub async fn fetch_report(&self) -> Result<NodeReport, CallError> {
-        let _permit = self.pools.queries.permits.acquire().await;
-        let request = self.build_request(&self.pools.queries, Method::GET, wire::STATUS_PATH);
-        let body =
-            read_response(timeout(READ_TIMEOUT, self.send_http_request(request)).await??, MAX_SHORT_RESPONSE_LENGTH)
-                .await?;
-        let report: NodeReport = serde_json::from_slice(&body).map_err(CallError::from_invalid)?;
+        let report: NodeReport = self.fetch_json(wire::STATUS_PATH, MAX_SHORT_RESPONSE_LENGTH).await?;
         self.check_network_id(report.network_id).map(|()| report)
+    }
+
+    /// Fetches the JSON document at `path`, without verifying it.
+    pub async fn fetch_json<T: serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+        max_length: usize,
+    ) -> Result<T, CallError> {
+        let _permit = self.pools.queries.permits.acquire().await;
+        let request = self.build_request(&self.pools.queries, Method::GET, path);
+        let body = read_response(timeout(READ_TIMEOUT, self.send_http_request(request)).await??, max_length).await?;
+        serde_json::from_slice(&body).map_err(CallError::from_invalid)
     }
 
     /// Uploads `body` under `deal`. The caller applies the timeout, which depends on the file's size.

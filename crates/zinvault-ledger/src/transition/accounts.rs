@@ -50,7 +50,9 @@ impl Transition<'_> {
                 self.update_operator(account_id, &operator_id, profile)?;
             }
             AccountAction::RotateOperatorKeys { operator_id, keys } => {
-                self.authorize_owner(account_id, operator_id)?;
+                let may_rotate =
+                    self.get_own_operator(account_id, operator_id)?.may_rotate_keys(self.parameters.rules());
+                ensure!(may_rotate, BatchError::OperatorLeaving { operator_id });
                 self.check_keys_unused(&keys.keys)?;
                 self.get_operator_mut(&operator_id).keys = keys.keys;
             }
@@ -80,9 +82,14 @@ impl Transition<'_> {
         }
     }
 
-    fn authorize_owner(&self, account_id: AccountId, operator_id: OperatorId) -> Result<(), BatchError> {
+    fn get_own_operator(&self, account_id: AccountId, operator_id: OperatorId) -> Result<&Operator, BatchError> {
         let operator = self.state.get_operator(&operator_id).ok_or(BatchError::UnknownOperator { operator_id })?;
         ensure!(operator.owner_id == account_id, BatchError::NotOwner { account_id, operator_id });
+        Ok(operator)
+    }
+
+    fn authorize_owner(&self, account_id: AccountId, operator_id: OperatorId) -> Result<(), BatchError> {
+        let operator = self.get_own_operator(account_id, operator_id)?;
         ensure!(operator.membership == Membership::Active, BatchError::OperatorLeaving { operator_id });
         Ok(())
     }

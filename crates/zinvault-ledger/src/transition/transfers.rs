@@ -25,7 +25,8 @@ impl Transition<'_> {
         let account_id = AccountId::from_first_key(&first_key);
         if self.state.get_account(&account_id).is_none() {
             self.check_new_account_key(first_key)?;
-            self.state.accounts.insert(account_id, Account::new(first_key));
+            let account = self.take_misaddressed_account(account_id).unwrap_or_else(|| Account::new(first_key));
+            self.state.accounts.insert(account_id, Account { key: first_key, ..account });
         }
 
         self.state.globals.supply = supply;
@@ -36,6 +37,18 @@ impl Transition<'_> {
         self.outcomes.push(Outcome::Deposited { account_id, amount });
         self.require_burial();
         Ok(())
+    }
+
+    /// Removes the account that deposits created by naming `account_id` as a key. Nobody can sign for it.
+    fn take_misaddressed_account(&mut self, account_id: AccountId) -> Option<Account> {
+        let misaddressed_id = AccountId::from_first_key(&PublicKey(account_id.0));
+        let account = self.state.get_account(&misaddressed_id)?.clone();
+        let is_owner = self.state.list_operators().any(|operator| operator.owner_id == misaddressed_id);
+        if !self.parameters.rules().recovers_deposits_to_ids || account.last_deposit_sequence.is_none() || is_owner {
+            return None;
+        }
+        self.state.accounts.remove(misaddressed_id);
+        Some(account)
     }
 
     /// Refuses bytes that already stand for something else, which a treasurer has mistaken for a first key.

@@ -2,6 +2,7 @@
 
 use zinvault_ledger::error::{BatchError, FormatError, Rejection};
 use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::operator::Membership;
 use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
@@ -100,6 +101,22 @@ fn rotated_keys_sign_records_at_once_and_blocks_from_the_next_set() {
     assert_ne!(chain.state.voters().voters[0].signing_key, keys.keys.signing_key);
     chain.run_until(|state| state.voters().set_id == 1);
     assert_eq!(chain.state.voters().voters[0].signing_key, keys.keys.signing_key);
+}
+
+#[test]
+fn draining_operator_rotates_its_keys() {
+    let mut chain = start_chain();
+    let (_, [operator_id, ..]) = save_upload(&mut chain, 3_000);
+    let owner_id = get_operator(&chain, operator_id).owner_id;
+    let exit = chain.sign_account_action(owner_id, AccountAction::ExitOperator { operator_id });
+    include_batch(&mut chain, exit);
+    let keys = prove_keys(&mut chain, 9, owner_id);
+    let rotation = chain.sign_account_action(owner_id, AccountAction::RotateOperatorKeys { operator_id, keys });
+    assert_eq!(chain.state.check_batch(&rotation), Ok(()));
+    include_batch(&mut chain, rotation);
+    let operator = get_operator(&chain, operator_id);
+    assert_eq!((operator.membership, operator.keys), (Membership::Draining, keys.keys));
+    chain.run_until(|state| state.get_operator(&operator_id).unwrap().membership != Membership::Draining);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::error::BatchError;
+use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::records::AccountAction;
 use zinvault_ledger::state::{State, TransferCursor};
 use zinvault_ledger::test_utils::*;
@@ -38,6 +39,24 @@ fn deposit_to_an_id_or_a_later_key_creates_no_account() {
         assert_matches!(check_deposit(key), Err(BatchError::NotFirstKey { .. }));
     }
     assert_eq!(check_deposit(derive_account_keyring(0).public_key()), Ok(()));
+}
+
+#[test]
+fn deposit_to_the_id_of_a_future_account_joins_its_first_deposit() {
+    let mut chain = start_chain();
+    let to_id = |key: &PublicKey| AccountId::from_first_key(key);
+    let keys = (10..).map(|index| derive_account_keyring(index).public_key());
+    let key = keys.take(500).find(|key| PublicKey(to_id(key).0).has_prime_order()).unwrap();
+    let id_as_key = PublicKey(to_id(&key).0);
+    for (key, amount) in [(id_as_key, 700), (key, 1)] {
+        let deposit = chain.sign_deposit(key, amount, 2);
+        include_batch(&mut chain, deposit);
+    }
+    let account = chain.state.get_account(&to_id(&key)).unwrap();
+    assert_eq!((account.key, account.balance), (key, 701));
+    let transfers = chain.state.list_transfers(TransferCursor::Account(account.last_transfer_index.unwrap()));
+    assert_eq!(Vec::from_iter(transfers.map(|transfer| transfer.amount)), [1, 700]);
+    assert_matches!(chain.state.check_batch(&chain.sign_deposit(id_as_key, 5, 2)), Err(BatchError::NotFirstKey { .. }));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod bad_input;
 mod catalog;
 mod chain;
 mod cheating;
+mod concurrent_commands;
 mod disk_faults;
 mod environment;
 mod expiry;

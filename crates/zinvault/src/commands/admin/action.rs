@@ -7,10 +7,12 @@ use zinvault_ledger::crypto::verify_signatures;
 use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{AccountId, Credits, OperatorId};
 use zinvault_ledger::operator::{Membership, Operator};
+use zinvault_ledger::proposal::{ParameterStatus, ProposalId};
 use zinvault_ledger::records::AccountAction;
 use zinvault_ledger::state::{TransferCursor, TransferKind};
 
 use super::ConfigArguments;
+use super::unlisted_withdrawal::UnlistedWithdrawal;
 use crate::process::run_async;
 
 /// The account after an action.
@@ -24,28 +26,42 @@ pub struct ActionResult {
 
 /// Signs `action` with the configured account's key unless it is in effect already, and waits until it is final.
 pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<ActionResult> {
+    submit_built_action(config, async |_| Ok(action.clone()))
+}
+
+/// Like [`submit_action`], for an action that depends on the state. `build_action` runs after each read of the nonce,
+/// so no other record of the account lies between what it has read and the action.
+pub fn submit_built_action(
+    config: &ConfigArguments,
+    build_action: impl AsyncFn(&Client) -> Result<AccountAction>,
+) -> Result<ActionResult> {
     run_async(config.run_with_client(async |client, config| {
         let key = AccountKey::from_config(config)?;
-        let (mut previous_entry, mut is_observable) = (None, true);
+        let (mut already_applied, mut unlisted) = (true, None);
         loop {
             let entry = fetch_account(client, &key).await?;
-            let effect = find_effect(client, key.id, &action).await?;
-            // Version 2 may begin meanwhile, and its state does not show a withdrawal of version 1.
-            is_observable &= effect.is_some();
-            let is_applied = match effect.filter(|_| is_observable) {
-                Some(is_applied) => is_applied,
-                None => previous_entry.as_ref().map_or(Ok(false), |previous| has_used_nonce(previous, &entry))?,
-            };
+            let action = build_action(client).await?;
+            let mut is_applied = has_effect(client, key.id, &action).await?;
+            if let AccountAction::Withdraw { amount, reference } = &action
+                && !is_applied
+            {
+                let load = || UnlistedWithdrawal::load(client, config.data_dir.as_deref(), key.id, reference);
+                let unlisted = match &mut unlisted {
+                    Some(unlisted) => unlisted,
+                    None => unlisted.insert(load()?),
+                };
+                is_applied = unlisted.is_applied(client, *amount, entry.nonce).await?;
+                if !is_applied && client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.is_none() {
+                    unlisted.start_attempt(client, *amount, entry.nonce)?;
+                }
+            }
             if is_applied {
-                return Ok(ActionResult {
-                    account: client.get_account(key.id).await?,
-                    already_applied: previous_entry.is_none(),
-                });
+                return Ok(ActionResult { account: client.get_account(key.id).await?, already_applied });
             }
             check_action(client, &key, &entry, &action).await?;
             tracing::info!("waiting until the record is final");
-            client.submit_account_action(&key, entry.nonce, action.clone()).await?;
-            previous_entry = Some(entry);
+            client.submit_account_action(&key, entry.nonce, action).await?;
+            already_applied = false;
         }
     }))
 }
@@ -65,16 +81,16 @@ pub fn check_current_key(key: &AccountKey, entry: &Account) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the final state shows the effect of `action`, or `None` if it cannot show it.
-async fn find_effect(client: &Client, account_id: AccountId, action: &AccountAction) -> Result<Option<bool>> {
+/// Returns whether the final state shows the effect of `action`. A used nonce does not, since any record may use it.
+async fn has_effect(client: &Client, account_id: AccountId, action: &AccountAction) -> Result<bool> {
     let operator = fetch_own_operator(client, account_id, action).await?;
-    Ok(Some(match action {
+    Ok(match action {
         AccountAction::Withdraw { amount, reference } => {
             let transfers = client.list_transfers(account_id).await?;
             let Some(earlier) =
                 transfers.iter().find(|it| it.kind == TransferKind::Withdrawal && it.reference == *reference)
             else {
-                return Ok(client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.map(|_| false));
+                return Ok(false);
             };
             ensure!(earlier.amount == *amount, BatchError::ReferenceUsed { height: earlier.height });
             true
@@ -86,17 +102,20 @@ async fn find_effect(client: &Client, account_id: AccountId, action: &AccountAct
         AccountAction::ExitOperator { .. } => {
             operator.is_some_and(|operator| operator.membership != Membership::Active)
         }
-        _ => return Ok(None),
-    }))
+        AccountAction::ApproveChanges { operator_id, changes } => {
+            let status = client.fetch_parameters().await?;
+            has_approved(&status, operator_id, changes.compute_id())
+                || changes.apply_to(&status.parameters)? == status.parameters
+        }
+        AccountAction::WithdrawApproval { operator_id, proposal_id } => {
+            !has_approved(&client.fetch_parameters().await?, operator_id, *proposal_id)
+        }
+        _ => bail!("the state does not show the effect of {action:?}"),
+    })
 }
 
-/// Returns whether the command's own record used the nonce of `previous`, and not a gateway's update of the catalog.
-fn has_used_nonce(previous: &Account, current: &Account) -> Result<bool> {
-    ensure!(
-        current.manifest == previous.manifest || current.nonce == previous.nonce + 1,
-        "another process used the account at the same time; check whether the command took effect before repeating it"
-    );
-    Ok(current.manifest == previous.manifest)
+pub fn has_approved(status: &ParameterStatus, operator_id: &OperatorId, proposal_id: ProposalId) -> bool {
+    status.proposals.iter().any(|it| it.approver_ids.contains(operator_id) && it.changes.compute_id() == proposal_id)
 }
 
 /// Fails at once where the ledger would refuse `action`. A refusal by nodes counts only after many blocks.
@@ -111,6 +130,11 @@ async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action
     }
     let compute_bond = |capacity_bytes| client.network().parameters().compute_bond(capacity_bytes);
     let required: Credits = match (action, fetch_own_operator(client, key.id, action).await?) {
+        (AccountAction::RotateOperatorKeys { .. }, Some(operator))
+            if operator.may_rotate_keys(client.fetch_parameters().await?.parameters.rules()) =>
+        {
+            0
+        }
         (_, Some(operator)) if operator.membership != Membership::Active => {
             bail!(BatchError::OperatorLeaving { operator_id: operator.id })
         }

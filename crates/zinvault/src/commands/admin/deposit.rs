@@ -2,12 +2,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use zinvault_client::Client;
+use zinvault_client::{Client, ClientError};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{AccountId, Credits};
 use zinvault_ledger::records::{Deposit, SignedDeposit};
-use zinvault_ledger::state::TransferKind;
+use zinvault_ledger::state::{TransferCursor, TransferKind};
 
 use super::parse_public_key;
 use super::signatures::{SignArguments, SubmitArguments};
@@ -71,11 +71,24 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
     let (account_id, sequence) = (AccountId::from_first_key(&signed.deposit.first_key), signed.deposit.sequence);
     let (deposit, batch) = (signed.deposit.clone(), Batch::Deposit(signed));
     check_recipient(client, deposit.first_key).await?;
-    if let Err(error) = client.submit_batch(batch.clone()).await {
-        let has_transfers = !client.list_transfers(account_id).await?.is_empty();
-        let is_repeated = has_transfers && is_credited(client, &deposit).await?;
-        let context = if is_repeated { "is already credited, so do not sign it again" } else { "is refused" };
-        return Err(error).with_context(|| format!("deposit {sequence} {context}"));
+    if let Some(verdict) = describe_earlier_credit(client, &deposit).await? {
+        bail!("deposit {sequence} {verdict}");
+    }
+    let mut submission = client.submit_batch(batch.clone()).await;
+    if submission.is_err() {
+        // Nodes also refuse the deposit while a block that is not final yet holds it.
+        client.wait_until_tip_is_visible().await?;
+        if is_credited(client, &deposit).await? {
+            return Ok(account_id);
+        }
+        submission = client.submit_batch(batch.clone()).await;
+    }
+    match submission {
+        Err(error @ ClientError::Refused(_)) => return Err(error).context(format!("deposit {sequence} is refused")),
+        Err(error) => {
+            return Err(error).context(format!("deposit {sequence} may be pending; submit the same files again"));
+        }
+        Ok(()) => {}
     }
     for _ in 0..TIMEOUT_INTERVALS {
         tokio::time::sleep(client.network().time_unit()).await;
@@ -87,6 +100,38 @@ async fn submit_deposit(client: &Client, signed: SignedDeposit) -> Result<Accoun
         let _ = client.submit_batch(batch.clone()).await;
     }
     bail!("deposit {sequence} is not final after {TIMEOUT_INTERVALS} time units; check that all earlier ones are")
+}
+
+/// Tells a treasurer who repeats `deposit` that it is credited, or that it may be.
+async fn describe_earlier_credit(client: &Client, deposit: &Deposit) -> Result<Option<String>> {
+    let (account_id, sequence) = (AccountId::from_first_key(&deposit.first_key), deposit.sequence);
+    let last_sequence = client.get_account_entry(account_id).await?.and_then(|account| account.last_deposit_sequence);
+    if last_sequence < Some(sequence) {
+        return Ok(None);
+    }
+    if is_listed(client, sequence).await? {
+        return Ok(is_credited(client, deposit).await?.then(|| "is already credited, so do not sign it again".into()));
+    }
+    let verb = if last_sequence == Some(sequence) { "is" } else { "may be" };
+    Ok(Some(format!(
+        "{verb} already credited to account {account_id} under protocol version 1, which lists no amounts; check the balance before signing it again"
+    )))
+}
+
+/// Returns whether the ledger's list of deposits, which starts with protocol version 2, reaches back to `sequence`.
+async fn is_listed(client: &Client, sequence: u64) -> Result<bool> {
+    let mut index = 0;
+    while let Some((_, page)) = client.fetch_transfer_page(TransferCursor::Network(index)).await?
+        && let Some(last) = page.last()
+    {
+        for transfer in &page {
+            if let TransferKind::Deposit { sequence: first_sequence } = transfer.kind {
+                return Ok(first_sequence <= sequence);
+            }
+        }
+        index = last.index + 1;
+    }
+    Ok(false)
 }
 
 /// Refuses an account's id or later key. The ledger does so too, but only from version 2 on.

@@ -8,6 +8,7 @@ mod operator;
 mod parameters;
 mod signatures;
 mod treasury;
+mod unlisted_withdrawal;
 mod withdraw;
 
 use std::path::Path;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_ledger::crypto::PublicKey;
 
-use self::action::submit_action;
+use self::action::{submit_action, submit_built_action};
 use super::client::session::ConfigArguments;
 use crate::output::Output;
 

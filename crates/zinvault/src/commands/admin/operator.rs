@@ -6,15 +6,18 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use zinvault_client::Network;
 use zinvault_client::key_file::read_key_file;
+use zinvault_client::{Client, Network};
 use zinvault_ledger::crypto::{PublicKey, Signature};
 use zinvault_ledger::genesis::Founder;
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_ledger::operator::{Membership, Operator, OperatorProfile};
 use zinvault_ledger::records::{AccountAction, ProvenKeys};
 
-use super::{ConfigArguments, check_public_key, parse_public_key, read_json_file, submit_action, write_json_file};
+use super::{
+    ConfigArguments, check_public_key, parse_public_key, read_json_file, submit_action, submit_built_action,
+    write_json_file,
+};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -139,16 +142,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             let operator_id = OperatorId::from_first_key(&keys.keys.signing_key);
             (AccountAction::RegisterOperator { keys, profile }, Target { operator_id, config })
         }
-        Command::Update(UpdateArguments { target, p2p_address, url, capacity, sealing_rate }) => {
-            let current = fetch_operator(&target)?.profile;
-            let profile = OperatorProfile {
-                p2p_address: p2p_address.unwrap_or(current.p2p_address),
-                url: url.unwrap_or(current.url),
-                capacity_bytes: capacity.map_or(current.capacity_bytes, |size| size.0),
-                sealing_rate: sealing_rate.map_or(current.sealing_rate, |size| size.0),
-            };
-            (AccountAction::UpdateOperator { operator_id: target.operator_id, profile }, target)
-        }
+        Command::Update(arguments) => return update_profile(arguments, output),
         Command::RotateKeys { target, description } => {
             let keys = read_description(&description)?.0;
             (AccountAction::RotateOperatorKeys { operator_id: target.operator_id, keys }, target)
@@ -156,6 +150,25 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Exit(target) => (AccountAction::ExitOperator { operator_id: target.operator_id }, target),
     };
     submit_action(&target.config, action)?;
+    print_status(&fetch_operator(&target)?, output)
+}
+
+/// The record replaces the whole profile, so each attempt takes the other fields from the current one.
+fn update_profile(arguments: UpdateArguments, output: Output) -> Result<()> {
+    let UpdateArguments { target, p2p_address, url, capacity, sealing_rate } = arguments;
+    let operator_id = target.operator_id;
+    submit_built_action(&target.config, async |client| {
+        // An older profile than the nonce would revert the update in between.
+        client.wait_until_state_is_visible().await;
+        let current = get_registered_operator(client, operator_id).await?.profile;
+        let profile = OperatorProfile {
+            p2p_address: p2p_address.clone().unwrap_or(current.p2p_address),
+            url: url.clone().unwrap_or(current.url),
+            capacity_bytes: capacity.map_or(current.capacity_bytes, |size| size.0),
+            sealing_rate: sealing_rate.map_or(current.sealing_rate, |size| size.0),
+        };
+        Ok(AccountAction::UpdateOperator { operator_id, profile })
+    })?;
     print_status(&fetch_operator(&target)?, output)
 }
 
@@ -186,8 +199,11 @@ fn read_description(path: &Path) -> Result<(ProvenKeys, OperatorProfile)> {
 }
 
 fn fetch_operator(Target { operator_id, config }: &Target) -> Result<Operator> {
-    let operator = run_async(config.run_with_client(async |client, _| Ok(client.get_operator(*operator_id).await?)))?;
-    operator.with_context(|| format!("operator {operator_id} is not on the ledger"))
+    run_async(config.run_with_client(async |client, _| get_registered_operator(client, *operator_id).await))
+}
+
+async fn get_registered_operator(client: &Client, operator_id: OperatorId) -> Result<Operator> {
+    client.get_operator(operator_id).await?.with_context(|| format!("operator {operator_id} is not on the ledger"))
 }
 
 fn print_status(operator: &Operator, output: Output) -> Result<()> {

@@ -10,6 +10,7 @@ use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::proposal::{CHANGEABLE_PARAMETERS, ParameterChanges, ParameterStatus, Proposal, ProposalId};
 use zinvault_ledger::records::AccountAction;
 
+use super::action::has_approved;
 use super::{ConfigArguments, submit_action};
 use crate::output::Output;
 use crate::process::run_async;
@@ -92,9 +93,10 @@ fn check_vote(Voter { operator_id, config }: &Voter, changes: &ParameterChanges,
         let operator = client.get_operator(*operator_id).await?;
         let operator = operator.with_context(|| format!("operator {operator_id} is not on the ledger"))?;
         ensure!(operator.owner_id == account_id, "account {account_id} does not own operator {operator_id}");
-        let has_approved =
-            status.proposals.iter().any(|it| it.changes == *changes && it.approver_ids.contains(operator_id));
-        ensure!(is_approval || has_approved, "operator {operator_id} has not approved the proposal");
+        ensure!(
+            is_approval || has_approved(&status, operator_id, changes.compute_id()),
+            "operator {operator_id} has not approved the proposal"
+        );
         ensure!(!is_approval || changed != status.parameters, "the parameters already have these values");
         Ok(())
     }))
@@ -115,6 +117,7 @@ fn submit_vote(voter: &Voter, changes: ParameterChanges, is_approval: bool, outp
         return output.print_result(&document, text);
     }
     let state = if changes.apply_to(&status.parameters)? == status.parameters { "applied" } else { "dropped" };
+    ensure!(is_approval || state != "applied", "proposal {proposal_id} was applied before the approval was withdrawn");
     let document = json!({"proposal_id": proposal_id, "changes": changes, "state": state});
     output.print_result(&document, format!("Proposal {proposal_id} is {state}."))
 }

@@ -3,6 +3,7 @@
 mod load;
 mod office;
 mod protected_files;
+mod transfers;
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
