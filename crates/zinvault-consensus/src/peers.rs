@@ -83,6 +83,12 @@ impl Peers {
         own_weight + heard_peers.filter_map(|(id, _)| by_peer.get(id)).sum::<u64>() >= *quorum_weight
     }
 
+    /// Returns whether this node or a peer that has sent a status has any weight.
+    pub fn has_heard_voter(&self) -> bool {
+        let VoterWeights { own_weight, by_peer, .. } = &self.voter_weights;
+        *own_weight > 0 || self.by_id.iter().any(|(id, peer)| peer.status.is_some() && by_peer.contains_key(id))
+    }
+
     pub fn count_peers(&self, is_counted: impl Fn(&Peer) -> bool) -> usize {
         self.by_id.values().filter(|peer| is_counted(peer)).count()
     }

@@ -17,6 +17,7 @@ impl<B: Backend> Engine<B> {
     pub(super) fn call_synchronizer<T>(&mut self, call: impl FnOnce(&mut Synchronizer, &mut SyncContext) -> T) -> T {
         let mut context = SyncContext {
             now_ms: self.now_ms,
+            unix_ms: self.chain.clock.get_unix_ms(),
             config: &self.chain.config,
             backend: &self.chain.backend,
             time_unit_ms: self.timing.time_unit_ms,

@@ -6,7 +6,7 @@ use super::Engine;
 use crate::backend::Backend;
 use crate::view::NodeFault;
 
-/// The number of final blocks in a row that must disagree with the local clock.
+/// The number of samples in a row that must disagree with the local clock.
 const CLOCK_SAMPLE_COUNT: usize = 4;
 /// A vote of another process is reported for this many time units.
 const DUPLICATE_KEY_TIME_UNITS: u64 = 12;
@@ -15,13 +15,24 @@ const DUPLICATE_KEY_TIME_UNITS: u64 = 12;
 pub(super) struct Diagnosis {
     /// For the latest final blocks that gossip brought, the monotonic time of arrival less the timestamp.
     arrival_offsets_ms: VecDeque<i64>,
+    /// When the first block of the newest sample arrived.
+    sample_start_ms: u64,
     /// When a status last arrived, or the first peer connected.
     pub last_status_ms: u64,
 }
 
 impl Diagnosis {
-    pub fn record_final_block(&mut self, timestamp_ms: u64, arrival_ms: u64) {
-        self.arrival_offsets_ms.push_front(arrival_ms.wrapping_sub(timestamp_ms) as i64);
+    /// The blocks of one time unit make one sample, because a node that was paused gets many late ones at once.
+    pub fn record_final_block(&mut self, timestamp_ms: u64, arrival_ms: u64, time_unit_ms: u64) {
+        let offset_ms = arrival_ms.wrapping_sub(timestamp_ms) as i64;
+        if let Some(newest_ms) = self.arrival_offsets_ms.front_mut()
+            && arrival_ms < self.sample_start_ms + time_unit_ms
+        {
+            *newest_ms = offset_ms.min(*newest_ms);
+            return;
+        }
+        self.sample_start_ms = arrival_ms;
+        self.arrival_offsets_ms.push_front(offset_ms);
         self.arrival_offsets_ms.truncate(CLOCK_SAMPLE_COUNT);
     }
 }

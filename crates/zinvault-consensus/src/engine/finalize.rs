@@ -118,7 +118,7 @@ impl<B: Backend> Engine<B> {
                 self.finality.record_quorum_tip(block.0.header().height);
             }
             if let Some(arrival_ms) = self.chain.tree.get(&block.0.to_ref()).and_then(|node| node.gossip_arrival_ms) {
-                self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms);
+                self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms, self.timing.time_unit_ms);
             }
             self.replay_bytes += block.0.sum_batch_bytes();
             block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_final_batch(hash));

@@ -15,6 +15,7 @@ use crate::peers::Peers;
 /// The inputs and outputs of one call into the [`super::Synchronizer`].
 pub(crate) struct SyncContext<'a> {
     pub now_ms: u64,
+    pub unix_ms: u64,
     pub config: &'a EngineConfig,
     pub backend: &'a dyn Backend,
     pub time_unit_ms: u64,

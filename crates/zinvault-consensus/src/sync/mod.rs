@@ -29,6 +29,8 @@ use crate::view::UnsyncedReason;
 /// The number of peers with which a synced node exchanges its status in each interval.
 const STATUS_PEER_COUNT: usize = 2;
 const UNSYNCED_STATUS_PEER_COUNT: usize = 16;
+/// A node that hears no voter is synced only by a final block of at most this age.
+const MAX_FINAL_AGE_TIME_UNITS: u64 = 12;
 
 /// The part of a response that the engine must validate and import.
 pub(crate) enum Downloaded<'a> {
@@ -185,6 +187,11 @@ impl Synchronizer {
         }
         if !is_peer_ahead && (context.peers.has_heard_quorum() || self.has_heard_sampled_voters(context)) {
             return true;
+        }
+        // Nodes without weight have no signing mark, so all of them may be stale together.
+        let final_age_ms = context.unix_ms.saturating_sub(context.state.timestamp_ms());
+        if !context.peers.has_heard_voter() && final_age_ms > MAX_FINAL_AGE_TIME_UNITS * context.time_unit_ms {
+            return false;
         }
         let wait_ms = if is_peer_ahead { 2 * context.download_timeout_ms } else { context.download_timeout_ms };
         self.listening_since_ms.is_some_and(|since_ms| context.poll_elapsed(since_ms, wait_ms))

@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
+use zinvault_consensus::NodeFault;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::standby::ProtectionCounts;
 use zinvault_net::NetworkStatistics;
@@ -67,8 +68,11 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         certified_hash: view.get_certified_block().hash,
         peer_count: context.network.list_peers().len(),
         unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),
-        // A node with a fault of its own cannot judge the network.
-        pause_reason: view.pause_reason.filter(|_| view.fault.is_none()).map(|reason| reason.to_string()),
+        // A node with a fault of its own cannot judge the network, but a slow network can look like a clock that is ahead.
+        pause_reason: view
+            .pause_reason
+            .filter(|_| matches!(view.fault, None | Some(NodeFault::ClockAhead { .. })))
+            .map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
         index_complete: context.catalog.is_index_complete(),
         voter_weight: voter.map_or(0, |(_, voter)| voter.weight),

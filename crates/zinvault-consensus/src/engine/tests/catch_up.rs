@@ -47,6 +47,23 @@ fn node_without_peers_is_never_synced() {
 }
 
 #[test]
+fn stale_observer_is_not_synced_by_another_observer() {
+    let chain = TestChain::new(Parameters::dev(), 4, 1);
+    for (peer_index, expected) in [(0, true), (4, false)] {
+        let (start_ms, peer) = (GENESIS_TIMESTAMP_MS + 86_400_000, derive_peer_id(peer_index));
+        let mut engine =
+            Engine::new(start_ms, build_config(&chain, Vec::new()), RealBackend, StoredChain::default(), None).unwrap();
+        engine.handle_peer_connected(start_ms, peer);
+        for now_ms in (start_ms..start_ms + 60_000).step_by(500) {
+            let status = Message::Status { status: Status::default(), expects_reply: false };
+            engine.handle_message(now_ms, peer, Delivery::Direct, &status);
+            engine.handle_timeout(now_ms);
+        }
+        assert_eq!(engine.build_view().is_synced(), expected, "peer {peer_index}");
+    }
+}
+
+#[test]
 fn statuses_of_voters_that_the_node_drew_make_it_synced_at_once_and_those_of_others_do_not() {
     let chain = TestChain::new(Parameters::dev(), 60, 1);
     for (are_drawn, now_ms) in [(true, GENESIS_TIMESTAMP_MS + 86_400_000), (false, GENESIS_TIMESTAMP_MS)] {

@@ -153,6 +153,24 @@ fn node_with_a_wrong_clock_follows_the_chain_and_reports_its_clock() {
 }
 
 #[test]
+fn blocks_that_arrive_late_at_once_are_no_sign_of_a_wrong_clock() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 8);
+    let fault = network.drive_node(0, |engine, now_ms| {
+        let time_unit_ms = engine.timing.time_unit_ms;
+        for index in 0..20 {
+            engine.diagnosis.record_final_block(
+                now_ms - 60_000 + 125 * index,
+                now_ms + time_unit_ms + index,
+                time_unit_ms,
+            );
+        }
+        engine.find_fault()
+    });
+    assert_eq!(fault, Some(None));
+}
+
+#[test]
 fn node_whose_replies_go_to_another_process_reports_that() {
     let mut network = Network::start();
     network.wait_until_final(ALL_NODES, 1);
