@@ -144,6 +144,8 @@ measure_resume() {
     done
     print_peak_memory "put, 60% paid after $SECONDS s with $(wc -l <result.json) receipts, peak memory" <<<"$put_pid"
     kill -KILL "$put_pid"
+    # The next run adopts the unpublished changes only once the killed process has released its lock.
+    wait "$put_pid" || true
     measure_command "put, resumed" put tree
     measure_command "put, with nothing left to do" put tree
     paid=$((initial_balance - $(get_balance)))

@@ -33,6 +33,8 @@ pub enum LineKind {
     FraudRewards,
     /// What the ledger has charged for deals beyond the listed ones, such as those of a running or killed `put`.
     UnlistedDeals,
+    /// The amount by which the listed deals and commits exceed what the ledger has charged.
+    OverstatedCharges,
     /// In place of `UnlistedDeals` if the balance changed before the ledger kept totals, so it may include pay and bonds.
     Unitemized,
 }
@@ -88,7 +90,11 @@ fn add_total_lines(lines: &mut Vec<StatementLine>, account: &Account, genesis_ba
     if difference != 0 {
         tracing::warn!("the listed deals and transfers differ from the ledger by {difference} credits");
         let has_all_causes = genesis_balance + totals.compute_sum() == balance;
-        let kind = if has_all_causes { LineKind::UnlistedDeals } else { LineKind::Unitemized };
+        let kind = match (has_all_causes, difference < 0) {
+            (true, true) => LineKind::UnlistedDeals,
+            (true, false) => LineKind::OverstatedCharges,
+            (false, _) => LineKind::Unitemized,
+        };
         lines.push(StatementLine::new(kind, None, difference));
     }
 }
@@ -140,6 +146,18 @@ impl Archive {
 mod tests {
     use super::*;
     use crate::catalog::memory_store::MemoryStore;
+
+    #[test]
+    fn charge_that_was_never_made_is_no_unlisted_deal() {
+        let mut account = Account::new(zinvault_ledger::crypto::PublicKey([0; 32]));
+        account.balance = 90;
+        account.balance_totals.add_change(BalanceCause::Storage, -10);
+        for (listed, expected) in [(-7, (LineKind::UnlistedDeals, -3)), (-14, (LineKind::OverstatedCharges, 4))] {
+            let mut lines = vec![StatementLine::new(LineKind::Catalog, Some(1), listed)];
+            add_total_lines(&mut lines, &account, 100);
+            assert_eq!(lines.last().map(|line| (line.kind, line.amount)), Some(expected));
+        }
+    }
 
     #[test]
     fn refund_offsets_its_deal() {

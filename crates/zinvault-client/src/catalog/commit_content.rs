@@ -20,7 +20,7 @@ use crate::ClientError;
 
 const MAX_HEAD_CHARGES: usize = 16;
 /// Keeps the sum of the absorbed entries' prices apart from their commit's own charge, which has the same time.
-const ENTRY_CHARGE_ID: FileId = zinvault_ledger::Hash([u8::MAX; 32]);
+pub(super) const ENTRY_CHARGE_ID: FileId = zinvault_ledger::Hash([u8::MAX; 32]);
 const MAX_ROOT_NAMES: usize = 4;
 
 /// Describes the changed paths of `table` in `head`, and returns the greatest time and expiry of its records.

@@ -98,7 +98,9 @@ impl Snapshot {
 /// The record's key derives from the deal, so concurrent renewals of one file list one charge.
 fn describe_charge(file_id: FileId, time_ms: u64, price: Credits) -> Change {
     let mut change = Change::default();
-    change.add_charge(&Charge { time_ms, previous_id: Some(file_id), price });
+    // A statement counts each id once, and the file's own id names its first payment.
+    let charge_id = zinvault_ledger::codec::hash_value("renewal-charge", &(file_id, time_ms));
+    change.add_charge(&Charge { time_ms, previous_id: Some(charge_id), price });
     change
 }
 

@@ -233,13 +233,25 @@ impl View {
     /// Lists the time of each commit, and what it paid for the catalog's own files. Log entries are listed one by one,
     /// and as one sum once a commit has absorbed them.
     pub async fn list_charges(&self) -> Vec<(u64, Credits)> {
-        let mut charges: Vec<_> = self.snapshot.head.charges.iter().map(|it| (it.time_ms, it.price)).collect();
+        let head_charges = self.snapshot.head.charges.iter();
+        let mut charges =
+            Vec::from_iter(head_charges.map(|it| (it.time_ms, it.previous_id.unwrap_or_default(), it.price)));
         let mut cursor = self.sources.open_cursor(vec![CHARGE_SECTION]);
-        while let Some((_, value)) = cursor.read_record().await {
-            charges.extend(decode_value(&value).map(|(rank, price)| (rank.time_ms, price)));
+        while let Some((key, value)) = cursor.read_record().await {
+            let id = key.last_chunk().map_or(FileId::ZERO, |bytes| zinvault_ledger::Hash(*bytes));
+            charges.extend(decode_value(&value).map(|(rank, price)| (rank.time_ms, id, price)));
         }
-        charges.extend(&self.snapshot.log.charges);
-        charges
+        charges.sort_unstable();
+        // Racing writers may store the same file, for which the account pays once.
+        let (mut listed_ids, mut prices) = (std::collections::HashSet::new(), BTreeMap::<_, Credits>::new());
+        for (time_ms, id, price) in charges {
+            let is_for_entries = id == super::commit_content::ENTRY_CHARGE_ID;
+            if is_for_entries || listed_ids.insert(id) {
+                *prices.entry((time_ms, !is_for_entries)).or_default() += price;
+            }
+        }
+        let charges = prices.into_iter().map(|((time_ms, _), price)| (time_ms, price));
+        charges.chain(self.snapshot.log.charges.iter().copied()).collect()
     }
 
     /// Builds the change that lists the saved `deal` under `naming`. It is empty if the catalog says so already.

@@ -285,3 +285,23 @@ async fn names_add_under_3_percent_to_documents_that_are_filed_one_at_a_time() {
     println!("names add {share:.4}");
     assert!(share < 0.03, "{share}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn charges_of_racing_writers_add_up_to_what_the_account_paid() {
+    let fixture = Fixture::new();
+    let catalogs = [(); 2].map(|()| fixture.open_catalog());
+    fixture.store.0.lock().write_delay = Duration::from_secs(1);
+    for number in 0..60 {
+        write_file(&catalogs[0], &number.to_string(), number).await;
+    }
+    // Both store the same run of the log's records, and the loser commits again.
+    add_file(&catalogs[0], "first", &make_deal(0)).await;
+    add_file(&catalogs[1], "second", &make_deal(0)).await;
+    let publish_later = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        catalogs[1].publish_changes().await
+    };
+    tokio::try_join!(catalogs[0].publish_changes(), publish_later).unwrap();
+    let charges = fixture.open_catalog().fetch_view().await.unwrap().list_charges().await;
+    assert_eq!(charges.iter().map(|(_, price)| price).sum::<u64>(), fixture.store.0.lock().paid_credits);
+}

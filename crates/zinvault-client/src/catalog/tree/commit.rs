@@ -106,13 +106,20 @@ impl<'a> Commit<'a> {
 
         self.prices.extend(earlier_prices);
         let mut charge = Charge { time_ms, previous_id: self.head.previous_id, price: 0 };
+        let mut file_prices = BTreeMap::from_iter(std::mem::take(&mut self.prices));
+        file_prices.retain(|&file_id, _| Some(file_id) != charge.previous_id);
+        self.head.charges.extend(file_prices.iter().map(|(&id, &price)| Charge {
+            time_ms,
+            previous_id: Some(id),
+            price,
+        }));
         let encode_head = |charge: Charge| {
             let charges = [&self.head.charges[..], &[charge]].concat();
             Head { charges, ..self.head.clone() }.encode_file(self.head_file.clone(), &self.secrets)
         };
-        charge.price = self.prices.values().sum::<u64>() + self.store.compute_price(encode_head(charge).len() as u64);
+        charge.price = self.store.compute_price(encode_head(charge).len() as u64);
         let file = encode_head(charge);
-        (self.send_file(file).await, charge.price)
+        (self.send_file(file).await, charge.price + file_prices.values().sum::<u64>())
     }
 
     /// The smallest merge comes first, since it removes the most runs for its bytes.

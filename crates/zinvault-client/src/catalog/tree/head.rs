@@ -65,11 +65,12 @@ pub struct UnreadFile {
     pub mark: CommitMark,
 }
 
-/// What one commit paid for its files.
+/// What one commit paid for one of its files.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Charge {
     /// The time of the commit's newest change.
     pub time_ms: u64,
+    /// Identifies the charge: the previous head's id for a head, and any other file's own id.
     pub previous_id: Option<FileId>,
     pub price: Credits,
 }

@@ -82,7 +82,8 @@ pub async fn show_statement(arguments: Arguments, output: Output) -> Result<()> 
         } else {
             rows.try_for_each(|row| output.print_result(&row, format_row(&row)))?;
         }
-        Ok(view.check_complete()?)
+        view.check_complete()?;
+        Ok(view.check_unexpired()?)
     });
     operation.await
 }
