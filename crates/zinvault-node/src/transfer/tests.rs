@@ -150,7 +150,7 @@ async fn copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others() {
         let saved = Saved { volume_id: 0, prefix, saved_chunk_count: prefix.chunk_count, ..template.saved };
         SavedProof { saved, ..template.clone() }
     }));
-    short.replicas.add_saved_proofs(0, &proofs).unwrap();
+    short.replicas.add_saved_proofs(0, 0, &proofs).unwrap();
     let source = repairer.create_source(&[&short.network]);
     let error = source.fetch_deal_entries(Default::default(), proofs[6].saved.prefix).await.unwrap_err();
     assert!(error.is_incomplete_copy());
