@@ -113,6 +113,10 @@ define_rules! {
     // History and withholding
     /// Whether blocks may contain orders, and the state root covers them.
     pub has_withholding: bool = false => true;
+    /// Whether custodians must confirm the chunks that an answer leaves out. Otherwise those count as stored.
+    pub audits_withheld_chunks: bool = false => false => true;
+    /// Whether a withheld chunk has a ticket, which is a sealing of zeros.
+    pub has_blank_tickets: bool = true => true => false;
     /// Whether each volume has a [`crate::history::EventCount`].
     pub(crate) counts_history_events: bool = false => true;
     /// Whether nodes divide old headers and finality proofs among them. Otherwise every node keeps all.

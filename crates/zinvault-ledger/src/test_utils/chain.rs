@@ -93,7 +93,9 @@ impl TestChain {
             .flat_map(|range| range.positions.clone().map(move |position| (range, position)))
             .filter(|(range, position)| {
                 let get_entry = || self.holdings.prove_deal(range.volume_id, *position, &range.prefix).entry;
-                !self.state.has_orders() || self.state.has_blank_tickets() || !self.state.is_withheld(&get_entry())
+                !self.state.has_orders()
+                    || self.state.rules().has_blank_tickets
+                    || !self.state.is_withheld(&get_entry())
             })
             .map(|(range, position)| {
                 (

@@ -133,7 +133,7 @@ impl Transition<'_> {
         demand: Option<(Demander, Credits)>,
     ) {
         // No public read shows the loss of a withheld file, so those get samples of their own.
-        if let Some(scan) = scan.as_ref().filter(|it| it.is_scheduled && self.state.audits_withheld_chunks()) {
+        if let Some(scan) = scan.as_ref().filter(|it| it.is_scheduled && self.state.rules().audits_withheld_chunks) {
             let seed = (self.state.latest_challenge(), replica.operator_id, volume_id);
             let exemption = self.state.find_exemption(volume_id, scan.positions.clone(), self.height());
             let random = &mut RandomStream::new("withheld-samples", &seed);
@@ -178,7 +178,7 @@ impl Transition<'_> {
         if let Some(confirmed) = confirmed {
             self.state.check_confirmation(&operator_id, &replica.obligations[index], confirmed)?;
         }
-        if confirmed.is_some() || !self.state.audits_withheld_chunks() {
+        if confirmed.is_some() || !self.state.rules().audits_withheld_chunks {
             exemption = self.state.find_audit_exemption(volume_id, &replica.obligations[index]);
         }
         let highest_hash = if is_trusted {

@@ -58,7 +58,7 @@ fn verify_ticket(parent: &State, header: &Header, ticket: &TicketProof) -> Resul
     ensure!(salt == challenge, BlockError::WrongTip { salt, challenge });
 
     if parent.is_withheld(&proof.deal.entry) {
-        let is_valid = parent.has_blank_tickets() && proof.is_blank(parent, &header.producer_id);
+        let is_valid = parent.rules().has_blank_tickets && proof.is_blank(parent, &header.producer_id);
         ensure!(is_valid, BlockError::UnlistedChunk { volume_id, position });
         return Ok(());
     }

@@ -68,18 +68,6 @@ pub fn compute_next_sequence(orders: &[RecordedOrder]) -> u64 {
     orders.last().map_or(0, |last| last.order.sequence + 1)
 }
 
-impl State {
-    /// Returns whether custodians must confirm the chunks that an answer leaves out. Otherwise those count as stored.
-    pub fn audits_withheld_chunks(&self) -> bool {
-        self.protocol_version() >= 4
-    }
-
-    /// Returns whether a withheld chunk has a ticket, which is a sealing of zeros.
-    pub fn has_blank_tickets(&self) -> bool {
-        !self.audits_withheld_chunks()
-    }
-}
-
 impl Parameters {
     /// Computes what an account pays to withhold a file. It covers the reinstatement too.
     pub fn compute_withholding_fee(&self) -> Credits {

@@ -50,7 +50,7 @@ pub(super) async fn build_answer(
         run_blocking(move || read_proofs(&context, volume_id, &obligation, &exemption))
     };
     let tip = &context.chain.get_view().tip.state;
-    let is_complete = tip.audits_withheld_chunks();
+    let is_complete = tip.rules().audits_withheld_chunks;
     let exemption = if is_complete { Exemption::default() } else { tip.find_audit_exemption(volume_id, &obligation) };
     let answer = read_answer(exemption).await?;
     let complete_answer = match find_withheld_position(&context, &obligation, &answer).await {

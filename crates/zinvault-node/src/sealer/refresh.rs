@@ -50,7 +50,7 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
 
     let is_withheld = |entry: &DealEntry| view.tip.state.is_withheld(entry);
     let is_public = |position| !version.deals().find_by_position(position).is_some_and(|(_, it)| is_withheld(it));
-    let has_blank_tickets = view.tip.state.has_blank_tickets();
+    let has_blank_tickets = view.tip.state.rules().has_blank_tickets;
     let seal_tickets = || reseal_positions(sealer, version, positions.clone(), salt, is_withheld);
     let tickets = (has_blank_tickets && !positions.clone().all(is_public)).then(seal_tickets).transpose()?;
     let SealedChunks { chunks, leaves } = tickets.as_ref().unwrap_or(&window);
