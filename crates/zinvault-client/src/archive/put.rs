@@ -288,14 +288,16 @@ impl Run {
     /// each volume. After a failure, the upload checks the file itself.
     async fn is_still_stored(&self, file: &PendingFile, receipt: &Receipt) -> bool {
         let (Archive { client, account, .. }, file_id) = (&self.archive, receipt.entry().file_id);
+        // A deal that the catalog lacks may be from a chain that the network has rejected.
+        if !self.catalog.get_local_view().has_deal(receipt.entry()).await {
+            match client.find_deal(file_id, Some(account.id)).await.map(|deal| deal.entry) {
+                Err(ClientError::NotFound { .. }) => return false,
+                Ok(deal) if deal.sequence == receipt.entry().sequence && deal != *receipt.entry() => return false,
+                _ => {}
+            }
+        }
         if file.is_root {
             return client.is_file_readable(file_id, Some(account.clone())).await;
-        }
-        // A deal that the catalog lacks may be from a chain that the network has rejected.
-        if !self.catalog.get_local_view().has_deal(receipt.entry()).await
-            && matches!(client.find_deal(file_id, Some(account.id)).await, Err(ClientError::NotFound { .. }))
-        {
-            return false;
         }
         let result = self.volume_results.lock().entry(receipt.saved().volume_id).or_default().clone();
         *result.get_or_init(|| client.has_readable_segment(file_id)).await

@@ -126,8 +126,9 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     };
     write_file(&devnet.get_path("repeated"), b"repeated");
     run_as_second_client("put repeated");
-    let head_path =
-        format!("/v1/files/{}", run_as_first_client(&devnet, "balance")[0]["manifest_id"].as_str().unwrap());
+    // Nothing renews this file, whose term ends after the first term of every catalog file so far.
+    devnet.build_upload(&devnet.cluster.clients[2].token, b"marker").send().unwrap().error_for_status().unwrap();
+    let marker_path = format!("/v1/files/{}", compute_file_id(b"marker"));
     let is_due = || !run_as_first_client(&devnet, "expiries --within 15s").is_empty();
     wait_until("the term nearly ends", Duration::from_secs(90), is_due);
     assert_eq!(run_as_first_client(&devnet, "renew --within 1year").len(), 1);
@@ -135,8 +136,8 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     let expiries = list_field(&run_as_second_client("ls"), "expires_at");
     assert!(expiries[0] < expiries[1], "the new path has the old term: {expiries:?}");
     run_as_second_client("put deeds/kept");
-    let has_expired = || devnet.build_get(&head_path).send().unwrap().status() == 404;
-    wait_until("the old catalog files expire", Duration::from_secs(90), has_expired);
+    let has_expired = || devnet.build_get(&marker_path).send().unwrap().status() == 404;
+    wait_until("the first term of the old catalog files ends", Duration::from_secs(90), has_expired);
 
     let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
     std::fs::remove_dir_all(config.data_dir.unwrap().join("catalog")).unwrap();
