@@ -6,4 +6,5 @@ kept them on the wrong time, since only a final block ended it and neither half 
 The step now also applies after eight time units without a final block while a quorum is connected. A witnessed block with the stepped time was rejected as
 evidence, because one node that starts with a wrong clock can make one.
 
-The test is `step_applies_soon_if_its_delay_stalls_finality`. The cost: a wrong step of a quorum takes effect if it coincides with such a stall.
+A second model tester combined a wrong step of a day with a restart of three of seven nodes, and that stall let the step through. A stall therefore confirms only
+steps of up to an hour. The test is `only_a_short_step_applies_soon_if_finality_stalls`. The cost: either mistake can still stop the chain for up to an hour.

@@ -50,10 +50,13 @@ impl<B: Backend> Engine<B> {
             step.stall = (self.finalized_height(), self.now_ms);
             self.pending_step = Some(step);
         }
+        let delay_ms = STEP_DELAY_TIME_UNITS * self.timing.time_unit_ms;
+        // A stall may have another cause, so it confirms only a step that would stop the chain no longer than its delay.
+        let is_short = step.unix_offset_ms.abs_diff(self.chain.clock.unix_offset_ms) <= delay_ms;
         let max_timestamp_ms = self.chain.clock.get_unix_ms().saturating_add(MAX_IMMEDIATE_STEP_MS as u64 / 2);
         if self.finalized.state.timestamp_ms() > max_timestamp_ms
-            || self.poll_elapsed(step.stall.1, STALL_TIME_UNITS * self.timing.time_unit_ms)
-            || self.poll_elapsed(step.start_ms, STEP_DELAY_TIME_UNITS * self.timing.time_unit_ms)
+            || (is_short && self.poll_elapsed(step.stall.1, STALL_TIME_UNITS * self.timing.time_unit_ms))
+            || self.poll_elapsed(step.start_ms, delay_ms)
         {
             (self.chain.clock.unix_offset_ms, self.pending_step) = (step.unix_offset_ms, None);
         }

@@ -42,15 +42,16 @@ fn lasting_step_applies_after_its_delay_and_a_confirmed_step_at_once() {
 }
 
 #[test]
-fn step_applies_soon_if_its_delay_stalls_finality() {
-    let mut network = start_network();
-    for index in 0..3 {
-        let engine = network.nodes[index].engine.as_mut().unwrap();
-        engine.chain.clock.unix_offset_ms = DAY_MS as i64;
+fn only_a_short_step_applies_soon_if_finality_stalls() {
+    for (offset_ms, is_applied) in [(300_000, true), (DAY_MS, false)] {
+        let mut network = start_network();
+        for index in 0..3 {
+            network.nodes[index].engine.as_mut().unwrap().chain.clock.unix_offset_ms = offset_ms as i64;
+        }
+        set_offsets(&mut network, 3..6, offset_ms);
+        network.run_for(30 * network.chain.genesis.parameters.time_unit_ms());
+        assert_eq!(network.get_view(3).finalized.state.timestamp_ms() > network.now_ms + offset_ms / 2, is_applied);
     }
-    set_offsets(&mut network, 3..6, DAY_MS);
-    network.run_for(30 * network.chain.genesis.parameters.time_unit_ms());
-    assert!(network.get_view(3).finalized.state.timestamp_ms() > DAY_MS / 2 + network.now_ms);
 }
 
 #[test]

@@ -101,7 +101,9 @@ impl Devnet {
     }
 
     fn wait_until_closed(&self, process: &ProcessInfo) {
-        let is_closed = || self.http.get(&process.url).send().is_err_and(|error| error.is_connect());
+        // A killed process closes its socket before it releases the lock on its `data_dir`.
+        let is_closed =
+            || has_exited(process) && self.http.get(&process.url).send().is_err_and(|error| error.is_connect());
         wait_until("the killed process closes its port", Duration::from_secs(30), is_closed);
     }
 
@@ -168,4 +170,10 @@ impl Drop for Devnet {
             eprintln!("the network's logs are in {}", self.directory.path().display());
         }
     }
+}
+
+/// Returns whether every thread of `process` has ended. Without `/proc`, it is always true.
+fn has_exited(process: &ProcessInfo) -> bool {
+    let mut tasks = std::fs::read_dir(format!("/proc/{}/task", process.pid)).into_iter().flatten().flatten();
+    tasks.all(|task| std::fs::read_to_string(task.path().join("status")).map_or(true, |it| it.contains("(zombie)")))
 }
