@@ -28,7 +28,7 @@ fn commands_that_overlap_a_pause_of_finality_all_take_effect() {
     // Each second command starts while the record of the first is in a block that is not final.
     [2, 3].into_iter().for_each(|index| devnet.signal_node(index, Signal::STOP));
     let first_commands = [
-        start_as_owner(0, "withdraw 1 --reference bank"),
+        start_as_owner(0, "operator update OPERATOR --sealing-rate 7MB"),
         start_as_owner(1, "operator update OPERATOR --sealing-rate 7MB"),
         start_as_owner(2, "deposit submit wire.json"),
     ];
