@@ -363,10 +363,15 @@ fn minority_of_custodians_neither_shields_a_cheater_nor_fails_an_honest_holder()
     let early_state = Fixture::new().chain.state;
     assert_eq!([count_required(&early_state, &obligation), count_required(&early_state, &demand)], [1, 0]);
 
-    fixture.chain.run_until(|state| state.list_custodian_ids(volume_id).len() > 5);
-    let demand = AuditDemand { volume_id, holder_id, positions: vec![0] };
-    let batch = fixture.chain.sign_account_action(derive_account_id(2), AccountAction::DemandAudit(demand));
-    include_batch(&mut fixture.chain, batch);
+    // The custodians change from block to block, so the count must hold in the state that has the demand.
+    let include_demand = |_| {
+        let (mut fork, demand) = (fixture.chain.clone(), AuditDemand { volume_id, holder_id, positions: vec![0] });
+        let batch = fork.sign_account_action(derive_account_id(2), AccountAction::DemandAudit(demand));
+        include_batch(&mut fork, batch);
+        fixture.chain.run_block(Vec::new());
+        Some(fork).filter(|fork| fork.state.list_custodian_ids(volume_id).len() > 5)
+    };
+    fixture.chain = (0..500).find_map(include_demand).expect("the volume never has six custodians");
     let (_, demand) = fixture.chain.state.list_obligations(&holder_id).find(|(_, it)| it.demander.is_some()).unwrap();
     let (public_part, ids) = (fixture.build_answer(demand, SECOND_FILE), fixture.list_confirmer_ids());
     let results = [[ids[0], ids[0]], [ids[0], ids[1]]].map(|signer_ids| {

@@ -25,23 +25,23 @@ fn file_whose_holders_answer_without_a_copy_is_unreachable() {
 fn lookup_follows_operators_that_have_all_moved() {
     let (mut devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 5000));
     devnet.save_file(&content);
-    let (indices, first_port) = (Vec::from_iter(0..4), devnet.unused_port);
+    let first_port = devnet.unused_port;
     let urls = Vec::from_iter((0..4).map(|offset| format!("http://127.0.0.1:{}", first_port + offset)));
-    for (node, url) in devnet.cluster.nodes.iter().zip(&urls) {
+    for (index, url) in urls.iter().enumerate() {
+        let node = &devnet.cluster.nodes[index];
         let (operator_id, config) = (node.operator_id.unwrap().to_string(), node.config.with_file_name("owner.toml"));
         run_command(&[&"operator", &"update", &operator_id, &"--url", url, &"--config", &config]);
-    }
-    devnet.kill_nodes(&indices);
-    for (node, url) in devnet.cluster.nodes.iter_mut().zip(&urls) {
+        devnet.kill_nodes(&[index]);
+        let node = &mut devnet.cluster.nodes[index];
         let old_url = std::mem::replace(&mut node.process.url, url.clone());
         let [old_address, address] = [&old_url, url].map(|url| url.trim_start_matches("http://"));
         let config_text = std::fs::read_to_string(&node.config).unwrap().replace(old_address, address);
         std::fs::write(&node.config, config_text).unwrap();
+        devnet.restart_nodes(&[index]);
+        wait_until("the node is synced", devnet.get_intervals(60), || {
+            devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true)
+        });
     }
-    devnet.restart_nodes(&indices);
-    wait_until("the nodes are synced", devnet.get_intervals(60), || {
-        indices.iter().all(|&index| devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true))
-    });
     let config = devnet.get_path("reader.toml");
     std::fs::write(&config, format!("genesis = {:?}\nnodes = {urls:?}\n", devnet.cluster.genesis)).unwrap();
     assert_eq!(run_command(&[&"status", &compute_file_id(&content), &"--config", &config])[0]["state"], "saved");

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zinvault_client::archive::{read_receipt_file, write_standalone_receipt};
+use zinvault_client::archive::{ArchiveError, read_receipt_file, write_standalone_receipt};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::FileId;
@@ -52,10 +52,17 @@ async fn resolve_path(client: &Client, config: &ClientConfig, source: &OsStr) ->
 pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
     let GetArguments { source, config, output: path } = arguments;
     let operation = config.run_with_client(async |client, config| {
-        let file_id = resolve_file_id(client, config, &source).await?;
         // A public file needs no key, so an unreadable key file must not prevent its download.
-        let reader = read_optional_key(config).unwrap_or_default();
-        Ok((file_id, client.download_file_as(file_id, reader, &path).await?))
+        let download = |file_id| client.download_file_as(file_id, read_optional_key(config).unwrap_or_default(), &path);
+        // A search for deals waits for several operators, while a download needs one holder.
+        if let Ok(file_id) = source.to_string_lossy().parse() {
+            match download(file_id).await {
+                Err(ArchiveError::Client(ClientError::NotFound { .. })) if config.key_file.is_some() => {}
+                result => return Ok((file_id, result?)),
+            }
+        }
+        let file_id = resolve_file_id(client, config, &source).await?;
+        Ok((file_id, download(file_id).await?))
     });
     let (file_id, size) = operation.await?;
     let fields = merge_fields(describe_path(&path), json!({"file_id": file_id, "size": size}));
