@@ -157,9 +157,17 @@ pub(super) fn is_foreign(entry: &Entry, root: &Root) -> bool {
     root.claim.is_some() && matches!(entry.attributes.origin, origin @ Origin::LocalPath(_) if origin != root.origin)
 }
 
+/// Returns whether `entry` was stored from the local file that `root` has at its path, or from a directory between them.
+fn is_from_subtree(entry: &Entry, root: &Root) -> bool {
+    let relative_path = entry.as_path().strip_prefix(root.name.as_path()).unwrap_or(Path::new(""));
+    let mut subtree_paths = relative_path.ancestors().filter(|path| !path.as_os_str().is_empty());
+    subtree_paths.any(|path| compute_origin(&root.path.join(path)) == entry.attributes.origin)
+}
+
 /// An equal file of another local path keeps its origin. Otherwise the next version from `root` would replace it.
 fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: FileId, root: &Root) -> Naming {
-    let shared_entry = old_entry.filter(|entry| entry.digest.file_id == file_id && is_foreign(entry, root));
+    let is_shared = |entry: &&Entry| entry.digest.file_id == file_id && is_foreign(entry, root);
+    let shared_entry = old_entry.filter(is_shared).filter(|entry| !is_from_subtree(entry, root));
     let origin = shared_entry.map_or(root.origin, |entry| entry.attributes.origin);
     Naming { path: path.map(|path| path.as_bytes().into()), attributes: Attributes { origin, ..Attributes::default() } }
 }

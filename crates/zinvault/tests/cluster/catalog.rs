@@ -241,3 +241,14 @@ fn put_of_an_unreadable_file_does_not_succeed_on_its_local_receipt() {
         assert!(!output.status.success() && !is_reported_as_saved, "`{arguments}`: {output:?}");
     }
 }
+
+#[test]
+fn tree_takes_over_the_files_of_its_own_subdirectory() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("docs/new/deed"), b"draft");
+    run_as_first_client(&devnet, "put docs/new --as docs/new");
+    run_as_first_client(&devnet, "put docs");
+    write_file(&devnet.get_path("docs/new/deed"), b"final");
+    run_as_first_client(&devnet, "put docs");
+    assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "file_id"), [compute_file_id(b"final")]);
+}
