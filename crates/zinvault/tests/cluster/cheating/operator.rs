@@ -65,9 +65,12 @@ impl CheatingOperator {
     pub fn start(devnet: &Devnet, node_index: usize, misbehavior: Misbehavior) -> Self {
         devnet.kill_nodes(&[node_index]);
         let info = &devnet.cluster.nodes[node_index];
-        let config = NodeConfig { role: Role::Observer, ..NodeConfig::read_file(&info.config).unwrap() };
+        let read_config = || NodeConfig { role: Role::Observer, ..NodeConfig::read_file(&info.config).unwrap() };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let node = runtime.block_on(async { Node::start(config) }).unwrap();
+        // A process that another test spawns shares this one's sockets and locks until its `exec`, so a bind can fail.
+        let start_node = || runtime.block_on(async { Node::start(read_config()) });
+        let node = crate::harness::poll_until(devnet.get_intervals(5), || start_node().ok())
+            .unwrap_or_else(|| start_node().unwrap());
         let (context, operator_id) = (node.context().clone(), info.operator_id.unwrap());
         let (contents, copies) = Default::default();
         let services = Arc::new(Services { context, operator_id, misbehavior, contents, copies });
