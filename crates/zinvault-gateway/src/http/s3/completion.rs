@@ -138,7 +138,8 @@ impl Session<'_> {
         drop(state);
         let (backend, account, task_completion) = (self.backend.clone(), self.account.clone(), completion.clone());
         tokio::spawn(async move {
-            let session = backend.open_account(&account).await;
+            // A wait for the network here would delay the keep-alive response, which needs the file id.
+            let session = backend.open_local_session(&account);
             let result = session.run_completion(&upload, &task_completion, headers, reserved).await;
             if result.is_err() {
                 *upload.state.lock() = UploadState::AcceptingParts;

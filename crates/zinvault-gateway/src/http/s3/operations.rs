@@ -123,7 +123,7 @@ impl S3 for Backend {
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Reply<CompleteMultipartUploadOutput> {
         let reserved = self.reserve_write(&request, &request.input.bucket, &request.input.key)?;
-        self.open_bucket(&request, &request.input.bucket).await?.complete_upload(request, reserved).await
+        self.open_bucket_to_write(&request, &request.input.bucket).await?.complete_upload(request, reserved).await
     }
 
     async fn abort_multipart_upload(

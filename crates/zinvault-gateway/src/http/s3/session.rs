@@ -93,14 +93,18 @@ impl Backend {
         Session { backend: self, account, catalog, view: catalog.get_recent_view().await.with_manifest_terms() }
     }
 
+    /// Opens the last known state of the catalog, without waiting for the network.
+    pub(super) fn open_local_session<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
+        let catalog = self.services.uploads.get_catalog(&account.key.id);
+        Session { backend: self, account, catalog, view: catalog.get_local_view() }
+    }
+
     /// Like [`Backend::open_bucket`], for a request that reads nothing else from the session's view. If the last
     /// known state has the bucket, it does not wait for the network.
     pub(super) async fn open_bucket_to_write<T>(&self, request: &S3Request<T>, bucket: &str) -> S3Result<Session<'_>> {
-        let account = self.find_account(request)?;
-        let catalog = self.services.uploads.get_catalog(&account.key.id);
-        let mut session = Session { backend: self, account, catalog, view: catalog.get_local_view() };
+        let mut session = self.open_local_session(self.find_account(request)?);
         if session.check_bucket(bucket).await.and_then(|()| session.check_view()).is_err() {
-            session.view = Box::pin(catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
+            session.view = Box::pin(session.catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
         }
         let session = self.check_host(request, session).await?;
         session.check_bucket(bucket).await.map(|()| session)

@@ -1,0 +1,6 @@
+# A multipart completion sent nothing during an outage
+
+`check_long_completion_is_kept_alive_until_its_receipt` failed once catalog reads needed a quorum of operators. The completion refreshed the catalog twice
+before its keep-alive response, and with all nodes paused each refresh waited for its timeouts, so the client gave up first.
+
+Like PutObject, it now starts from the last known catalog. The fix costs nothing.
