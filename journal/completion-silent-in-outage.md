@@ -4,3 +4,6 @@
 before its keep-alive response, and with all nodes paused each refresh waited for its timeouts, so the client gave up first.
 
 Like PutObject, it now starts from the last known catalog. The fix costs nothing.
+
+`check_abort_and_completion_exclude_each_other` then failed in one run of three, because the completion ended before the abort arrived. It now pauses the nodes,
+and an abort does not wait for the network before it looks for a running completion.

@@ -4,8 +4,11 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
+from botocore.exceptions import ReadTimeoutError
+
+from fixture import expect_error, list_keys, wait_until
 from request_checks import start_upload
 
 
@@ -18,6 +21,23 @@ def pause_nodes(fixture):
     finally:
         for node in fixture.cluster["nodes"]:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+def check_abort_and_completion_exclude_each_other(fixture):
+    client, content = fixture.create_client("aborts"), os.urandom(1000)
+    upload, completion = start_upload(client, "aborts", "key", content)
+    with pause_nodes(fixture):
+        with suppress(ReadTimeoutError):
+            fixture.create_client(read_timeout=1).complete_multipart_upload(**completion)
+        with expect_error("OperationAborted"):
+            client.abort_multipart_upload(**upload)
+    wait_until(lambda: list_keys(client, "aborts") == ["key"])
+    client.complete_multipart_upload(**completion)
+
+    upload, completion = start_upload(client, "aborts", "key", content)
+    client.abort_multipart_upload(**upload)
+    with expect_error("NoSuchUpload"):
+        client.complete_multipart_upload(**completion)
 
 
 def check_long_completion_is_kept_alive_until_its_receipt(fixture):

@@ -4,14 +4,13 @@ import http.client
 import json
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from urllib.parse import quote, urlsplit
 from xml.etree import ElementTree
 
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from botocore.exceptions import ReadTimeoutError
 
 from fixture import expect_error, list_keys, send_request, wait_until
 from object_checks import encode_crc32, upload_parts
@@ -160,22 +159,6 @@ def check_request_after_an_empty_object_is_answered(fixture):
     for key, content in [("a", b""), ("b", b""), ("c", b"after")]:
         response = client.put_object(Bucket="empty", Key=key, Body=content)
         assert (response["ResponseMetadata"]["HTTPHeaders"].get("connection") == "close") == (content == b"")
-
-
-def check_abort_and_completion_exclude_each_other(fixture):
-    client, content = fixture.create_client("aborts"), os.urandom(1000)
-    upload, completion = start_upload(client, "aborts", "key", content)
-    with suppress(ReadTimeoutError):
-        fixture.create_client(read_timeout=1).complete_multipart_upload(**completion)
-    with expect_error("OperationAborted"):
-        client.abort_multipart_upload(**upload)
-    wait_until(lambda: list_keys(client, "aborts") == ["key"])
-    client.complete_multipart_upload(**completion)
-
-    upload, completion = start_upload(client, "aborts", "key", content)
-    client.abort_multipart_upload(**upload)
-    with expect_error("NoSuchUpload"):
-        client.complete_multipart_upload(**completion)
 
 
 def check_parts_are_deleted_with_their_bucket(fixture):

@@ -130,7 +130,7 @@ impl S3 for Backend {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
-        let session = self.open_session(&request).await?;
+        let session = self.open_session_to_abort(&request).await?;
         session.abort_upload(&request.input).await.map(build_empty_response)
     }
 

@@ -77,6 +77,14 @@ impl Backend {
         self.check_host(request, self.open_account(self.find_account(request)?).await).await
     }
 
+    /// Does not wait for the network, during which a running completion would end.
+    pub(super) async fn open_session_to_abort<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
+        match self.check_host(request, self.open_local_session(self.find_account(request)?)).await {
+            Ok(session) => Ok(session),
+            Err(_) => self.open_session(request).await,
+        }
+    }
+
     async fn check_host<'a, T>(&self, request: &S3Request<T>, session: Session<'a>) -> S3Result<Session<'a>> {
         let host = get_header(&request.headers, "host").unwrap_or_default();
         for bucket in self.domains.list_possible_buckets(host) {
