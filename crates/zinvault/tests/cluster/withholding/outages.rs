@@ -92,13 +92,14 @@ fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files
 #[test]
 #[should_panic(expected = "known issue: a holder that reaches no operator serves a withheld file")]
 fn holder_without_peers_withholds_the_file() {
-    let (devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 50_000));
+    let (mut devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 50_000));
     let holder_index = devnet.list_holders(&devnet.save_file(&content))[0];
-    super::isolate_node(&devnet, holder_index);
-    devnet.signal_node(holder_index, Signal::STOP);
+    devnet.kill_nodes(&[holder_index]);
     issue_order(&devnet, "withhold", 0, &compute_file_id(&content));
-    devnet.signal_node(holder_index, Signal::CONT);
-    let status = get_read_status(&devnet, holder_index, &content);
+    devnet.kill_nodes(&Vec::from_iter((0..5).filter(|&index| index != holder_index)));
+    devnet.restart_nodes(&[holder_index]);
+    let get_status = || Some(get_read_status(&devnet, holder_index, &content)).filter(|it| [200, 451].contains(it));
+    let status = poll_until(devnet.get_intervals(60), get_status).expect("the holder neither serves nor withholds");
     assert_ne!(status, 200, "known issue: a holder that reaches no operator serves a withheld file");
 }
 
