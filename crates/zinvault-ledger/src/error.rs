@@ -73,6 +73,8 @@ pub enum DealError {
     InsufficientBalance { balance: Credits, price: Credits },
     #[error("volume {volume_id} takes no more deals")]
     VolumeClosed { volume_id: VolumeId },
+    #[error("the operators lack the bonded capacity to store and repair volume {volume_id} with {byte_count} bytes")]
+    CapacityExceeded { volume_id: VolumeId, byte_count: u64 },
     #[error("not all three holders acknowledge the deal")]
     NotAcknowledged,
     #[error(
@@ -227,6 +229,7 @@ impl DealError {
             | Self::Replay
             | Self::InvalidCatalogEntry
             | Self::VolumeClosed { .. }
+            | Self::CapacityExceeded { .. }
             | Self::NotAcknowledged => true,
             Self::ExpiryTooFar { .. }
             | Self::CatalogLogFull { .. }

@@ -44,6 +44,8 @@ define_rules! {
     pub(crate) closing_grace_ticks: u64 = u64::MAX => 6;
     /// The bytes by which a volume may already exceed `volume_bytes` when it takes a small file.
     pub(crate) max_excess_bytes: u64 = u64::MAX => 128 << 20;
+    /// Whether a deal that takes a volume well beyond `volume_bytes` needs bonded capacity. See [`State::check_capacity`].
+    pub(crate) checks_deal_capacity: bool = false => false => true;
     /// The most time units by which the size of a bulk file lengthens `release_ms`.
     pub(crate) max_release_extension_units: u64 = 0 => 6;
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.

@@ -72,7 +72,9 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
         DealError::Replay => ErrorCode::AlreadyRecorded,
         DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
         DealError::WrongKey { .. } => ErrorCode::BadSignature,
-        DealError::VolumeClosed { .. } | DealError::NotAcknowledged => ErrorCode::NoWritableVolume,
+        DealError::VolumeClosed { .. } | DealError::CapacityExceeded { .. } | DealError::NotAcknowledged => {
+            ErrorCode::NoWritableVolume
+        }
     };
     WireError::new(code, error)
 }

@@ -9,6 +9,7 @@ use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
 use super::Ingest;
+use super::reservations::convert_deal_error;
 use crate::backlog::count_waited_intervals;
 use crate::context::Context;
 
@@ -80,6 +81,7 @@ impl Ingest<'_> {
             return self.admit_relay(deal);
         }
 
+        state.check_capacity(volume, volume.prefix.chunk_count, deal).map_err(convert_deal_error)?;
         let is_bulk = state.parameters().is_bulk_file(deal.size);
         self.check_co_holders(volume, is_bulk, &is_connected)?;
         // In a small network, the active volumes may be the only ones whose holders are all up.

@@ -8,8 +8,9 @@ use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::KeyedDeal;
+use zinvault_ledger::records::{AccountAction, KeyedDeal};
 use zinvault_ledger::test_utils::derive_account_id;
 use zinvault_ledger::upload_order::UploadVolume;
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
@@ -208,4 +209,17 @@ fn late_sealers_refuse_a_heavy_account_before_a_light_one() {
         });
         assert_eq!(scopes, expected, "{file_count} files");
     }
+}
+
+#[test]
+fn file_beyond_the_bonded_capacity_is_refused_before_its_body() {
+    let mut fixture = Fixture::start_with(Parameters { volume_bytes: 16 << 10, ..Parameters::dev() });
+    let operator = fixture.viewed.chain.state.get_operator(&fixture.entry_id).unwrap().clone();
+    let profile = OperatorProfile { capacity_bytes: 512 << 10, ..operator.profile };
+    let action = AccountAction::UpdateOperator { operator_id: operator.id, profile };
+    fixture.viewed.run_block(vec![fixture.viewed.chain.sign_account_action(operator.owner_id, action)]);
+    fixture.entry.give_view(fixture.viewed.build_view());
+    let deal = fixture.build_deal(0, 512 << 10).deal;
+    assert_eq!(fixture.admit_deal(&deal, true).map_err(|error| error.code), Err(ErrorCode::NoWritableVolume));
+    assert!(fixture.admit_new_deal(1, 64 << 10).is_ok());
 }

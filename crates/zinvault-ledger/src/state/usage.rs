@@ -38,6 +38,11 @@ fn measure_copy(volume: &Volume, operator_id: &OperatorId, parameters: &Paramete
 }
 
 impl State {
+    /// Counts the part of the operator's `reserved_bytes` that is for `volume`.
+    pub(crate) fn count_reserved_bytes(&self, volume: &Volume, operator_id: &OperatorId) -> u64 {
+        measure_copy(volume, operator_id, self.parameters()).map_or(0, |(usage, _)| usage.reserved_bytes)
+    }
+
     pub(crate) fn put_volume(&mut self, mut volume: Volume) {
         volume.closed_tick =
             volume.closed_height.map(|height| volume.closed_tick.unwrap_or_else(|| self.get_tick_at(height)));

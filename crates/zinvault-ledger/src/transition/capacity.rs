@@ -1,16 +1,24 @@
 //! Who gets an operator's last free capacity: repair first, then parity, and then new volumes and standbys.
 
+use zinvault_seal::count_chunks;
+
 use super::Transition;
 use super::assignment::Candidate;
-use crate::ids::CHUNK_BYTES;
+use crate::deal::Deal;
+use crate::error::{DealError, ensure};
+use crate::ids::{CHUNK_BYTES, OperatorId};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::parity::SIGNER_COUNT;
+use crate::state::State;
+use crate::volume::Volume;
 
 /// Only repair takes the last tenth of a capacity, which suffices for the loss of a tenth of the operators.
 const REPAIR_RESERVE_DIVISOR: u64 = 10;
 /// Only repair and parity take the last eighth, so that the volumes of a full network still get shards.
 const PARITY_RESERVE_DIVISOR: u64 = 8;
+/// A volume may exceed `volume_bytes` by this fraction without a check, or else one on full holders could never close.
+const UNCHECKED_EXCESS_DIVISOR: u64 = 8;
 /// Bounds the work of one block.
 const MAX_EVICTIONS_PER_BLOCK: usize = 1_024;
 
@@ -40,6 +48,42 @@ impl Candidate {
     /// Counts the free bytes that a copy for `space_use` may take.
     pub(crate) fn count_usable_bytes(&self, space_use: SpaceUse, parameters: &Parameters) -> u64 {
         self.free_bytes.saturating_sub(space_use.compute_reserve(self.capacity_bytes, parameters))
+    }
+}
+
+impl State {
+    /// Checks that the bonded capacities allow `volume` to take `deal` at the position `first_chunk`.
+    ///
+    /// The holders must stay within their limit for new copies, and the standbys within their capacity. If there are
+    /// operators beside the holders, one of them must have room for a repair.
+    pub fn check_capacity(&self, volume: &Volume, first_chunk: u64, deal: &Deal) -> Result<(), DealError> {
+        let (parameters, volume_bytes) = (self.parameters(), self.parameters().volume_bytes);
+        let entry_chunk_count = deal.to_entry_deal().map_or(0, |entry| count_chunks(entry.size));
+        let byte_count = (first_chunk + count_chunks(deal.size) + entry_chunk_count).saturating_mul(CHUNK_BYTES);
+        if !self.rules().checks_deal_capacity || byte_count <= volume_bytes + volume_bytes / UNCHECKED_EXCESS_DIVISOR {
+            return Ok(());
+        }
+        let has_room = |operator_id: &OperatorId, space_use: SpaceUse, evictable_bytes: u64| {
+            self.get_operator(operator_id).is_some_and(|operator| {
+                let capacity_bytes = operator.active_capacity_bytes;
+                // `evictable_bytes` may include the operator's copy of `volume`.
+                let reusable_bytes = self.count_reserved_bytes(volume, operator_id).max(evictable_bytes);
+                let used_bytes = operator.usage.reserved_bytes.saturating_sub(reusable_bytes);
+                used_bytes.saturating_add(byte_count)
+                    <= capacity_bytes - space_use.compute_reserve(capacity_bytes, parameters)
+            })
+        };
+        let holder_ids = volume.holder_ids();
+        let mut others =
+            self.list_operators().filter(|it| it.is_assignable() && !holder_ids.contains(&it.id)).peekable();
+        ensure!(
+            holder_ids.iter().all(|holder_id| has_room(holder_id, SpaceUse::Growth, 0))
+                && volume.list_good_standbys(0).all(|standby| has_room(&standby.operator_id, SpaceUse::Repair, 0))
+                && (others.peek().is_none()
+                    || others.any(|it| has_room(&it.id, SpaceUse::Repair, self.get_evictable_bytes(&it.id)))),
+            DealError::CapacityExceeded { volume_id: volume.id, byte_count }
+        );
+        Ok(())
     }
 }
 

@@ -72,6 +72,7 @@ impl Transition<'_> {
         let (price, account) = self.state.check_deal_at(&keyed.deal, &deal_id, tick)?;
         ensure!(account.key == keyed.signer.key, DealError::WrongKey { key: keyed.signer.key });
         ensure!(volume.can_append(size, tick, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
+        self.state.check_capacity(volume, first_chunk, &keyed.deal)?;
 
         self.debit_account(&account_id, price, BalanceCause::Storage).expect("the balance was checked");
         self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));

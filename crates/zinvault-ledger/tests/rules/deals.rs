@@ -3,6 +3,7 @@
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::error::{BatchError, DealError, FormatError, Rejection};
+use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AccountAction, Acknowledgement, DealBatch, KeyedDeal};
@@ -155,8 +156,35 @@ fn deal_that_nobody_seals_is_refunded_and_saved_deals_remain() {
     assert_eq!((volume.prefix, volume.count_good_copies()), (saved_prefix, 3));
 }
 
+/// Offers a file to a volume whose holders, and whose other operators, have the given capacities. All are in volumes.
+fn is_large_file_accepted(file_size: u64, holder_capacity: u64, other_capacity: u64, standby_count: u64) -> bool {
+    let volume_bytes = 16 << 10;
+    let mut chain = start_chain_with(Parameters { volume_bytes, standby_count, ..build_parameters() }, 7);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let holder_ids = get_volume(&chain, volume_id).holder_ids();
+    for operator in Vec::from_iter(chain.state.list_operators().cloned()) {
+        let capacity = if holder_ids.contains(&operator.id) { holder_capacity } else { other_capacity };
+        let profile = OperatorProfile { capacity_bytes: capacity * volume_bytes, ..operator.profile };
+        let action = AccountAction::UpdateOperator { operator_id: operator.id, profile };
+        chain.run_block(vec![chain.sign_account_action(operator.owner_id, action)]);
+    }
+    let content = generate_file(0, (file_size * volume_bytes) as usize);
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &content);
+    let result = chain.state.check_batch(&upload);
+    assert_matches!(result, Ok(()) | Err(BatchError::NoDealApplies(DealError::CapacityExceeded { .. })));
+    result.is_ok()
+}
+
 #[test]
-#[should_panic(expected = "known issue: a large file is accepted beyond its holders' capacity")]
+fn large_file_needs_capacity_at_its_holders_and_standbys_and_for_a_repair() {
+    for standby_count in [0, 2] {
+        assert!(is_large_file_accepted(100, 160, 160, standby_count));
+        assert!(!is_large_file_accepted(141, 160, 1_000, standby_count), "the holders' last eighth was used");
+        assert!(!is_large_file_accepted(100, 1_000, 99, standby_count), "no other operator has room");
+    }
+}
+
+#[test]
 fn file_above_the_capacity_of_every_operator_is_refused() {
     let mut genesis = build_genesis(build_parameters(), 7, 1);
     let capacity_bytes = 16 * genesis.parameters.volume_bytes;
@@ -165,5 +193,5 @@ fn file_above_the_capacity_of_every_operator_is_refused() {
     let volume_id = chain.find_writable_volume().unwrap();
     let upload = chain.build_upload(derive_account_id(0), volume_id, &generate_file(0, capacity_bytes as usize + 1));
     let result = chain.state.check_batch(&upload);
-    assert!(result.is_err(), "known issue: a large file is accepted beyond its holders' capacity");
+    assert_matches!(result, Err(BatchError::NoDealApplies(DealError::CapacityExceeded { .. })));
 }
