@@ -7,7 +7,7 @@ use reqwest::StatusCode;
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
-use super::{Devnet, compute_file_id, poll_until, wait_until};
+use super::{Devnet, compute_file_id, poll_until};
 
 impl Devnet {
     pub fn build_get(&self, path: &str) -> RequestBuilder {
@@ -126,12 +126,22 @@ impl Devnet {
             response.bytes().unwrap().starts_with(b"zinvault-catalog/")
         };
         // A catalog deal may be in a block that the balance does not include yet.
-        wait_until(&format!("the files have cost {expected} credits"), self.get_intervals(60), || {
+        let mut charged = 0;
+        let outcome = poll_until(self.get_intervals(60), || {
             let catalog_deals: BTreeMap<_, _> =
                 self.list_deals().into_iter().filter(|it| is_catalog_file(&it.0)).collect();
-            self.get_balance() + catalog_deals.values().sum::<u64>() + self.sum_entry_prices() + expected
-                == first_balance
+            let remainder = self.get_balance() + catalog_deals.values().sum::<u64>() + self.sum_entry_prices();
+            charged = i128::from(first_balance) - i128::from(remainder);
+            (charged == expected.into()).then_some(())
         });
+        if outcome.is_none() {
+            let mut deals = BTreeMap::<_, Vec<_>>::new();
+            for record in self.list_records().into_iter().filter(|record| record["type"] == "deal") {
+                deals.entry(record["file_id"].to_string()).or_default().push(record.to_string());
+            }
+            deals.retain(|_, records| records.len() > 1);
+            panic!("the files have cost {charged} credits, expected {expected}; files with several deals: {deals:#?}");
+        }
     }
 
     pub fn get_balance(&self) -> u64 {
