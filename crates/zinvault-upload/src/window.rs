@@ -273,19 +273,19 @@ impl Window {
 
     /// Returns one transfer's equal share of the delivery rate, in bytes a second.
     pub(crate) fn get_transfer_rate(&self) -> u64 {
-        let transfer_count = self.lane.running_count.saturating_add(self.bulk_lane.running_count);
+        let transfer_count = [&self.light_lane, &self.lane, &self.bulk_lane].iter().map(|it| it.running_count).sum();
         self.delivery_rate.checked_div(transfer_count).unwrap_or(self.delivery_rate).max(MIN_BODY_BYTES_PER_SECOND)
     }
 
     /// Returns whether the overdue transfer that began at `start_ms` may be repeated elsewhere.
     ///
     /// Unless a later transfer has succeeded, the client's own link may be the cause. One transfer in `interval_ms` is
-    /// then repeated, to find out.
+    /// then repeated, to find out. That interval is the current hedge delay, which later transfers may have extended.
     pub(crate) fn permit_hedge(&mut self, now_ms: u64, start_ms: u64, interval_ms: u64) -> bool {
         if self.acknowledged_start_ms > start_ms {
             return true;
         }
-        let is_permitted = self.next_hedge_ms <= now_ms;
+        let is_permitted = self.next_hedge_ms.max(start_ms.saturating_add(interval_ms)) <= now_ms;
         if is_permitted {
             self.next_hedge_ms = now_ms.saturating_add(interval_ms);
         }

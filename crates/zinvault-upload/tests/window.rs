@@ -30,17 +30,22 @@ struct LinkReport {
 
 /// Sends one file for each pair of an account's index and a size.
 fn run_uploads(link_mbit_s: u64, files: &[(u8, u64)]) -> LinkReport {
+    run_staggered_uploads(link_mbit_s, files, usize::MAX)
+}
+
+fn run_staggered_uploads(link_mbit_s: u64, files: &[(u8, u64)], files_per_step: usize) -> LinkReport {
     let (mut context, mut report) = (Context::new(Parameters::production(), 1), LinkReport::default());
     context.router.set_operator_ids((0..10).map(|index| OperatorId([index; 32])).collect());
-    let mut waiting_uploads = BTreeMap::from_iter(files.iter().enumerate().map(|(index, &(account_index, size))| {
+    let mut uploads = files.iter().enumerate().map(|(index, &(account_index, size))| {
         let (account_id, file_id) = (AccountId([account_index; 32]), Hash::ZERO);
         let deal =
             Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
-        let upload = Upload::new(deal, false);
-        (upload.enqueue_pass(&mut context), (index, upload))
-    }));
+        (index, Upload::new(deal, false))
+    });
+    let mut waiting_uploads = BTreeMap::new();
     let mut passes: Vec<(usize, Slot, SendPass, Vec<Request>)> = Vec::new();
     while report.finish_times_ms.len() < files.len() {
+        waiting_uploads.extend(uploads.by_ref().take(files_per_step).map(|it| (it.1.enqueue_pass(&mut context), it)));
         while let Some(slot) = context.window.poll_slot() {
             let (index, upload) = waiting_uploads.remove(&slot).unwrap();
             passes.push((index, slot, upload.start_pass(&mut context), Vec::new()));
@@ -96,6 +101,14 @@ fn every_link_is_used_well_and_carries_each_byte_about_once() {
                 "{link_mbit_s} Mbit/s, {sizes:?}: {usage}, {ratio}"
             );
         }
+    }
+}
+
+#[test]
+fn transfer_that_later_ones_slow_down_is_not_repeated() {
+    for file_count in [4, 8] {
+        let report = run_staggered_uploads(1, &vec![(0, 1_000_000); file_count], 1);
+        assert_eq!(report.sent_bytes.round() as usize, file_count * 1_000_000);
     }
 }
 
