@@ -9,5 +9,15 @@ if a final block shows that its own time is behind. Refusing to sign during the 
 The tests are in `engine/tests/clock_steps.rs`. The cost: if the step is right and all nodes make it, as after the suspension of a whole local network,
 uploads wait for the delay or for a restart of the nodes.
 
-It stays open for a quorum that starts with wrong clocks or keeps them beyond the delay. Those nodes cannot tell the error from a long outage, and a
-repair needs a ledger whose timestamps may fall. `chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead` is expected to fail.
+## Clocks that start ahead, or stay ahead
+
+Those nodes cannot tell the error from a long outage, so their block becomes final. Timestamps that may fall were rejected: a dishonest witness could then
+backdate blocks, and pay, terms and catalogs rely on their order. A common time that is computed from the wall clock failed on paper, because nodes that start
+at different times get different results.
+
+While the last final block is ahead of its clock, a node now continues from that block's timestamp at three quarters of the speed, and starts again at the arrival
+of each final block. A node whose own clock is behind still reports that, since its blocks come at full speed. The test is
+`chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead`. Five real nodes issued receipts after such a correction, and after a restart of all.
+
+What stays open: for up to four times the error, dates are later than the true time, and blocks and deadlines take a third longer. A receipt still proves that its file existed
+by its date, but `--as-of` with the true time omits the write. `first_blocks_after_a_correction_have_the_true_time` is expected to fail.

@@ -42,5 +42,4 @@ saved file, and follows the documented steps. A new upload gets its receipt thro
 verify from genesis, and the old file is back at three copies. The whole test took 31 s in the dev profile (measured,
 one run).
 
-Not covered: survivors with a third of the old weight or less. Their clients need a checkpoint that no proof leads to,
-and no command exports one.
+Survivors with a third of the old weight or less need [an entry in the genesis file](restart-strands-clients.md#a-third-or-less).

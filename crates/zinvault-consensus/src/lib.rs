@@ -29,5 +29,5 @@ pub use self::message::{
 pub use self::storage::{
     ChainReader, FinalBlock, JournalRecord, MemoryStore, SigningMark, Snapshot, StoreWrite, StoredChain, serve_request,
 };
-pub use self::view::{ChainPoint, ChainView, NodeFault, PauseReason, UnsyncedReason};
+pub use self::view::{ChainPoint, ChainView, NodeFault, PauseReason, PeerProgress, UnsyncedReason};
 pub use self::voter_grid::list_grid_neighbors;

@@ -89,6 +89,16 @@ impl Peers {
         *own_weight > 0 || self.by_id.iter().any(|(id, peer)| peer.status.is_some() && by_peer.contains_key(id))
     }
 
+    /// Returns whether voters have sent a status, and each claims a final block above `height`.
+    pub fn are_all_voters_above(&self, height: Height) -> bool {
+        let voters = self.by_id.iter().filter(|(id, _)| self.voter_weights.by_peer.contains_key(id));
+        voters.filter_map(|(_, peer)| Some(peer.status?.finalized.height)).min() > Some(height)
+    }
+
+    pub fn find_max_claimed_height(&self) -> Option<Height> {
+        self.by_id.values().filter_map(|peer| peer.status).map(|status| status.finalized.height).max()
+    }
+
     pub fn count_peers(&self, is_counted: impl Fn(&Peer) -> bool) -> usize {
         self.by_id.values().filter(|peer| is_counted(peer)).count()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::header::SignedHeader;
 use zinvault_ledger::ids::Height;
-use zinvault_ledger::light::FinalityProof;
+use zinvault_ledger::light::{FinalityProof, TrustedVoters};
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
@@ -76,6 +76,7 @@ pub struct ChainView {
     /// How long inputs have recently waited for the engine, in steps of 50 ms. It is zero on a node that keeps up, and
     /// slow finality does not raise it.
     pub queue_delay_ms: u64,
+    pub peer_progress: PeerProgress,
     pub tip: ChainPoint,
     /// The salt under which the tickets for the tip's child are sealed.
     pub challenge: Hash,
@@ -88,6 +89,15 @@ pub struct ChainView {
     pub certificates: Vec<Arc<Certificate>>,
     /// Consecutive blocks that end at the tip: all that are not final, and up to `2 * confirmation_depth` final ones.
     pub recent_blocks: Vec<Arc<ChainBlock>>,
+}
+
+/// What a node that is not synced knows of its peers' chains.
+#[derive(Debug, Clone, Default)]
+pub struct PeerProgress {
+    /// Some peer has sent its status, and none claims a higher final block than this node has.
+    pub has_all_peer_blocks: bool,
+    /// The voters of the highest block that a peer or the configured checkpoint has proven final.
+    pub proven_voters: Option<TrustedVoters>,
 }
 
 impl ChainView {

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use zinvault_seal::Hash;
 use zinvault_seal::content::hash_content;
 
 use crate::batch::{check_distinct, check_length};
@@ -102,12 +103,17 @@ pub struct Genesis<P = Parameters> {
     /// In registration order.
     pub founders: Vec<Founder>,
     pub accounts: Vec<GenesisAccount>,
+    /// The hashes of the voter sets that restarts after a lost quorum have created. They are added later, so the network id
+    /// does not depend on them.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restart_set_hashes: Vec<Hash>,
 }
 
 impl<P> Genesis<P> {
     fn replace_parameters<Q>(self, parameters: Q) -> Genesis<Q> {
-        let Self { version, timestamp_ms, founding_file, treasury, founders, accounts, .. } = self;
-        Genesis { version, timestamp_ms, parameters, founding_file, treasury, founders, accounts }
+        let Self { version, timestamp_ms, founding_file, treasury, founders, accounts, restart_set_hashes, .. } = self;
+        Genesis { version, timestamp_ms, parameters, founding_file, treasury, founders, accounts, restart_set_hashes }
     }
 }
 
@@ -219,7 +225,8 @@ impl Genesis {
 
     /// Builds a light client's initial trust.
     pub fn build_trusted_voters(&self) -> TrustedVoters {
-        TrustedVoters::from_genesis(self.compute_network_id(), (&self.build_voter_set()).into())
+        let founders = TrustedVoters::from_genesis(self.compute_network_id(), (&self.build_voter_set()).into());
+        founders.with_restart_sets(&self.restart_set_hashes)
     }
 
     /// Lists the deals of block 0. Volume `i` has one deal for the founding file and founders `i` to `i + 2`.

@@ -80,19 +80,29 @@ pub struct TrustedVoters {
     pub voters: SignerSet,
     /// The `next_voter_set_hash` of that block.
     pub next_voter_set_hash: Hash,
+    /// Those of the genesis document. A checkpoint file does not have them.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub restart_set_hashes: Vec<Hash>,
 }
 
 impl TrustedVoters {
     /// Trusts the founders, which are set 0.
     pub fn from_genesis(network_id: NetworkId, voters: SignerSet) -> Self {
-        Self { network_id, block: BlockRef { height: 0, hash: network_id }, voters, next_voter_set_hash: Hash::ZERO }
+        let block = BlockRef { height: 0, hash: network_id };
+        Self { network_id, block, voters, next_voter_set_hash: Hash::ZERO, restart_set_hashes: Vec::new() }
+    }
+
+    /// Also trusts the voter sets with `set_hashes`, each until a later set is trusted.
+    pub fn with_restart_sets(self, set_hashes: &[Hash]) -> Self {
+        Self { restart_set_hashes: set_hashes.to_vec(), ..self }
     }
 
     /// Checks that `proof.header` is final.
     ///
     /// The proof's set is accepted if it is the trusted set or its announced successor, or if its signers hold more
     /// than a third of the trusted weight: one of them is then honest, and it signed the set's hash. This also covers the
-    /// survivors of a restart after a lost quorum, whose set keeps its id.
+    /// survivors of a restart after a lost quorum, whose set keeps its id. Fewer survivors need `restart_set_hashes`.
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), ChainProofError> {
         self.verify_finality_with(proof, verify_signatures)
     }
@@ -107,7 +117,9 @@ impl TrustedVoters {
         if proof.voters == self.voters || proof.header.voter_set_hash == self.next_voter_set_hash {
             return Ok(());
         }
-        if proof.sum_signer_weights(&self.voters)? > self.voters.compute_total_weight() / 3 {
+        let is_restart =
+            proof.voters.set_id >= self.voters.set_id && self.restart_set_hashes.contains(&proof.header.voter_set_hash);
+        if is_restart || proof.sum_signer_weights(&self.voters)? > self.voters.compute_total_weight() / 3 {
             return Ok(());
         }
         Err(ChainProofError::UntrustedVoters { set_id: proof.voters.set_id, trusted_set_id: self.voters.set_id })

@@ -24,7 +24,7 @@ const FIRST_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads a checkpoint file of `network`.
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<TrustedVoters, SetupError> {
-    Ok(zinvault_config::read_checkpoint(path, network.id())?)
+    Ok(zinvault_config::read_checkpoint(path, network.id())?.with_restart_sets(&network.founders().restart_set_hashes))
 }
 
 impl LightClient {

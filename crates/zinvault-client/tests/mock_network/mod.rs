@@ -118,6 +118,7 @@ fn make_genesis(listeners: &[TcpListener], time_unit_ms: u64) -> Genesis {
     Genesis {
         version: zinvault_ledger::version::PROTOCOL_VERSION,
         timestamp_ms: 0,
+        restart_set_hashes: Vec::new(),
         parameters: Parameters { max_file_bytes: 8 << 20, ..Parameters::dev().scale_durations(time_unit_ms) },
         founding_file: FoundingFile::new("mock network"),
         treasury: Treasury { keys: vec![make_keyring(0, 0).public_key()], threshold: 1 },

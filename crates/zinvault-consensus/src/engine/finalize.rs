@@ -157,6 +157,7 @@ impl<B: Backend> Engine<B> {
     fn adopt_root(&mut self, proof: Arc<FinalityProof>) {
         self.finalized = self.chain.tree.root().point.clone();
         self.finality_proof = Some(proof);
+        self.update_clock_slew();
         self.apply_reached_restart();
         if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
             self.peers.voter_weights = self.chain.collect_voter_weights();

@@ -57,7 +57,7 @@ use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
 use crate::storage::SigningMark;
 use crate::sync::Synchronizer;
-use crate::view::{ChainPoint, ChainView, NodeFault, PauseReason, UnsyncedReason};
+use crate::view::{ChainPoint, ChainView, NodeFault, PauseReason, PeerProgress, UnsyncedReason};
 
 /// The parts of a [`ChainView`] that determine the rest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +72,8 @@ struct ViewKey {
     is_abstaining: bool,
     readiness_revision: u64,
     queue_delay_ms: u64,
+    proven_height: Height,
+    has_all_peer_blocks: bool,
 }
 
 /// One node's lottery, witnessing, fork choice, finality and sync.
@@ -194,7 +196,9 @@ impl<B: Backend> Engine<B> {
 
     /// Builds the current view.
     pub fn build_view(&self) -> Arc<ChainView> {
-        let ViewKey { unsynced_reason, pause_reason, fault, is_abstaining, queue_delay_ms, .. } = self.get_view_key();
+        let ViewKey {
+            unsynced_reason, pause_reason, fault, is_abstaining, queue_delay_ms, has_all_peer_blocks, ..
+        } = self.get_view_key();
         let tip = self.tip_node();
         let final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block);
         Arc::new(ChainView {
@@ -204,6 +208,10 @@ impl<B: Backend> Engine<B> {
             is_abstaining,
             upgrade: self.get_upgrade_status(),
             queue_delay_ms,
+            peer_progress: PeerProgress {
+                has_all_peer_blocks,
+                proven_voters: unsynced_reason.and_then(|_| self.sync.proven.clone()),
+            },
             tip: tip.point.clone(),
             challenge: tip.compute_challenge(),
             witness_rank: tip.witness_rank(),
@@ -263,6 +271,7 @@ impl<B: Backend> Engine<B> {
     fn advance(&mut self) {
         self.wake_ms = self.now_ms + self.timing.status_interval_ms;
         self.apply_due_clock_step();
+        self.update_clock_slew();
         self.import_pending_blocks();
         self.finality.advance(self.now_ms, &self.chain);
         self.drain_finality_actions();
@@ -345,6 +354,9 @@ impl<B: Backend> Engine<B> {
             pause_reason: pause_reason.map(|reason| self.explain_pause(reason)),
             readiness_revision: self.readiness.revision,
             queue_delay_ms: self.chain.queue_delay.get_average_ms(),
+            proven_height: self.sync.proven_height(),
+            has_all_peer_blocks: !self.sync.is_synced
+                && self.peers.find_max_claimed_height().is_some_and(|height| height <= finalized_height),
             fault: self.find_fault().filter(|_| !self.is_halted),
             certified: self.finality.get_certified(),
             is_abstaining: self.is_abstaining(),

@@ -110,7 +110,7 @@ impl<B: Backend> Engine<B> {
             is_online: false,
             settled_height: 0,
             restarted_set_id,
-            clock: Clock { now_ms, unix_offset_ms: 0 },
+            clock: Clock { now_ms, unix_offset_ms: 0, slew: None },
             queue_delay: Default::default(),
         };
         let is_restarted = chain.apply_restart()?;

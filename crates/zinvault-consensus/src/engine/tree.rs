@@ -93,12 +93,13 @@ impl TreeNode {
     pub fn compute_child_due_ms(&self, clock: Clock, parent_rank: u16, ticket_delay_ms: u64, has_batches: bool) -> u64 {
         let state = self.state();
         let ledger_start_ms = state.compute_lottery_start_ms(parent_rank);
-        let mut start_ms = clock.to_monotonic_ms(ledger_start_ms);
+        let to_due_ms = |start_ms: u64| clock.to_monotonic_ms(start_ms.saturating_add(ticket_delay_ms));
+        let mut due_ms = to_due_ms(ledger_start_ms);
         if let Some(first_batch_ms) = self.first_batch_ms.filter(|_| has_batches) {
-            start_ms =
-                first_batch_ms.clamp(clock.to_monotonic_ms(ledger_start_ms - state.idle_exemption_ms()), start_ms);
+            let min_due_ms = to_due_ms(ledger_start_ms - state.idle_exemption_ms());
+            due_ms = first_batch_ms.saturating_add(ticket_delay_ms).clamp(min_due_ms, due_ms);
         }
-        start_ms.max(self.uncapped_ms.unwrap_or(0)).saturating_add(ticket_delay_ms)
+        due_ms.max(self.uncapped_ms.unwrap_or(0).saturating_add(ticket_delay_ms))
     }
 
     /// Computes the local time from which the verified child `block` counts as a candidate. Sending it early gains nothing.
@@ -163,6 +164,10 @@ impl BlockTree {
 
     pub fn find_by_hash(&self, hash: &Hash) -> Option<&TreeNode> {
         self.nodes.iter().find(|(block, _)| block.hash == *hash).map(|(_, node)| node)
+    }
+
+    pub fn list_timestamps_ms(&self) -> impl Iterator<Item = u64> {
+        self.nodes.values().map(|node| node.state().timestamp_ms())
     }
 
     /// Counts the blocks at `height` whose best witness has `rank`.

@@ -42,13 +42,13 @@ pub(crate) enum Downloaded<'a> {
 /// One node's catching up. It reads the node's chain through a [`SyncContext`], and never changes it.
 #[derive(Debug, Default)]
 pub(crate) struct Synchronizer {
-    is_synced: bool,
+    pub is_synced: bool,
     /// The node has all that a quorum reports as final, and lacks only blocks that its signing mark requires.
     is_level_with_quorum: bool,
     pub settling: Settling,
     pub tip_survey: TipSurvey,
     /// The highest block that a verified certificate or the configured checkpoint shows to be final.
-    proven: Option<TrustedVoters>,
+    pub proven: Option<TrustedVoters>,
     /// When an unsynced node first heard from a peer, or last learned that it is far behind.
     listening_since_ms: Option<u64>,
     last_status_ms: Option<u64>,
@@ -168,8 +168,7 @@ impl Synchronizer {
     /// The node has caught up when it has all that is proven final, and either a quorum or a sample of the voters
     /// reports nothing more, or it has listened long enough to at least one peer.
     fn poll_caught_up(&mut self, context: &mut SyncContext) -> bool {
-        let claimed_height =
-            context.peers.by_id.values().filter_map(|peer| peer.status).map(|status| status.finalized.height).max();
+        let claimed_height = context.peers.find_max_claimed_height();
         if claimed_height.is_none() {
             self.listening_since_ms = None;
         } else if self.listening_since_ms.is_none() {
@@ -188,9 +187,12 @@ impl Synchronizer {
         if !is_peer_ahead && (context.peers.has_heard_quorum() || self.has_heard_sampled_voters(context)) {
             return true;
         }
-        // Nodes without weight have no signing mark, so all of them may be stale together.
+        // Nodes without weight have no signing mark, so all of them may be stale together. Voters may be unable to prove
+        // their chain, as after a restart that this node does not know.
+        let is_unconfirmed =
+            !context.peers.has_heard_voter() || context.peers.are_all_voters_above(context.cap_height());
         let final_age_ms = context.unix_ms.saturating_sub(context.state.timestamp_ms());
-        if !context.peers.has_heard_voter() && final_age_ms > MAX_FINAL_AGE_TIME_UNITS * context.time_unit_ms {
+        if is_unconfirmed && final_age_ms > MAX_FINAL_AGE_TIME_UNITS * context.time_unit_ms {
             return false;
         }
         let wait_ms = if is_peer_ahead { 2 * context.download_timeout_ms } else { context.download_timeout_ms };

@@ -149,6 +149,7 @@ impl Synchronizer {
             block: context.finalized(),
             voters: state.voters().as_ref().into(),
             next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
+            restart_set_hashes: context.config.genesis.restart_set_hashes.clone(),
         }
     }
 }

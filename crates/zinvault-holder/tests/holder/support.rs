@@ -58,6 +58,7 @@ impl ViewedChain {
             ChainPoint { block: block.to_ref(), signed_header: None, state: block.state().clone() }
         };
         Arc::new(ChainView {
+            peer_progress: Default::default(),
             unsynced_reason: None,
             tip: build_point(0),
             challenge: self.chain.compute_challenge(self.chain.witness_tip(0)),

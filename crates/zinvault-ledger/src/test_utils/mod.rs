@@ -85,6 +85,7 @@ pub fn build_genesis(parameters: Parameters, operator_count: usize, account_coun
     Genesis {
         version: parameters.protocol_version(),
         timestamp_ms: GENESIS_TIMESTAMP_MS,
+        restart_set_hashes: Vec::new(),
         parameters,
         founding_file: FoundingFile::new("The charter of a test network.\n".repeat(100)),
         treasury: Treasury {

@@ -78,8 +78,8 @@ pub(crate) fn restore_chain(
     }
     let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
     if let Some(path) = &config.chain.checkpoint {
-        let network_id = genesis.compute_network_id();
-        engine_config.checkpoint = Some(zinvault_config::read_checkpoint(path, network_id)?);
+        let checkpoint = zinvault_config::read_checkpoint(path, genesis.compute_network_id())?;
+        engine_config.checkpoint = Some(checkpoint.with_restart_sets(&genesis.restart_set_hashes));
     }
     engine_config.restarts.clone_from(&config.chain.restarts);
     engine_config.upgrade_notice_ms = config.chain.upgrade_notice_ms;

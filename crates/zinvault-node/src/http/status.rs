@@ -31,6 +31,9 @@ pub(super) struct NodeStatus {
     finalized_hash: Hash,
     certified_height: Height,
     certified_hash: Hash,
+    /// The voter sets that the entries of `chain.restarts` have created, for the genesis file.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    restart_set_hashes: Vec<Hash>,
     peer_count: usize,
     unsynced_reason: Option<String>,
     /// Why no new receipt can be issued.
@@ -46,6 +49,12 @@ pub(super) struct NodeStatus {
     network_id: NetworkId,
     operator_id: Option<OperatorId>,
     version: &'static str,
+}
+
+/// Omits a restart whose first block is not final, or whose header the node no longer keeps.
+fn list_restart_set_hashes(context: &NodeContext) -> Vec<Hash> {
+    let heights = context.config.chain.restarts.iter().map(|restart| restart.base.height.saturating_add(1));
+    heights.filter_map(|height| Some(context.chain_store.read_header(height).ok()??.header.voter_set_hash)).collect()
 }
 
 pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {
@@ -66,6 +75,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         finalized_hash: view.finalized.block.hash,
         certified_height: view.get_certified_block().height,
         certified_hash: view.get_certified_block().hash,
+        restart_set_hashes: list_restart_set_hashes(&context),
         peer_count: context.network.list_peers().len(),
         unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),
         // A node with a fault of its own cannot judge the network, but a slow network can look like a clock that is ahead.

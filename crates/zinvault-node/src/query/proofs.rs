@@ -24,23 +24,26 @@ pub(super) struct TrustPath {
     steps: Vec<FinalityProof>,
     /// What a verifier trusts after `steps`.
     trusted: TrustedVoters,
+    /// The heights of the bases in `chain.restarts`.
+    restart_heights: Vec<u64>,
     /// Fetches the proof of a voter set into the chain store, if the node does not keep it.
     load_proof: Box<dyn Fn(u64) + Send>,
 }
 
 impl TrustPath {
     pub(super) fn new(founders: TrustedVoters) -> Self {
-        Self { steps: Vec::new(), trusted: founders, load_proof: Box::new(drop) }
+        Self { steps: Vec::new(), trusted: founders, restart_heights: Vec::new(), load_proof: Box::new(drop) }
     }
 
     /// Creates the path of a running node, which fetches old proofs from their keepers.
     pub(super) fn for_node(context: Arc<NodeContext>) -> Self {
         let path = Self::new(context.genesis.build_trusted_voters());
+        let restart_heights = context.config.chain.restarts.iter().map(|restart| restart.base.height).collect();
         let load_proof = move |set_id| {
             let load = context.shutdown.run_until_cancelled(crate::chain::load_proof(&context, set_id));
             tokio::runtime::Handle::current().block_on(load);
         };
-        Self { load_proof: Box::new(load_proof), ..path }
+        Self { restart_heights, load_proof: Box::new(load_proof), ..path }
     }
 
     /// Returns steps that lead to `anchor`. `read_proof` gives the last proof of a voter set.
@@ -61,13 +64,32 @@ impl TrustPath {
                     None => set_ids.end = set_id,
                 }
             }
-            let (proof, advanced) = furthest.filter(|(_, advanced)| *advanced != self.trusted).ok_or_else(|| {
-                build_missing_error(format_args!("the finality proofs after voter set {}", self.trusted.voters.set_id))
-            })?;
+            let proof = match furthest.filter(|(_, advanced)| *advanced != self.trusted) {
+                Some((proof, _)) => proof,
+                None => self.read_restart_proof(&read_proof)?,
+            };
+            self.trusted.trust_verified(&proof);
             self.steps.push(Arc::unwrap_or_clone(proof));
-            self.trusted = advanced;
         }
         Ok(self.steps.clone())
+    }
+
+    /// Reads the proof of the survivors that have replaced the trusted set or its successor. A verifier accepts it by
+    /// `restart_set_hashes`.
+    fn read_restart_proof(
+        &self,
+        read_proof: impl Fn(u64) -> Result<Option<Arc<FinalityProof>>, WireError>,
+    ) -> Result<Arc<FinalityProof>, WireError> {
+        let (trusted_height, trusted_set_id) = (self.trusted.block.height, self.trusted.voters.set_id);
+        for set_id in [trusted_set_id, trusted_set_id + 1].into_iter().filter(|_| !self.restart_heights.is_empty()) {
+            (self.load_proof)(set_id);
+            if let Some(proof) = read_proof(set_id)?
+                && self.restart_heights.iter().any(|height| (trusted_height..proof.header.height).contains(height))
+            {
+                return Ok(proof);
+            }
+        }
+        Err(build_missing_error(format_args!("the finality proofs after voter set {trusted_set_id}")))
     }
 }
 

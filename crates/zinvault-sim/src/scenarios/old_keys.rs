@@ -39,6 +39,7 @@ fn build_checkpoint(state: &State) -> TrustedVoters {
         block: BlockRef { height: state.height(), hash: state.tip_hash() },
         voters: state.voters().as_ref().into(),
         next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
+        restart_set_hashes: Vec::new(),
     }
 }
 

@@ -159,8 +159,26 @@ fn torn_write_leaves_the_previous_value() {
     assert_eq!(value, None);
     (1..=4).for_each(|value| file.write_value(&value).unwrap());
     assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(4));
-    std::fs::File::options().write(true).open(&path).unwrap().set_len(4096 + 20).unwrap();
+    std::fs::File::options().write(true).open(&path).unwrap().set_len(3 * 4096 + 20).unwrap();
     assert_eq!(ValueFile::<u32>::open(&path).unwrap().1, Some(3));
+}
+
+#[test]
+fn loss_of_two_adjacent_pages_never_restores_the_previous_value() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, damaged_path) = (directory.path().join("value"), directory.path().join("damaged"));
+    let (mut file, _) = ValueFile::open(&path).unwrap();
+    for length in [100, 101, 3_000, 102, 5_000] {
+        file.write_value(&vec![7u8; length]).unwrap();
+        let bytes = std::fs::read(&path).unwrap();
+        for offset in (0..bytes.len()).step_by(4096) {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[offset..bytes.len().min(offset + 8192)].fill(0);
+            std::fs::write(&damaged_path, damaged_bytes).unwrap();
+            let value = ValueFile::<Vec<u8>>::open(&damaged_path).unwrap().1;
+            assert_eq!(value.map(|value| value.len()), Some(length), "offset {offset}");
+        }
+    }
 }
 
 #[test]

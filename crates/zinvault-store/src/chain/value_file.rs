@@ -8,17 +8,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::positioned_file::{PositionedFile, encode_frame};
 use crate::StoreResult;
 
-/// A slot holds its value twice, so that a flipped bit does not bring back the previous value. The smallest slot is
-/// one page, so that a torn write of one slot leaves the others intact.
+/// Only earlier releases write copies this short.
 const MIN_COPY_LENGTH: u64 = 2048;
+/// Each copy fills whole pages, so that its write neither reads a bad sector nor tears another copy.
+const PAGE_LENGTH: usize = 4096;
 
 /// Returns the offset of one of the four copies of `copy_length` bytes. They follow those of all smaller powers of two.
 fn get_copy_offset(copy_length: u64, copy_index: u64) -> u64 {
     4 * (copy_length - MIN_COPY_LENGTH) + copy_index * copy_length
 }
 
-/// Writes alternate between the two smallest slots that fit the value, and a read takes the intact slot with the highest
-/// sequence number.
+/// Writes alternate between the even and the odd copies of the smallest length that fits the value, so a bad sector does
+/// not restore the previous value. A read takes the intact copy with the highest sequence number.
 pub struct ValueFile<T> {
     file: PositionedFile,
     next_sequence: u64,
@@ -40,10 +41,11 @@ impl<T: BorshSerialize + BorshDeserialize> ValueFile<T> {
 
     /// Durably replaces the value.
     pub fn write_value(&mut self, value: &T) -> StoreResult<()> {
-        let frame = encode_frame(&(self.next_sequence, value));
-        let copy_length = (frame.len() as u64).next_power_of_two().max(MIN_COPY_LENGTH);
-        let slot = [&frame[..], &vec![0; copy_length as usize - frame.len()], &frame].concat();
-        self.file.write_bytes(get_copy_offset(copy_length, self.next_sequence % 2 * 2), &slot)?;
+        let mut copy = encode_frame(&(self.next_sequence, value));
+        copy.resize(copy.len().next_power_of_two().max(PAGE_LENGTH), 0);
+        for copy_index in (self.next_sequence % 2..4).step_by(2) {
+            self.file.write_bytes(get_copy_offset(copy.len() as u64, copy_index), &copy)?;
+        }
         self.file.sync()?;
         self.next_sequence += 1;
         Ok(())

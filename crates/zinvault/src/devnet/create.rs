@@ -50,6 +50,7 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         timestamp_ms: get_current_time_ms(),
+        restart_set_hashes: Vec::new(),
         parameters,
         founding_file: FoundingFile::new("This Zinvault network is for development and tests.\n"),
         treasury: Treasury { keys: vec![create_account_key(&treasury_key)?], threshold: 1 },

@@ -6,12 +6,37 @@ use std::process::Command;
 use serde_json::{Value, from_value};
 use zinvault_ledger::Hash;
 
-use crate::harness::{Devnet, compute_file_id, generate_content, run_command, wait_until};
+use crate::harness::{
+    Devnet, compute_file_id, generate_content, poll_until, run_command, run_failing_command, wait_until,
+};
 
 fn verify_receipt(devnet: &Devnet, receipt: &Value) {
     let path = devnet.get_path("receipt.json");
     std::fs::write(&path, receipt.to_string()).unwrap();
     run_command(&[&"verify", &path, &"--genesis", &devnet.cluster.genesis]);
+}
+
+fn restart_survivors(devnet: &mut Devnet, lost: &[usize], survivors: &[usize]) {
+    devnet.kill_nodes(lost);
+    let list_statuses = || survivors.iter().map(|&index| devnet.get_node_json(index, "/v1/status").unwrap());
+    wait_until("all survivors wait for a quorum", devnet.get_intervals(90), || {
+        list_statuses().all(|status| status["pause_reason"].as_str().is_some_and(|reason| reason.contains("votes")))
+    });
+
+    let base = list_statuses().max_by_key(|status| status["finalized_height"].as_u64()).unwrap();
+    let (height, hash): (u64, Hash) =
+        (base["finalized_height"].as_u64().unwrap(), from_value(base["finalized_hash"].clone()).unwrap());
+    let lost_ids =
+        Vec::from_iter(lost.iter().map(|&index| devnet.cluster.nodes[index].operator_id.unwrap().to_string()));
+    let restart = format!(
+        "[[chain.restarts]]\nbase = {{ height = {height}, hash = \"{hash}\" }}\nlost_operators = {lost_ids:?}\n"
+    );
+    devnet.kill_nodes(survivors);
+    for path in survivors.iter().map(|&index| &devnet.cluster.nodes[index].config) {
+        let config = std::fs::read_to_string(path).unwrap();
+        std::fs::write(path, format!("{config}\n{restart}")).unwrap();
+    }
+    devnet.restart_nodes(survivors);
 }
 
 #[test]
@@ -22,25 +47,7 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
     let holders = devnet.list_holders(&old_receipt);
     let lost = [holders[0], holders[1], (0..7).find(|index| !holders.contains(index)).unwrap()];
     let survivors: Vec<_> = (0..7).filter(|index| !lost.contains(index)).collect();
-    devnet.kill_nodes(&lost);
-    let list_statuses = || survivors.iter().map(|&index| devnet.get_node_json(index, "/v1/status").unwrap());
-    wait_until("all survivors wait for a quorum", devnet.get_intervals(90), || {
-        list_statuses().all(|status| status["pause_reason"].as_str().is_some_and(|reason| reason.contains("votes")))
-    });
-
-    let base = list_statuses().max_by_key(|status| status["finalized_height"].as_u64()).unwrap();
-    let (height, hash): (u64, Hash) =
-        (base["finalized_height"].as_u64().unwrap(), from_value(base["finalized_hash"].clone()).unwrap());
-    let lost_ids = lost.map(|index| devnet.cluster.nodes[index].operator_id.unwrap().to_string());
-    let restart = format!(
-        "[[chain.restarts]]\nbase = {{ height = {height}, hash = \"{hash}\" }}\nlost_operators = {lost_ids:?}\n"
-    );
-    devnet.kill_nodes(&survivors);
-    for path in survivors.iter().map(|&index| &devnet.cluster.nodes[index].config) {
-        let config = std::fs::read_to_string(path).unwrap();
-        std::fs::write(path, format!("{config}\n{restart}")).unwrap();
-    }
-    devnet.restart_nodes(&survivors);
+    restart_survivors(&mut devnet, &lost, &survivors);
 
     verify_receipt(&devnet, &devnet.save_file(&generate_content(2, 100)));
     wait_until("the old file has three copies on survivors", devnet.get_intervals(90), || {
@@ -48,6 +55,27 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
     });
     devnet.assert_readable(&content);
     verify_receipt(&devnet, &old_receipt);
+}
+
+#[test]
+fn clients_follow_a_third_of_the_weight_once_the_genesis_file_lists_its_restart() {
+    let mut devnet = Devnet::start("--operators 6");
+    let old_receipt = devnet.save_file(&generate_content(1, 1_000));
+    let survivors = &devnet.list_holders(&old_receipt)[..2];
+    restart_survivors(&mut devnet, &Vec::from_iter((0..6).filter(|index| !survivors.contains(index))), survivors);
+    let get_set_hashes = || devnet.get_node_json(survivors[0], "/v1/status")?.get("restart_set_hashes").cloned();
+    let set_hashes = poll_until(devnet.get_intervals(90), get_set_hashes).expect("the survivors finalize no block");
+
+    let (genesis_path, old_genesis_path) = (&devnet.cluster.genesis, devnet.get_path("old-genesis.json"));
+    fs::copy(genesis_path, &old_genesis_path).unwrap();
+    let genesis = fs::read_to_string(genesis_path).unwrap();
+    fs::write(genesis_path, genesis.replacen('{', &format!("{{\"restart_set_hashes\": {set_hashes},"), 1)).unwrap();
+    verify_receipt(&devnet, &old_receipt);
+    let [old_path, new_path] = ["receipt.json", "refreshed.json"].map(|name| devnet.get_path(name));
+    run_command(&[&"verify", &old_path, &"--config", &devnet.cluster.clients[0].config, &"--output", &new_path]);
+    run_command(&[&"verify", &new_path, &"--genesis", genesis_path]);
+    let error = run_failing_command(&[&"verify", &new_path, &"--genesis", &old_genesis_path]);
+    assert!(error.contains("restart_set_hashes"), "{error}");
 }
 
 #[test]

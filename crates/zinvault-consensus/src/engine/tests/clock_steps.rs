@@ -54,19 +54,78 @@ fn only_a_short_step_applies_soon_if_finality_stalls() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a quorum that starts with clocks ahead stops the chain")]
-fn chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead() {
+/// Finalizes blocks on clocks that are `error_ms` ahead from the start, and then corrects the clocks.
+fn start_ahead_and_correct(error_ms: u64) -> Network {
     let mut network = start_network();
     network.stop_nodes(ALL_NODES);
-    network.run_for(DAY_MS);
+    network.run_for(error_ms);
     network.start_nodes(ALL_NODES);
     network.wait_until_final(ALL_NODES, 6);
-    for index in ALL_NODES {
-        network.drive_node(index, |engine, _| engine.set_unix_offset(-(DAY_MS as i64)));
+    set_clocks_back(&mut network, ALL_NODES, error_ms);
+    network
+}
+
+fn set_clocks_back(network: &mut Network, indices: Range<usize>, error_ms: u64) {
+    for index in indices {
+        network.drive_node(index, |engine, _| engine.set_unix_offset(-(error_ms as i64)));
     }
+}
+
+#[test]
+fn chain_resumes_after_a_quorum_has_started_with_clocks_a_day_ahead() {
+    let mut network = start_ahead_and_correct(DAY_MS);
     let height = network.get_view(0).tip.block.height;
     network.run_for(120_000);
-    let has_resumed = network.get_view(0).finalized.block.height > height + 2;
-    assert!(has_resumed, "known issue: a quorum that starts with clocks ahead stops the chain");
+    assert!(network.get_view(0).finalized.block.height > height + 2);
+
+    // Nodes that start minutes apart find a common time again.
+    network.stop_nodes(ALL_NODES);
+    for index in ALL_NODES {
+        network.start_nodes([index]);
+        set_clocks_back(&mut network, index..index + 1, DAY_MS);
+        network.run_for(60_000);
+    }
+    for _ in 0..3 {
+        network.wait_until_final(ALL_NODES, network.get_view(0).finalized.block.height + 4);
+    }
+    let volume_id = network.upload_file(0);
+    network.wait_until_saved(ALL_NODES, volume_id);
+    assert_eq!(Vec::from_iter(ALL_NODES.filter_map(|index| network.get_view(index).fault)), []);
+}
+
+#[test]
+fn timestamps_return_to_the_corrected_clocks_within_four_times_the_error() {
+    let error_ms = 200_000;
+    let mut network = start_ahead_and_correct(error_ms);
+    for _ in 0..8 {
+        let height = network.get_view(0).finalized.block.height;
+        network.run_for(error_ms / 2);
+        assert!(network.get_view(0).finalized.block.height > height);
+    }
+    assert!(network.get_view(0).tip.state.timestamp_ms() <= network.now_ms - error_ms);
+}
+
+#[test]
+#[should_panic(expected = "known issue: timestamps stay ahead after the clocks are corrected")]
+fn first_blocks_after_a_correction_have_the_true_time() {
+    let mut network = start_ahead_and_correct(DAY_MS);
+    network.wait_until_final(ALL_NODES, network.get_view(0).tip.block.height + 2);
+    let is_true_time = network.get_view(0).tip.state.timestamp_ms() <= network.now_ms - DAY_MS;
+    assert!(is_true_time, "known issue: timestamps stay ahead after the clocks are corrected");
+}
+
+#[test]
+fn finality_resumes_soon_after_clocks_that_started_a_day_behind_are_corrected() {
+    for correction_delay_ms in [0, 300_000] {
+        let mut network = start_network();
+        network.stop_nodes(ALL_NODES);
+        network.start_nodes(ALL_NODES);
+        for node in &mut network.nodes[3..] {
+            node.engine.as_mut().unwrap().chain.clock.unix_offset_ms = DAY_MS as i64;
+        }
+        network.run_for(correction_delay_ms);
+        set_offsets(&mut network, 0..3, DAY_MS);
+        let true_time_ms = network.now_ms + DAY_MS;
+        network.wait_for_views(ALL_NODES, |view| view.finalized.state.timestamp_ms() > true_time_ms);
+    }
 }

@@ -1,5 +1,7 @@
 //! The restart from the last final block after three of seven operators are permanently lost.
 
+use std::sync::Arc;
+
 use zinvault_ledger::certificate::VoteKind;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::test_utils::derive_operator_id;
@@ -221,4 +223,30 @@ fn lost_operator_among_much_later_voters_does_not_mark_the_dropped_chain() {
     assert!([&base.state, state].iter().all(|state| !restart.is_proof_dropped(&genesis, state, proof)));
     let restart = Restart { lost_operators: (0..5).map(derive_operator_id).collect(), ..restart };
     assert!(restart.is_proof_dropped(&genesis, &base.state, proof));
+}
+
+#[test]
+fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    let base = ALL_NODES.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    network.stop_nodes(ALL_NODES);
+    let restart = Restart::new(base, (0..5).map(derive_operator_id).collect());
+    network.nodes[5..OBSERVER].iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
+    network.start_nodes(5..OBSERVER);
+    network.wait_until_final(5..OBSERVER, base.height + 1);
+    let set_hash = network.get_view(5).find_recent_block(base.height + 1).unwrap().header().voter_set_hash;
+    network.wait_until_final(5..OBSERVER, 20);
+
+    network.nodes[5..OBSERVER].iter_mut().for_each(|node| node.store.prune_blocks(u64::MAX));
+    network.nodes[OBSERVER].store = MemoryStore::default();
+    network.start_nodes([OBSERVER]);
+    network.run_for(120_000);
+    assert!(!network.get_view(OBSERVER).is_synced());
+
+    let config = &mut network.nodes[OBSERVER].config;
+    config.restarts.push(restart);
+    Arc::make_mut(&mut config.genesis).restart_set_hashes.push(set_hash);
+    network.start_nodes([OBSERVER]);
+    network.wait_until_final(5..ALL_NODES.end, network.get_view(5).tip.block.height + 1);
 }

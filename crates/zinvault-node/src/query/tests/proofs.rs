@@ -33,6 +33,7 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
         state: block.state().clone(),
     };
     ChainView {
+        peer_progress: Default::default(),
         upgrade: None,
         queue_delay_ms: 0,
         unsynced_reason: None,

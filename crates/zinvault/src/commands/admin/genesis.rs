@@ -55,6 +55,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         timestamp_ms: get_current_time_ms(),
+        restart_set_hashes: Vec::new(),
         parameters: build_parameters(&arguments.profile, &arguments.set)?,
         founding_file: FoundingFile::new(content),
         treasury: Treasury { keys: arguments.treasury_key, threshold },

@@ -82,12 +82,12 @@ async fn verify_online(arguments: &Arguments, config_path: &Path) -> Result<Rece
 fn explain_rejection(error: ArchiveError) -> anyhow::Error {
     let summary = match error {
         ArchiveError::Receipt(ReceiptError::Chain(ChainProofError::UntrustedVoters { set_id, trusted_set_id })) => {
-            if set_id <= trusted_set_id {
+            if set_id < trusted_set_id {
                 "the receipt cannot be judged offline, because the voters changed between it and the checkpoint; \
                  `zinvault verify RECEIPT --config FILE --output NEW_RECEIPT` fetches the proof that links them"
             } else {
                 "the receipt is not verified, because it is signed by voters that the trusted ones do not lead to; \
-                 try a newer file from `zinvault checkpoint`"
+                 try a newer file from `zinvault checkpoint`, or a genesis file with the current restart_set_hashes"
             }
         }
         _ => "the receipt is not verified",
