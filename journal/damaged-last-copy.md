@@ -18,4 +18,4 @@ that holder. Fraud proofs skip the salvaged root, since the owner of the lost fi
 Tests: `salvage::` in `zinvault-ledger`, and `sealer::salvage_tests` in `zinvault-node`.
 
 Cost: a record and a field in protocol version 4, and one request for each segment after the damage. Salvaged copies are
-unpaid. While the damaged holder stays in good standing, the ledger draws further replacements, and each keeps the volume on disk.
+unpaid. The ledger draws [about ten](endless-replacements.md) replacements, and each keeps the volume on disk.

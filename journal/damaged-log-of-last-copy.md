@@ -9,7 +9,8 @@ prefix that a source stores and that one of its receipt proofs names, and seals 
 Test: `copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others` in `zinvault-node` covers the search. The whole repair was
 checked with the tester's script on real processes.
 
-Still open: the ledger knows no such prefix, so the copies are not recorded, audited or listed in a file's status.
-`copy_of_an_earlier_saved_prefix_is_recorded` in `zinvault-ledger` is expected to fail.
+At first the copies were not recorded, audited or listed in a file's status, because the state has no earlier prefixes. A consistency proof
+would need the lost entries. A salvage record may now carry the prefix's `Saved` outcome, its header and that header's path to a peak of the
+block history. `copy_of_an_earlier_saved_prefix_is_recorded` in `zinvault-ledger` covers that, with three false proofs.
 
 Cost: each second attempt at such a repair fetches the sources' proofs and the entries again.

@@ -36,5 +36,5 @@ operator has a ticket whatever its backlog.
 
 Surviving holders could ask candidates one by one, which needs a message, a reply and a timeout. Since every node has the
 state, each computes its own tasks from the operators that it can reach. Views of reachability may differ, which gives a
-copy too many or too few until they agree. The cost is that every operator dials all others during a stall; above
-`p2p.max_connections` reachable operators, that needs the request-based design.
+copy too many or too few until they agree. The cost is that every operator dials all others during a stall,
+[repeatedly](probe-exceeds-connection-limit.md) if they exceed `p2p.max_connections`.

@@ -9,3 +9,7 @@ by a hard link, and is restored at the next load if it has become readable and n
 
 The tests are `only_a_page_that_fails_on_a_working_device_reads_as_zeros` and `log_that_was_unreadable_for_a_moment_is_restored`. The cost is one sync
 for each unreadable page.
+
+That left the error that hides only some records: a version remained, so nothing was restored. Each scan now replays the kept log, and adds its
+missing proofs and its longest versions if their bytes verify. New outboards also used to overwrite those of the hidden versions. The test is
+`records_that_were_unreadable_for_a_while_are_restored`.

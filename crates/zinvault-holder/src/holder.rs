@@ -96,7 +96,9 @@ impl Holder {
         match event {
             Event::Ingest(event) => Ingest { context, state: &mut self.ingest }.handle_event(event),
             Event::VersionSealed(version) => sealing.handle_version(version),
-            Event::VersionSalvaged(record) => drop(outbox.push_record(OperatorAction::RecordSalvage(record.into()))),
+            Event::VersionSalvaged { record, prefix_proof } => {
+                outbox.push_record(OperatorAction::RecordSalvage { record, prefix_proof });
+            }
             Event::SealingFinished { volume_id, result } => sealing.handle_task_result(context, volume_id, result),
             Event::RefreshWindowFailed { challenge } => sealing.refresh.handle_window_failure(context, challenge),
             Event::RefreshFinished { volume_id, result } => sealing.handle_refresh_result(volume_id, result),

@@ -11,7 +11,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::obligation::{Obligation, ObligationId};
 use zinvault_ledger::parity::ShardDigests;
 use zinvault_ledger::records::{KeyedSignature, OperatorAction};
-use zinvault_ledger::salvage::SalvageRecord;
+use zinvault_ledger::salvage::{PrefixProof, SalvageRecord};
 use zinvault_seal::Hash;
 
 use crate::EncodingTask;
@@ -100,7 +100,10 @@ pub enum Event {
     Ingest(IngestEvent),
     VersionSealed(SealedVersion),
     /// A failed repair has durably stored all of the volume that a source can read.
-    VersionSalvaged(SalvageRecord),
+    VersionSalvaged {
+        record: Box<SalvageRecord>,
+        prefix_proof: Option<Box<PrefixProof>>,
+    },
     SealingFinished {
         volume_id: VolumeId,
         result: Result<(), String>,

@@ -229,11 +229,12 @@ define_layouts! {
         lacks {
             history: Default::default(),
             departed_chunk_count: 0,
+            time_disputes: Default::default(),
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
             standby_replicas: Vec::new(),
         }
-        version4 adds { standby_grace_count, standby_replicas, salvaged_copies }
+        version4 adds { standby_grace_count, standby_replicas, salvaged_copies, time_disputes }
     }
 
     Append {
@@ -325,6 +326,7 @@ define_unchanged! {
     crate::state::Transfer,
     crate::state::TransferList,
     crate::salvage::SalvagedCopy,
+    BTreeMap<Height, u64>,
     crate::standby::VolumeStandbys,
     crate::storage_estimate::StorageEstimate,
     crate::operator::SlotFreeze,

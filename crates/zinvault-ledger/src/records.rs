@@ -284,7 +284,11 @@ pub enum OperatorAction {
         volume_id: VolumeId,
         standby_id: OperatorId,
     },
-    RecordSalvage(Box<crate::salvage::SalvageRecord>),
+    RecordSalvage {
+        record: Box<crate::salvage::SalvageRecord>,
+        /// Only for a copy of less than the saved prefix.
+        prefix_proof: Option<Box<crate::salvage::PrefixProof>>,
+    },
     /// Answers an obligation without publishing withheld chunks.
     AnswerWithheldAudit(Box<crate::withholding::ConfirmedAnswer>),
 }

@@ -54,6 +54,8 @@ define_rules! {
     // Receipts
     /// The earlier attested records that a copy keeps, so that a receipt names the first one that covers its file.
     pub(crate) max_superseded_records: usize = 0 => 24;
+    /// Whether one holder's clock can dispute a deal's time. Otherwise no released deal keeps its time across a stall.
+    pub(crate) has_time_disputes: bool = false => false => true;
 
     // Accounts and operators
     /// Whether an operator may replace its keys until its copies are replaced, and not only until it exits.

@@ -6,16 +6,24 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_seal::Hash;
+use zinvault_seal::merkle::verify_path;
 
 use crate::batch::check_length;
 use crate::chunk_proof::ReplicaVersion;
+use crate::deal::VolumePrefix;
 use crate::error::{FormatError, ensure};
+use crate::header::Header;
 use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::ObligationId;
+use crate::saved::SavedProof;
+use crate::state::State;
 use crate::volume::Volume;
 
 /// The most gaps in one [`SalvageRecord`].
 pub const MAX_GAP_COUNT: usize = 1_024;
+/// A volume gets no further replacements once this many, and two for each outgoing holder, have salvaged copies.
+const BASE_SALVAGE_COUNT: usize = 6;
 
 /// States that a replacement has sealed all of a volume except `gaps`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,9 +34,46 @@ pub struct SalvageRecord {
     pub gaps: Vec<Range<u64>>,
 }
 
+/// Shows that a prefix was once saved, for a copy whose sources have lost the later deal entries.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PrefixProof {
+    pub saved_proof: SavedProof,
+    /// The header of the block with the outcome.
+    pub header: Header,
+    /// The path of `header` among the blocks of [`State::find_history_peak`]. It stays valid until that range doubles.
+    pub history_path: Vec<Hash>,
+}
+
+impl PrefixProof {
+    /// Returns whether the chain of `state` has saved `prefix` of the volume `volume_id`.
+    pub(crate) fn verify(&self, state: &State, volume_id: VolumeId, prefix: &VolumePrefix) -> bool {
+        let (SavedProof { saved, outcome_index, path, .. }, header) = (&self.saved_proof, &self.header);
+        let Some((heights, peak)) = state.find_history_peak(header.height) else { return false };
+        let (block_index, block_count) = (header.height - heights.start, heights.end - heights.start);
+        let (outcome_index, outcome_count) = ((*outcome_index).into(), header.outcome_count.into());
+        (saved.volume_id, saved.prefix) == (volume_id, *prefix)
+            && verify_path(&header.outcomes_root, saved.compute_leaf(), outcome_index, outcome_count, path)
+            && verify_path(&peak, header.compute_hash(), block_index, block_count, &self.history_path)
+    }
+}
+
+impl State {
+    /// Finds the heights and the root of the largest complete subtree of [`State::history`] that contains `height`.
+    pub fn find_history_peak(&self, height: Height) -> Option<(Range<Height>, Hash)> {
+        let mut peaks =
+            self.history().list_peak_nodes().map(|(id, hash)| (id.index << id.level..(id.index + 1) << id.level, hash));
+        peaks.find(|(heights, _)| heights.contains(&height))
+    }
+}
+
 impl SalvageRecord {
-    pub(crate) fn validate_format(&self) -> Result<(), FormatError> {
-        check_length("gaps", self.gaps.len(), 1, MAX_GAP_COUNT)?;
+    /// A copy without gaps must be one of an earlier prefix, which `prefix_proof` is for.
+    pub(crate) fn validate_format(&self, prefix_proof: Option<&PrefixProof>) -> Result<(), FormatError> {
+        check_length("gaps", self.gaps.len(), prefix_proof.is_none().into(), MAX_GAP_COUNT)?;
+        if let Some(proof) = prefix_proof {
+            check_length("path", proof.saved_proof.path.len(), 0, u32::BITS as usize)?;
+            check_length("history_path", proof.history_path.len(), 0, Height::BITS as usize)?;
+        }
         let bounds = self.gaps.iter().flat_map(|gap| [gap.start, gap.end]);
         ensure!(bounds.is_sorted_by(|left, right| left < right), FormatError::Unsorted { field: "gaps" });
         let (sealed_chunk_count, chunk_count) = (self.version.sealed_chunk_count, self.version.prefix.chunk_count);
@@ -74,10 +119,22 @@ pub struct SalvagedCopy {
 
 impl Volume {
     /// Lists the checked salvaged copies that stand in for outgoing holders: the most complete, and then the oldest.
-    pub(crate) fn list_retained_salvages(&self) -> impl Iterator<Item = &SalvagedCopy> {
+    fn list_retained_salvages(&self) -> impl Iterator<Item = &SalvagedCopy> {
         let mut copies = Vec::from_iter(self.salvaged_copies.iter().filter(|copy| copy.is_checked));
         copies.sort_by_key(|copy| std::cmp::Reverse(copy.record.count_stored_chunks()));
         copies.into_iter().take(self.count_outgoing_holders())
+    }
+
+    /// Returns whether the operator has a salvaged copy that has passed an audit.
+    pub(crate) fn has_checked_salvage(&self, operator_id: &OperatorId) -> bool {
+        self.salvaged_copies.iter().any(|copy| copy.is_checked && copy.operator_id == *operator_id)
+    }
+
+    /// Returns whether so many replacements have salvaged copies that an honest one is among them, and goes on asking
+    /// for the gaps.
+    pub(crate) fn has_enough_salvages(&self) -> bool {
+        let checked_count = self.salvaged_copies.iter().filter(|copy| copy.is_checked).count();
+        checked_count >= BASE_SALVAGE_COUNT + 2 * self.count_outgoing_holders()
     }
 
     /// Lists at most three operators with a checked copy of the file at `positions`, the holders first.

@@ -92,6 +92,9 @@ pub struct Volume {
     pub departed_chunk_count: u64,
     pub standbys: VolumeStandbys,
     pub history: crate::history::EventCount,
+    /// For the heights of unsaved appends whose time a holder disputes: the least timestamp that its clock allows.
+    #[borsh(skip)]
+    pub time_disputes: BTreeMap<Height, u64>,
     /// At most one for each replacement, oldest first.
     #[borsh(skip)]
     pub salvaged_copies: Vec<SalvagedCopy>,
@@ -126,6 +129,7 @@ impl Volume {
             parity: VolumeParity::default(),
             departed_chunk_count: 0,
             standbys: VolumeStandbys::default(),
+            time_disputes: BTreeMap::new(),
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
             standby_replicas: Vec::new(),

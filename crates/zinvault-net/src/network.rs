@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     pub timing: Timing,
     /// Each connected peer's links, oldest first. There are two after both sides dialed at once.
     pub links: RwLock<HashMap<PublicKey, Vec<Arc<Link>>>>,
+    /// When each operator last had a responsive link, if that was within `silence_timeout`.
+    pub contact_times: Mutex<HashMap<PublicKey, Instant>>,
     pub address_book: Mutex<AddressBook>,
     pub statistics: NetworkStatistics,
     /// The bytes of all gossip that this node has published or accepted for relaying.
@@ -131,6 +133,7 @@ impl Network {
         let shared = Arc::new(Shared {
             timing,
             links: RwLock::default(),
+            contact_times: Mutex::default(),
             address_book: Mutex::new(AddressBook::new(local_key, timing)),
             statistics: NetworkStatistics::default(),
             offered_gossip_bytes: Arc::default(),
@@ -230,6 +233,13 @@ impl Network {
     /// Returns whether bytes currently flow to and from `peer`. A frozen or cut-off peer is not connected.
     pub fn is_connected(&self, peer: &PublicKey) -> bool {
         self.shared.links.read().get(peer).is_some_and(|links| links.iter().any(|link| link.is_responsive()))
+    }
+
+    /// Returns whether `peer` is connected, or is an operator that was within the last 2.5 time units.
+    ///
+    /// With a [`Self::connect`] in each time unit, this holds for any number of operators, whatever the connection limit.
+    pub fn was_recently_connected(&self, peer: &PublicKey) -> bool {
+        self.is_connected(peer) || self.shared.contact_times.lock().contains_key(peer)
     }
 
     /// Lists the peers for which [`Self::is_connected`] holds, in no particular order.

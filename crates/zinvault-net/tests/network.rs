@@ -484,3 +484,25 @@ async fn low_connection_limit_allows_concurrent_handshakes_of_one_address() {
     client.set_addresses(&[&server]);
     assert_eq!(client.request_echo(server.key, 1).await, Ok(()));
 }
+
+#[tokio::test]
+async fn probes_find_more_operators_than_the_connection_limit() {
+    let config = NetworkConfig { topics: Vec::new(), max_connection_count: 3, ..make_config() };
+    let prober = start_node(0, config.clone());
+    let mut peers = Vec::from_iter((1..=24).map(|index| start_node(index, config.clone())));
+    prober.set_addresses(&Vec::from_iter(&peers));
+    let keys = Vec::from_iter(peers.iter().map(|peer| peer.key));
+    let probe_until = async |expected: &[_]| {
+        for _ in 0..20 {
+            keys.iter().for_each(|key| prober.network.connect(*key));
+            sleep(config.time_unit).await;
+            if keys.iter().filter(|key| prober.network.was_recently_connected(key)).eq(expected) {
+                return;
+            }
+        }
+        panic!("20 probes did not find exactly the {} running operators", expected.len());
+    };
+    probe_until(&keys).await;
+    peers.pop();
+    probe_until(&keys[..peers.len()]).await;
+}

@@ -119,9 +119,11 @@ impl Driver {
     fn probe_operators(&self) -> BTreeSet<OperatorId> {
         let view = self.context.chain.get_view();
         let (state, own_id) = (&view.tip.state, self.context.operator_id);
-        let operator_ids = state.list_operators().map(|operator| operator.id);
-        let reachable_ids: BTreeSet<_> =
-            operator_ids.filter(|id| Some(*id) != own_id && self.sealer.probe_operator(state, id)).collect();
+        let (network, mut reachable_ids) = (&self.context.network, BTreeSet::new());
+        for operator in state.list_operators().filter(|operator| Some(operator.id) != own_id) {
+            network.connect(operator.keys.transport_key);
+            reachable_ids.extend(network.was_recently_connected(&operator.keys.transport_key).then_some(operator.id));
+        }
         let all_ids = reachable_ids.iter().copied().chain(own_id).collect();
         self.context.stall_probe.record_result(view.finalized.block.height, all_ids);
         reachable_ids

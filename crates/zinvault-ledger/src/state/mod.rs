@@ -27,8 +27,8 @@ pub use self::commitment::{
 use self::index::{ReplicaSet, VolumeIndex};
 use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
-pub(crate) use self::recent_ids::NewIds;
 use self::recent_ids::RecentIds;
+pub(crate) use self::recent_ids::{DISPUTED_TIME_MS, NewIds};
 pub(crate) use self::transfers::TransferList;
 pub use self::transfers::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind, TransferProof};
 pub(crate) use self::usage::compute_queue_distance;

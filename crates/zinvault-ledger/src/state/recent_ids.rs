@@ -10,6 +10,9 @@ use super::id_window::IdWindow;
 use crate::codec::hash_value;
 use crate::ids::{DealId, Tick};
 
+/// A released deal whose time was disputed is listed under this time too.
+pub(crate) const DISPUTED_TIME_MS: u64 = u64::MAX;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecentIds {
     /// The recorded deals, which must not be recorded again. Version 1 has nothing else.
@@ -38,6 +41,10 @@ impl RecentIds {
     /// Finds the earliest time at which a deal that has since been released was recorded.
     pub(crate) fn find_first_recorded_ms(&self, deal_id: &DealId) -> Option<u64> {
         self.released_deals.iter().find(|(_, window)| window.contains(deal_id)).map(|(time_ms, _)| *time_ms)
+    }
+
+    pub(crate) fn has_disputed_time(&self, deal_id: &DealId) -> bool {
+        self.released_deals.get(&DISPUTED_TIME_MS).is_some_and(|window| window.contains(deal_id))
     }
 
     /// Drops the ids whose last tick is below `min_tick`, and applies `new`.

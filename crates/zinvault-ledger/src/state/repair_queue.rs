@@ -81,7 +81,10 @@ impl Volume {
 
     pub(crate) fn find_repair_request(&self, parameters: &Parameters) -> Option<RepairRequest> {
         let (outgoing_count, stalled_count) = (self.count_outgoing_holders(), self.count_stalled_repairers());
-        if parameters.protocol_version() == 1 || self.count_finished_repairers() >= outgoing_count {
+        if parameters.protocol_version() == 1
+            || self.count_finished_repairers() >= outgoing_count
+            || self.has_enough_salvages()
+        {
             return None;
         }
         let is_counted = |holder: &Replica| matches!(holder.status, ReplicaStatus::Active | ReplicaStatus::Draining);

@@ -44,6 +44,7 @@ impl Transition<'_> {
 
         let first_deal_index = volume.prefix.deal_count;
         volume.append_entries(&entries, &self.state);
+        self.record_time_dispute(&mut volume, batch);
         self.reserve_log_locations(&mut volume, &entries);
         let prefix = volume.prefix;
         let empty = AppendedDeals { volume_id, first_deal_index, entries: Vec::new(), prefix };
@@ -77,7 +78,7 @@ impl Transition<'_> {
         self.debit_account(&account_id, price, BalanceCause::Storage).expect("the balance was checked");
         self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));
         let timestamp_ms = self.state.timestamp_ms();
-        let recorded_at_ms = self.state.recent_ids.find_first_recorded_ms(&deal_id).unwrap_or(timestamp_ms);
+        let recorded_at_ms = self.compute_recorded_ms(&deal_id);
         let expires_at_ms = timestamp_ms.saturating_add(self.parameters.retention_ms);
         let entry_price = self.parameters.compute_entry_price(keyed.deal.entry_size(), true);
         let file = DealEntry {

@@ -14,6 +14,7 @@ mod catalog_log;
 mod context;
 mod deals;
 mod demands;
+mod disputed_times;
 mod disruptions;
 mod early_repair;
 mod epoch;

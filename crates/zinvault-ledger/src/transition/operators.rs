@@ -47,8 +47,8 @@ impl Transition<'_> {
             OperatorAction::ReportStandby { volume_id, standby_id } => {
                 self.apply_standby_report(operator_id, volume_id, standby_id, signing_height)?
             }
-            OperatorAction::RecordSalvage(ref record) => {
-                self.apply_salvage_record(operator_id, record, signing_height)?
+            OperatorAction::RecordSalvage { ref record, ref prefix_proof } => {
+                self.apply_salvage_record(operator_id, record, prefix_proof.as_deref(), signing_height)?
             }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {

@@ -6,10 +6,9 @@ use super::Transition;
 use super::seals::compute_sealing_ms;
 use crate::ids::CHUNK_BYTES;
 use crate::outcome::Outcome;
+use crate::state::DISPUTED_TIME_MS;
 use crate::volume::{Append, ProgressMark, Volume};
 
-/// A released deal keeps its first time if that block was confirmed within this many time units, or at half the pace.
-const MAX_CONFIRMATION_UNITS: u64 = 3;
 /// Beyond this size, deals get one more second for each [`EXTENSION_RATE`] bytes. Sealing a large file saturates its
 /// holders, which delays their checks and the standbys, and a release makes the client send all of it again.
 const MAX_UNEXTENDED_BYTES: u64 = 32 << 20;
@@ -35,7 +34,9 @@ impl Transition<'_> {
         let oldest_bytes = (oldest.prefix.chunk_count - oldest.first_chunk) * CHUNK_BYTES;
         let extension_ms = compute_sealing_ms(oldest_bytes.saturating_sub(MAX_UNEXTENDED_BYTES), EXTENSION_RATE)
             .min(self.state.rules().max_release_extension_units * self.parameters.time_unit_ms);
-        self.limit_first_recorded_times(volume);
+        if !self.state.rules().has_time_disputes {
+            self.limit_first_recorded_times(volume);
+        }
         if compute_sealing_ms(gained_bytes, self.parameters.min_sealing_rate) > now.time_ms - mark.time_ms {
             volume.progress = Some(now);
         } else if now.height >= mark.height + self.parameters.release_blocks
@@ -50,9 +51,7 @@ impl Transition<'_> {
     /// into a receipt that names honest holders.
     fn limit_first_recorded_times(&self, volume: &mut Volume) {
         let block_count = self.parameters.confirmation_depth + 1;
-        let max_age_ms = (MAX_CONFIRMATION_UNITS * self.parameters.time_unit_ms)
-            .max(2 * block_count * self.state.pace().block_interval_ms());
-        let earliest_ms = self.state.timestamp_ms().saturating_sub(max_age_ms);
+        let earliest_ms = self.compute_earliest_confirmable_ms();
         for append in &mut volume.appends {
             if self.height() <= append.height + block_count && append.first_recorded_ms < earliest_ms {
                 Arc::make_mut(append).first_recorded_ms = earliest_ms;
@@ -70,7 +69,7 @@ impl Transition<'_> {
         for append in &appends {
             self.refund_charges(append);
             self.settle_log_locations(append, false);
-            self.free_deal_ids(append);
+            self.free_deal_ids(append, volume.time_disputes.contains_key(&append.height));
         }
         for replica in &mut volume.replicas {
             if replica.version.sealed_chunk_count > volume.prefix.chunk_count {
@@ -80,6 +79,7 @@ impl Transition<'_> {
             }
         }
         volume.progress = None;
+        volume.time_disputes.clear();
         let (volume_id, prefix) = (volume.id, volume.prefix);
         self.outcomes.push(Outcome::DealsReleased {
             volume_id,
@@ -91,10 +91,12 @@ impl Transition<'_> {
         self.require_burial();
     }
 
-    fn free_deal_ids(&mut self, append: &Append) {
+    fn free_deal_ids(&mut self, append: &Append, is_time_disputed: bool) {
         let byte_count = (append.prefix.chunk_count - append.first_chunk) * CHUNK_BYTES;
         let last_tick = self.compute_last_replay_tick(byte_count);
-        let released = self.new_ids.released_deals.entry(append.first_recorded_ms).or_default();
-        released.extend(append.deal_ids.iter().map(|deal_id| (*deal_id, last_tick)));
+        for time_ms in std::iter::once(append.first_recorded_ms).chain(is_time_disputed.then_some(DISPUTED_TIME_MS)) {
+            let released = self.new_ids.released_deals.entry(time_ms).or_default();
+            released.extend(append.deal_ids.iter().map(|deal_id| (*deal_id, last_tick)));
+        }
     }
 }

@@ -79,7 +79,7 @@ impl Transition<'_> {
     }
 
     /// Spares stay until enough replacements have finished. Of the stalled ones, those with the most progress stay,
-    /// beside those with retained salvaged copies.
+    /// beside those with checked salvaged copies.
     fn find_surplus_repairer(&self, volume: &Volume) -> Option<usize> {
         let (outgoing_count, indices) = (volume.count_outgoing_holders(), REPLICA_COUNT..volume.replicas.len());
         let has_surplus = volume.repairers().len() > outgoing_count;
@@ -91,9 +91,8 @@ impl Transition<'_> {
             let is_ready = |index: &usize| volume.is_repair_finished(&volume.replicas[*index]) && !is_stalled(index);
             indices.rev().min_by_key(is_ready).filter(|_| has_surplus)
         } else {
-            let salvager_ids = Vec::from_iter(volume.list_retained_salvages().map(|copy| copy.operator_id));
             let stalled =
-                indices.filter(is_stalled).filter(|it| !salvager_ids.contains(&volume.replicas[*it].operator_id));
+                indices.filter(is_stalled).filter(|it| !volume.has_checked_salvage(&volume.replicas[*it].operator_id));
             stalled.clone().min_by_key(get_length).filter(|_| stalled.count() > MAX_STALLED_COUNT)
         }
     }

@@ -3,7 +3,7 @@
 use super::Transition;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Height, OperatorId};
-use crate::salvage::{SalvageRecord, SalvagedCopy};
+use crate::salvage::{PrefixProof, SalvageRecord, SalvagedCopy};
 use crate::volume::Volume;
 
 impl Transition<'_> {
@@ -11,12 +11,17 @@ impl Transition<'_> {
         &mut self,
         operator_id: OperatorId,
         record: &SalvageRecord,
+        prefix_proof: Option<&PrefixProof>,
         signing_height: Height,
     ) -> Result<(), BatchError> {
         let volume_id = record.volume_id;
         let mut volume = self.load_volume(volume_id)?;
         let replica = &volume.replicas[volume.find_replica_index(&operator_id)?];
-        ensure!(record.version.prefix == volume.saved_prefix, BatchError::UnknownPrefix { volume_id });
+        let prefix = &record.version.prefix;
+        let is_saved = prefix_proof.map_or(*prefix == volume.saved_prefix, |proof| {
+            prefix.deal_count < volume.saved_prefix.deal_count && proof.verify(&self.state, volume_id, prefix)
+        });
+        ensure!(is_saved, BatchError::UnknownPrefix { volume_id });
         let previous = volume.salvaged_copies.iter().find(|copy| copy.operator_id == operator_id);
         let is_new = previous.is_none_or(|copy| copy.record != *record && signing_height >= copy.height);
         let is_unfinished = !replica.is_holder() && volume.needs_sealing_by(&operator_id);

@@ -26,7 +26,9 @@ impl Transition<'_> {
     /// A receipt's k blocks count from its last seal record, so appends share a `Saved` only if that height is equal.
     pub(crate) fn save_attested_deals(&mut self, volume: &mut Volume) {
         let covered_count = self.count_savable_chunks(volume);
-        let saved_count = volume.appends.partition_point(|append| append.prefix.chunk_count <= covered_count);
+        let saved_count = (volume.appends.iter())
+            .take_while(|it| it.prefix.chunk_count <= covered_count && !self.has_open_time_dispute(volume, it))
+            .count();
         let mut saves: Vec<Saved> = Vec::new();
         for append in Vec::from_iter(volume.appends.drain(..saved_count)) {
             let prefix = append.prefix;
@@ -39,6 +41,7 @@ impl Transition<'_> {
             saves.push(saved);
             self.require_burial();
         }
+        volume.time_disputes.retain(|height, _| volume.appends.iter().any(|append| append.height == *height));
         self.outcomes.extend(saves.into_iter().map(Outcome::Saved));
         let prefix = volume.saved_prefix;
         for replica in &mut volume.replicas {

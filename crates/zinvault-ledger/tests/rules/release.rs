@@ -9,6 +9,7 @@ use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, OperatorAction};
+use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::BuiltBlock;
 use zinvault_ledger::volume::Volume;
@@ -228,4 +229,70 @@ fn release_carries_no_backdated_time_to_honest_holders() {
     let retry = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"late filing");
     let entry = chain.produce_block(vec![retry]).applied.appended[0].entries[0];
     assert!(entry.recorded_at_ms + 3 * chain.state.parameters().time_unit_ms >= upload_ms);
+}
+
+fn produce_block_at(chain: &mut TestChain, timestamp_ms: u64) -> BuiltBlock {
+    let mut template = chain.run_lottery();
+    template.timestamp_ms = timestamp_ms;
+    chain.produce_block_from(template, Vec::new())
+}
+
+/// Sends the deal of [`record_backdated_upload`] again, and returns its `recorded_at_ms`.
+fn record_retry(chain: &mut TestChain) -> u64 {
+    let retry = chain.build_upload(derive_account_id(0), chain.find_writable_volume().unwrap(), b"late filing");
+    chain.produce_block(vec![retry]).applied.appended[0].entries[0].recorded_at_ms
+}
+
+/// Returns by how much the receipt precedes the upload, if the blocks with the seal records and attestations are
+/// backdated too. `private_block_count` blocks precede those.
+fn measure_backdating_ms(dishonest_holder_count: usize, private_block_count: usize) -> u64 {
+    let mut chain = start_fast_chain();
+    let (upload_ms, built) = record_backdated_upload(&mut chain, dishonest_holder_count);
+    let appended = &built.applied.appended[0];
+    let mut blocks = Vec::from_iter((0..private_block_count).map(|_| chain.produce_block(Vec::new())));
+    blocks.extend((0..3).map(|_| chain.run_block(Vec::new())));
+    blocks.push(produce_block_at(&mut chain, upload_ms));
+    blocks.extend(run_until_resolved(&mut chain, appended.volume_id));
+    let recorded_ms = if has_release(&blocks) { record_retry(&mut chain) } else { appended.entries[0].recorded_at_ms };
+    upload_ms.saturating_sub(recorded_ms)
+}
+
+#[test]
+fn one_honest_holder_prevents_a_backdated_receipt() {
+    let state = start_fast_chain().state;
+    let max_backdating_ms = 2 * (state.parameters().confirmation_depth + 1) * state.pace().block_interval_ms();
+    // The longest private chain releases the deal.
+    for private_block_count in [0, 10, 120] {
+        let backdating_ms = measure_backdating_ms(2, private_block_count);
+        assert!(backdating_ms <= max_backdating_ms, "{backdating_ms} ms, {private_block_count} blocks");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: three holders backdate a receipt after a stall")]
+fn three_holders_cannot_backdate_a_receipt() {
+    let is_timely = measure_backdating_ms(3, 0) <= 3 * build_parameters().time_unit_ms;
+    assert!(is_timely, "known issue: three holders backdate a receipt after a stall");
+}
+
+#[test]
+fn one_clock_that_is_ahead_only_delays_the_receipt() {
+    let mut chain = start_fast_chain();
+    let volume_id = record_backdated_upload(&mut chain, 2).1.applied.appended[0].volume_id;
+    let built = chain.run_block(Vec::new());
+    let restored = State::from_snapshot(&chain.genesis, built.block.header(), &chain.state.encode_snapshot()).unwrap();
+    assert_eq!(restored.get_volume(volume_id), chain.state.get_volume(volume_id));
+    assert!(!has_release(&run_until_resolved(&mut chain, volume_id)));
+    assert!(get_volume(&chain, volume_id).time_disputes.is_empty());
+}
+
+#[test]
+fn deal_that_is_released_across_a_stall_keeps_its_first_time() {
+    let mut chain = start_fast_chain();
+    let (resume_ms, built) = record_backdated_upload(&mut chain, 3);
+    let appended = &built.applied.appended[0];
+    chain.offline_ids.insert(get_volume(&chain, appended.volume_id).holder_ids()[0]);
+    produce_block_at(&mut chain, resume_ms);
+    assert!(has_release(&run_until_resolved(&mut chain, appended.volume_id)));
+    assert_eq!(record_retry(&mut chain), appended.entries[0].recorded_at_ms);
 }

@@ -1,5 +1,6 @@
 //! Copies with gaps: they count for the intact files, and free nobody from the damaged one.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use zinvault_ledger::Hash;
@@ -8,9 +9,11 @@ use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{BadChunkReport, OperatorAction, OperatorRecord, Signable};
-use zinvault_ledger::salvage::SalvageRecord;
+use zinvault_ledger::salvage::{PrefixProof, SalvageRecord};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::{BuiltBlock, build_saved_proofs};
+use zinvault_seal::merkle::MerkleTree;
 
 use crate::support::*;
 
@@ -28,8 +31,12 @@ struct Fixture {
 
 impl Fixture {
     fn start(version: u8) -> Self {
+        Self::start_with(version, 12)
+    }
+
+    fn start_with(version: u8, operator_count: usize) -> Self {
         let parameters = Parameters { standby_count: 0, parity_group_size: 0, ..build_parameters() };
-        let mut chain = start_chain_with(parameters.to_version(version), 12);
+        let mut chain = start_chain_with(parameters.to_version(version), operator_count);
         let content = generate_file(chain.state.height(), 40 << 10);
         let (volume_id, holder_ids @ [survivor_id, dead_ids @ ..]) = save_upload(&mut chain, content.len());
         chain.offline_ids.extend(dead_ids);
@@ -48,7 +55,10 @@ impl Fixture {
     }
 
     fn sign_record(&self, operator_id: OperatorId, record: SalvageRecord) -> VerifiedBatch {
-        self.chain.sign_operator_action(operator_id, OperatorAction::RecordSalvage(record.into()))
+        self.chain.sign_operator_action(
+            operator_id,
+            OperatorAction::RecordSalvage { record: record.into(), prefix_proof: None },
+        )
     }
 
     fn record_salvage(&mut self, operator_id: OperatorId, zeroed: Range<u64>) -> SalvageRecord {
@@ -63,7 +73,7 @@ impl Fixture {
         let chain = &mut self.chain;
         let end_ms = chain.state.ledger_time_ms() + duration_ms;
         while chain.state.ledger_time_ms() < end_ms {
-            let online_ids = (0..12).map(derive_operator_id).filter(|id| !chain.offline_ids.contains(id));
+            let online_ids = chain.state.list_operators().map(|it| it.id).filter(|id| !chain.offline_ids.contains(id));
             let mut batches = Vec::new();
             for operator_id in online_ids {
                 for (volume_id, obligation) in chain.state.list_obligations(&operator_id) {
@@ -167,7 +177,10 @@ fn malformed_gaps_and_version_3_are_refused() {
     assert_eq!(result, Err(BatchError::WrongVersion { version: 3 }));
     for bounds in [&[][..], &[(0, 40)], &[(30, 41)], &[(5, 5)], &[(9, 3)], &[(0, 9), (8, 12)]] {
         let gaps = bounds.iter().map(|&(start, end)| start..end).collect();
-        let action = OperatorAction::RecordSalvage(SalvageRecord { gaps, ..record.clone() }.into());
+        let action = OperatorAction::RecordSalvage {
+            record: SalvageRecord { gaps, ..record.clone() }.into(),
+            prefix_proof: None,
+        };
         let body = OperatorRecord { operator_id, challenge: chain.state.latest_challenge(), action };
         let batch = Batch::Operator(body.sign(network_id, chain.get_operator_keyring(&operator_id)));
         assert!(batch.verify(network_id).is_err(), "{bounds:?}");
@@ -175,18 +188,79 @@ fn malformed_gaps_and_version_3_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy without the last deal entries is not recorded")]
+fn replacements_of_a_damaged_last_copy_stop_changing() {
+    let mut fixture = Fixture::start_with(4, 20);
+    let (volume_id, deadline_ms) = (fixture.volume_id, fixture.chain.state.parameters().deadline_ms);
+    let (mut assignments, end_ms) = (BTreeSet::new(), fixture.chain.state.ledger_time_ms() + 12 * deadline_ms);
+    while fixture.chain.state.ledger_time_ms() < end_ms {
+        for repairer in get_volume(&fixture.chain, volume_id).repairers().to_vec() {
+            if assignments.insert((repairer.operator_id, repairer.assigned_height)) {
+                fixture.record_salvage(repairer.operator_id, GAP);
+            }
+        }
+        assert!(assignments.len() <= 14, "{} replacements have been assigned", assignments.len());
+        fixture.answer_audits_for(1);
+    }
+    assert!(assignments.len() >= 10);
+    // The gap becomes readable.
+    fixture.chain.run_until(|state| state.get_volume(volume_id).unwrap().count_good_copies() == 3);
+    assert!(get_volume(&fixture.chain, volume_id).repairers().is_empty());
+}
+
+#[test]
 fn copy_of_an_earlier_saved_prefix_is_recorded() {
-    let mut chain = start_chain_with(Parameters { standby_count: 0, ..build_parameters() }, 7);
-    let (volume_id, [survivor_id, dead_id, _]) = save_upload(&mut chain, 20 << 10);
+    let mut chain = TestChain::new(Parameters { standby_count: 0, ..build_parameters() }, 7, 1);
+    let mut blocks = chain.run_until(State::is_idle);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let content = generate_file(0, 20 << 10);
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &content);
+    blocks.push(chain.produce_block(vec![upload]));
+    blocks.extend(chain.run_until(State::is_idle));
     let earlier_volume = get_volume(&chain, volume_id).clone();
-    assert_eq!(save_upload(&mut chain, 20 << 10).0, volume_id);
+    let find_proof = |built: &BuiltBlock| {
+        let header = built.block.header().clone();
+        Some((build_saved_proofs(header.height, &built.applied.outcomes).pop()?, header))
+    };
+    let (saved_proof, header) = blocks.iter().rev().find_map(find_proof).unwrap();
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &generate_file(1, 20 << 10));
+    blocks.push(chain.produce_block(vec![upload]));
+    blocks.extend(chain.run_until(State::is_idle));
+
+    let holder_ids @ [survivor_id, dead_id, _] = earlier_volume.holder_ids();
     chain.offline_ids.insert(dead_id);
-    chain.run_block(vec![sign_heartbeat_requests(&chain, survivor_id, &[dead_id])]);
-    chain.run_until(|state| !state.get_volume(volume_id).unwrap().repairers().is_empty());
+    blocks.push(chain.run_block(vec![sign_heartbeat_requests(&chain, survivor_id, &[dead_id])]));
+    blocks.extend(chain.run_until(|state| state.get_volume(volume_id).unwrap().count_good_copies() == 2));
     let repairer_id = get_volume(&chain, volume_id).repairers()[0].operator_id;
     let chunks = chain.holdings.extend_copy(&repairer_id, &earlier_volume, Hash::ZERO);
-    let record = chain.holdings.store_copy(&repairer_id, &earlier_volume, chunks);
-    let result = chain.state.check_batch(&chain.sign_seals(repairer_id, vec![record]));
-    assert_eq!(result, Ok(()), "known issue: a copy without the last deal entries is not recorded");
+    let version = chain.holdings.store_copy(&repairer_id, &earlier_volume, chunks).to_version();
+    let record = SalvageRecord { volume_id, version, gaps: Vec::new() };
+    let (heights, _) = chain.state.find_history_peak(header.height).unwrap();
+    let children = &blocks[heights.start as usize..heights.end as usize];
+    let tree = MerkleTree::from_iter(children.iter().map(|built| built.block.header().parent_hash));
+    let proof =
+        PrefixProof { history_path: tree.build_path(header.height - heights.start).unwrap(), saved_proof, header };
+
+    let sign_record = |record: &SalvageRecord, proof: &PrefixProof| {
+        let action =
+            OperatorAction::RecordSalvage { record: record.clone().into(), prefix_proof: Some(proof.clone().into()) };
+        chain.sign_operator_action(repairer_id, action)
+    };
+    let (mut false_record, mut false_outcome) = (record.clone(), proof.clone());
+    false_record.version.prefix.deal_root = Hash::ZERO;
+    false_outcome.saved_proof.saved.prefix = false_record.version.prefix;
+    let mut false_header = false_outcome.clone();
+    (false_header.header.outcomes_root, false_header.header.outcome_count) =
+        (false_header.saved_proof.saved.compute_leaf(), 1);
+    (false_header.saved_proof.outcome_index, false_header.saved_proof.path) = (0, Vec::new());
+    for proof in [&proof, &false_outcome, &false_header] {
+        assert_eq!(
+            chain.state.check_batch(&sign_record(&false_record, proof)),
+            Err(BatchError::UnknownPrefix { volume_id })
+        );
+    }
+    let batch = sign_record(&record, &proof);
+    include_batch(&mut chain, batch);
+    let mut fixture = Fixture { chain, volume_id, holder_ids, repairer_ids: [repairer_id; 2], content };
+    fixture.answer_audits_for(fixture.chain.state.parameters().deadline_ms);
+    assert_eq!([0..20, 20..40].map(|positions| fixture.list_copy_ids(positions).contains(&repairer_id)), [true, false]);
 }

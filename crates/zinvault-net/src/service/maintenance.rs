@@ -16,6 +16,7 @@ const MIN_PEER_COUNT: usize = 4;
 
 impl Service {
     pub(super) fn maintain_connections(&mut self) {
+        self.update_contact_times();
         let needed_peers = self.shared.address_book.lock().select_needed_peers();
         let mesh_peers: HashSet<PeerId> = self.swarm.behaviour().filtered.gossip.all_mesh_peers().copied().collect();
         let timing = self.shared.timing;
@@ -41,6 +42,14 @@ impl Service {
         self.remove_closed_links();
         needed_peers.into_iter().for_each(|peer| self.connect_peer(peer, None));
         self.discover_peers();
+    }
+
+    fn update_contact_times(&self) {
+        let mut peers = self.shared.list_responsive_peers();
+        peers.retain(|peer| self.shared.address_book.lock().is_operator(peer));
+        let (mut contact_times, now) = (self.shared.contact_times.lock(), Instant::now());
+        contact_times.extend(peers.into_iter().map(|peer| (peer, now)));
+        contact_times.retain(|_, time| now - *time < self.shared.timing.silence_timeout);
     }
 
     /// Closes links above the limit: strangers before operators, and the least recently used first.

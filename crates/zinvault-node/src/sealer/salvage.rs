@@ -6,10 +6,14 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::{StreamExt, stream};
+use zinvault_holder::Event;
 use zinvault_holder::sealing::{SealingTask, WorkClass};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::deal::VolumePrefix;
-use zinvault_ledger::salvage::{MAX_GAP_COUNT, SalvageRecord};
+use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::salvage::{MAX_GAP_COUNT, PrefixProof, SalvageRecord};
+use zinvault_ledger::saved::SavedProof;
+use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::get_outboard_length;
 use zinvault_store::replica::StoredVolume;
@@ -18,8 +22,8 @@ use super::sealing_job::{SealingJob, list_peer_ranges, receive_buffers};
 use super::sealing_plan::{PlannedSegment, SealingPlan, SegmentSource};
 use super::work_unit::{SealedUnit, WorkUnit};
 use crate::chain::read_final_headers;
-use crate::run_blocking;
 use crate::transfer::{TransferError, VolumeSource, verify_saved_proofs};
+use crate::{NodeContext, run_blocking};
 
 /// The segments in flight. Each has a request of its own, so that a damaged one fails no other.
 const SEGMENT_WINDOW: usize = 32;
@@ -47,17 +51,42 @@ pub(super) fn are_entries_missing(error: &anyhow::Error) -> bool {
     error.is::<PlanningFailure>() && error.downcast_ref().is_some_and(TransferError::is_incomplete_copy)
 }
 
-/// Describes the newest version with gaps, if it reaches the end of `prefix`. Gaps beyond the limit of a record merge.
+/// Describes the newest version that ends with `prefix`. Gaps beyond the limit of a record merge.
 pub(super) fn build_salvage_record(stored: &StoredVolume, prefix: VolumePrefix) -> Option<SalvageRecord> {
-    let salvaged = stored.versions().iter().rfind(|version| version.has_gaps())?;
+    let salvaged = stored
+        .versions()
+        .iter()
+        .rfind(|it| it.chunk_count() == prefix.chunk_count && it.deals().starts_with(&prefix))?;
     let mut gaps = salvaged.list_gaps();
-    let end = gaps.last()?.end;
-    gaps.truncate(MAX_GAP_COUNT);
-    gaps.last_mut()?.end = end;
+    if gaps.len() > MAX_GAP_COUNT {
+        gaps[MAX_GAP_COUNT - 1].end = gaps.last()?.end;
+        gaps.truncate(MAX_GAP_COUNT);
+    }
     let version = ReplicaVersion { replica_root: salvaged.root(), sealed_chunk_count: prefix.chunk_count, prefix };
-    let is_whole = salvaged.chunk_count() == prefix.chunk_count && salvaged.deals().starts_with(&prefix);
-    let has_chunks = gaps[0] != (0..prefix.chunk_count);
-    (is_whole && has_chunks).then_some(SalvageRecord { volume_id: salvaged.volume_id(), version, gaps })
+    let has_chunks = gaps.first() != Some(&(0..prefix.chunk_count));
+    has_chunks.then_some(SalvageRecord { volume_id: salvaged.volume_id(), version, gaps })
+}
+
+/// Verifies `saved_proof`, and extends it to a proof for the children of `tip`. It blocks.
+///
+/// The result is `None` while some blocks of the history path are not final.
+fn build_prefix_proof(
+    context: &Arc<NodeContext>,
+    tip: &State,
+    volume_id: VolumeId,
+    saved_proof: SavedProof,
+) -> anyhow::Result<Option<PrefixProof>> {
+    let height = saved_proof.outcome_height;
+    let mut headers = read_final_headers(context, [height].into());
+    verify_saved_proofs(volume_id, std::slice::from_ref(&saved_proof), |_| headers.clone())?;
+    let Some((header, (heights, _))) = headers.remove(&height).zip(tip.find_history_peak(height)) else {
+        return Ok(None);
+    };
+    let path = context.chain_store.build_history_path(height, heights.end).ok().flatten();
+    Ok(path.map(|mut history_path| {
+        history_path.truncate((heights.end - heights.start).ilog2() as usize);
+        PrefixProof { saved_proof, header, history_path }
+    }))
 }
 
 impl SealingJob {
@@ -65,15 +94,29 @@ impl SealingJob {
     pub(super) async fn salvage_proven_prefix(&self, volume: &Volume, source: &VolumeSource) {
         let proofs = self.cancellation.run_until_cancelled(source.list_last_stored_proofs()).await;
         for proof in proofs.into_iter().flatten().filter(|it| it.outcome_height <= self.view.finalized.block.height) {
-            let (context, volume_id, target) = (self.sealer.context.clone(), volume.id, proof.saved.prefix);
-            let verify = move || verify_saved_proofs(volume_id, &[proof], |it| read_final_headers(&context, it));
-            if run_blocking(verify).await.is_ok() {
-                let task = SealingTask { target, ticket_positions: 0..0, ..self.task.clone() };
-                match (Self { task, ..self.clone() }).extend_copy(volume, source).await {
-                    Ok(_) => return,
-                    Err(error) => tracing::debug!(volume_id, "cannot copy a proven prefix: {error:#}"),
+            let (context, view) = (self.sealer.context.clone(), self.view.clone());
+            let (volume_id, target) = (volume.id, proof.saved.prefix);
+            let build_proof = move || build_prefix_proof(&context, &view.tip.state, volume_id, proof);
+            let Ok(prefix_proof) = run_blocking(build_proof).await else { continue };
+            let task = SealingTask { target, ticket_positions: 0..0, ..self.task.clone() };
+            let result = (Self { task, ..self.clone() }).extend_copy(volume, source).await;
+            self.report_salvage(target, prefix_proof).await;
+            match result {
+                Err(error) if !is_source_damaged(&error) => {
+                    tracing::debug!(volume_id, "cannot copy a proven prefix: {error:#}");
                 }
+                _ => return,
             }
+        }
+    }
+
+    /// Lets the holder record the stored copy of `prefix`, if it has gaps or a `prefix_proof`.
+    pub(super) async fn report_salvage(&self, prefix: VolumePrefix, prefix_proof: Option<PrefixProof>) {
+        let (replicas, volume_id) = (self.sealer.context.replicas.clone(), self.task.volume_id);
+        let record = run_blocking(move || build_salvage_record(&*replicas.get_volume(volume_id).ok()??, prefix)).await;
+        if let Some(record) = record.filter(|record| prefix_proof.is_some() || !record.gaps.is_empty()) {
+            let (record, prefix_proof) = (record.into(), prefix_proof.map(Box::new));
+            self.sealer.holder.send_event(Event::VersionSalvaged { record, prefix_proof });
         }
     }
 

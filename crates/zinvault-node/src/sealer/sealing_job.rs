@@ -12,7 +12,6 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use zinvault_consensus::ChainView;
-use zinvault_holder::Event;
 use zinvault_holder::sealing::{SealingTask, TaskKind, UploadTicket, WorkClass, get_commit_interval_ms};
 use zinvault_ledger::ids::CHUNK_BYTES;
 use zinvault_ledger::volume::Volume;
@@ -24,7 +23,7 @@ use super::Sealer;
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
-use super::salvage::{PlanningFailure, are_entries_missing, build_salvage_record, is_source_damaged};
+use super::salvage::{PlanningFailure, are_entries_missing, is_source_damaged};
 use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
@@ -93,11 +92,7 @@ impl SealingJob {
             let salvage =
                 async { self.salvage_segments(source, self.build_plan(volume, source, true).await?, class).await };
             self.cancellation.run_until_cancelled(salvage).await.transpose()?;
-            let (replicas, volume_id, prefix) = (self.sealer.context.replicas.clone(), volume.id, volume.saved_prefix);
-            let build_record = move || build_salvage_record(&*replicas.get_volume(volume_id).ok()??, prefix);
-            if let Some(record) = run_blocking(build_record).await {
-                self.sealer.holder.send_event(Event::VersionSalvaged(record));
-            }
+            self.report_salvage(volume.saved_prefix, None).await;
         }
         result?;
         Ok(if class == WorkClass::Upload { missing_bytes } else { 0 })

@@ -48,6 +48,11 @@ impl SpaceAllocator {
         Ok(())
     }
 
+    /// Marks the first `length` bytes of the outboard file as used.
+    pub fn reserve_outboard_bytes(&mut self, length: u64) {
+        self.outboard_end = self.outboard_end.max(length);
+    }
+
     /// Returns the index of the first of `chunk_count` unused chunks.
     pub fn allocate_chunks(&mut self, pack_number: PackNumber, chunk_count: u64) -> u64 {
         let ends = self.packs.entry(pack_number).or_default();

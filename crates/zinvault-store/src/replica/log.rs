@@ -82,6 +82,10 @@ impl VolumeSlot {
             volume.apply_record(&LogRecord::ClearRefresh)?;
         }
         allocator.reserve_whole_packs(|number| volume.files.get_pack(number).get_length())?;
+        if may_hide_records || volume.files.get_damaged_log().path.exists() {
+            allocator.reserve_outboard_bytes(volume.files.get_outboards().get_length()?);
+            volume.files.queue_healing();
+        }
         let writer = loaded.writer.filter(|_| !may_hide_records);
         let log = LogState { length: file.get_length()?, writer, may_hide_records, pinned_packs: Vec::new() };
         Ok(Self { snapshot: RwLock::new(Arc::new(volume)), log: Mutex::new(log), allocator: Mutex::new(allocator) })

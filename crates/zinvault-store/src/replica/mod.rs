@@ -10,6 +10,7 @@ mod deals;
 mod extent;
 mod files;
 mod gap;
+mod hidden_records;
 mod log;
 mod read;
 mod recovery;
@@ -211,9 +212,11 @@ impl ReplicaStore {
         Ok(())
     }
 
-    /// Rewrites a volume's log unless it is intact and compact, and returns whether it was damaged.
+    /// Rewrites a volume's log unless it is intact and compact, and restores records that are readable again.
+    ///
+    /// Returns whether it was damaged or lacked such records.
     pub fn heal_log(&self, volume_id: VolumeId) -> StoreResult<bool> {
-        self.find_slot(volume_id)?.map_or(Ok(false), |slot| slot.heal_log())
+        self.find_slot(volume_id)?.map_or(Ok(false), |slot| Ok(slot.heal_log()? | slot.restore_hidden_records()?))
     }
 
     /// Returns and forgets the volumes in which a read has met damage. It does no I/O.

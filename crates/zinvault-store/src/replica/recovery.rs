@@ -41,7 +41,9 @@ impl ReplicaStore {
 impl StoredVersion {
     /// Decodes one intact group under the store's own key. Returns `None` if damage prevents a decision.
     fn is_foreign(&self) -> Option<bool> {
-        let (deal_index, entry) = self.deals().iter_from(0).find(|(_, entry)| entry.size >= MIN_DECISIVE_FILE_SIZE)?;
+        let (deal_index, entry) = self.deals().iter_from(0).find(|(_, entry)| {
+            entry.size >= MIN_DECISIVE_FILE_SIZE && !self.has_gap(entry.first_chunk..entry.end_chunk())
+        })?;
         self.read_sealed(entry.first_chunk..entry.end_chunk().min(entry.first_chunk + GROUP_CHUNK_COUNT)).ok()?;
         self.read_outboard(deal_index).ok()?;
         match self.read_group(deal_index, 0) {

@@ -274,3 +274,38 @@ fn log_that_was_unreadable_for_a_moment_is_restored() {
     fixture.reopen();
     assert_version_holds(&fixture.get_latest_version(), &files);
 }
+
+#[test]
+fn records_that_were_unreadable_for_a_while_are_restored() {
+    let (mut fixture, files) = (Fixture::new(), seal_files(&[300_000, 400_000, 350_000], 1));
+    let first_version = fixture.append_files(None, &files[..1]);
+    let path = fixture.get_metadata_path("log");
+    let offset = fs::metadata(&path).unwrap().len();
+    fixture.append_files(Some(&first_version), &files[1..2]);
+    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0; bytes.len() - offset as usize], offset).unwrap();
+    fixture.reopen();
+    assert!(fixture.store.heal_log(VOLUME_ID).unwrap());
+    assert_version_holds(&fixture.get_latest_version(), &files[..1]);
+    // A write in between must overwrite nothing that the hidden record refers to.
+    fixture.reopen();
+    let other_version = fixture.append_files(Some(&fixture.get_latest_version()), &files[2..]);
+
+    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, 0).unwrap();
+    assert!(fixture.store.heal_log(VOLUME_ID).unwrap());
+    assert!(!fixture.store.heal_log(VOLUME_ID).unwrap());
+    assert!(other_version.find_damage(None).unwrap().is_empty());
+    fixture.reopen();
+    assert_version_holds(&fixture.get_latest_version(), &files[..2]);
+}
+
+#[test]
+fn copy_whose_first_file_is_a_gap_is_not_foreign() {
+    let (fixture, files) = (Fixture::new(), seal_files(&[5_000, 6_000], 1));
+    let mut writer = fixture.store.begin_version(VOLUME_ID, None).unwrap();
+    files[0].push_deal(&mut writer);
+    writer.append_gap(files[0].sealed.chunks.len()).unwrap();
+    files[1].append_to(&mut writer);
+    writer.commit().unwrap();
+    assert!(!fixture.store.has_foreign_copies());
+}
