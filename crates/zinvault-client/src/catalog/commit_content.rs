@@ -11,8 +11,8 @@ use super::outbox::Batch;
 use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, WRITE_SECTION, build_key, to_released_key};
 use super::snapshot::Snapshot;
 use super::tree::{
-    Charge, Commit, Head, PROVISIONAL_TIME_FLAG, Record, Run, RunOrder, RunTime, Secret, Sources, Table, UnreadFile,
-    replace_time, split_time,
+    Charge, Commit, CommitFile, Head, PROVISIONAL_TIME_FLAG, Record, Run, RunOrder, RunTime, Secret, Sources, Table,
+    UnreadFile, replace_time, split_time,
 };
 use super::writer::QueuedWrite;
 use super::{Catalog, Change, compute_next_time};
@@ -120,7 +120,7 @@ impl Catalog {
         batch: &Batch,
         next_secret: Secret,
         earlier_prices: HashMap<FileId, Credits>,
-        files: mpsc::Sender<(FileId, Bytes)>,
+        files: mpsc::Sender<CommitFile>,
     ) -> (FileId, Credits) {
         let mut head = Head { previous_id: snapshot.head_id, ..snapshot.head.clone() };
         let (mut log, mut migrated_records) = (snapshot.log.clone(), snapshot.migrated_records.clone());

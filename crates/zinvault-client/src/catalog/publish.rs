@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -17,7 +16,7 @@ use zinvault_ledger::records::AccountAction;
 
 use super::outbox::Batch;
 use super::snapshot::Snapshot;
-use super::tree::{Secret, Sources, Table};
+use super::tree::{CommitFile, Secret, Sources, Table};
 use super::writer::QueuedWrite;
 use super::{Catalog, Change};
 use crate::ClientError;
@@ -213,8 +212,7 @@ impl Catalog {
         paid_prices: &Mutex<HashMap<FileId, Credits>>,
     ) -> Result<FileId, ClientError> {
         let ((sender, receiver), earlier_prices) = (mpsc::channel(0), paid_prices.lock().clone());
-        let min_expiry_ms = snapshot.compute_max_expiry(&batch.table);
-        let store_file = |(file_id, bytes): (FileId, Bytes)| async move {
+        let store_file = |CommitFile { file_id, bytes, min_expiry_ms }| async move {
             self.write_commit_file(snapshot, bytes.clone(), min_expiry_ms).await?;
             paid_prices.lock().insert(file_id, self.store.compute_price(bytes.len() as u64));
             self.reader.cache_file(file_id, bytes).await;

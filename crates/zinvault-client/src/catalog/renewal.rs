@@ -13,7 +13,7 @@ use zinvault_ledger::ids::{Credits, FileId};
 use super::publish::Purpose;
 use super::records::Rank;
 use super::snapshot::Snapshot;
-use super::tree::{Charge, Table};
+use super::tree::Charge;
 use super::{Catalog, Change, Draft, build_read_error};
 use crate::ClientError;
 use crate::archive::term::{can_extend_term, compute_renewal_window_ms, has_most_of_term_left};
@@ -87,9 +87,9 @@ impl CatalogTerms {
 }
 
 impl Snapshot {
-    /// Returns the latest expiry of any deal in the catalog or in `new_records`.
-    pub(super) fn compute_max_expiry(&self, new_records: &Table) -> u64 {
-        let records = self.log.records.list_records().chain(new_records.list_records());
+    /// Returns the latest expiry of any deal in the catalog.
+    fn compute_max_expiry(&self) -> u64 {
+        let records = self.log.records.list_records();
         let expiries = records.filter_map(|(_, value)| Some(Rank::split_value(&value)?.0.expiry_ms));
         expiries.chain(self.head.list_runs().map(|run| run.max_expiry_ms)).max().unwrap_or(0)
     }
@@ -108,7 +108,7 @@ impl Catalog {
     /// Looks up the terms of the last fetched state. Those that end by `end_ms` are due, and a new one lasts `term_ms`.
     pub async fn fetch_terms(&self, end_ms: u64, term_ms: u64) -> CatalogTerms {
         let (snapshot, now_ms) = (self.snapshot.lock().clone(), get_current_time_ms());
-        let max_expiry_ms = snapshot.compute_max_expiry(&Table::default());
+        let max_expiry_ms = snapshot.compute_max_expiry();
         let mut terms = CatalogTerms { max_expiry_ms, end_ms, term_ms, now_ms, ..CatalogTerms::default() };
         let (log, mut has_log_gap) = (&snapshot.ledger_log, false);
         for (position, location) in (log.start_position..).zip(&log.locations) {

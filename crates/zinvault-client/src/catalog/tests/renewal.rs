@@ -114,6 +114,39 @@ async fn resumed_commit_reuses_no_part_that_expires_before_a_newer_file() {
 }
 
 #[tokio::test]
+async fn repeated_commit_pays_once_for_a_merged_part_that_outlives_its_records() {
+    let fixture = Fixture::new();
+    let (catalog, expires_at_ms) = (fixture.open_catalog(), fixture.set_remaining_days(60));
+    // The ninth commit merges the runs of the first eight.
+    for number in 100..=900 {
+        if number % 100 == 0 {
+            catalog.publish_changes().await.unwrap();
+        }
+        add_file(&catalog, &format!("scans/{number}"), &DealEntry { expires_at_ms, ..make_deal(number) }).await;
+    }
+    let count_files = || fixture.store.0.lock().files.len();
+    let first_count = count_files();
+    fixture.store.0.lock().write_delay = Duration::from_secs(3_600);
+    let wait_for_part_and_head = async {
+        while count_files() < first_count + 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = catalog.publish_changes() => panic!("the commit ended with {result:?}"),
+        () = wait_for_part_and_head => {}
+    }
+    fixture.store.0.lock().write_delay = Duration::ZERO;
+    fixture.store.0.lock().height += 1;
+
+    let later_deal = DealEntry { expires_at_ms: fixture.set_remaining_days(100), ..make_deal(1) };
+    let write = catalog.begin_write(Naming::default().into());
+    catalog.apply_write(&write, Some(later_deal)).await.unwrap();
+    catalog.publish_changes().await.unwrap();
+    assert_eq!(fixture.store.0.lock().file_deals.values().filter(|deal| deal.sequence > 0).count(), 0);
+}
+
+#[tokio::test]
 async fn renewal_does_not_extend_a_path_that_expired_with_an_earlier_term() {
     let (fixture, now_ms) = (Fixture::new(), get_current_time_ms());
     let build_deal = |sequence: u32| {

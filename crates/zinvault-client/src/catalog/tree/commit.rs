@@ -25,6 +25,14 @@ const LOWEST_TIER_UNIT: u64 = 1 << 10;
 /// Exceeds the number of tiers of a catalog of 1 TB, so that merges keep up.
 const MERGE_BYTES_PER_BYTE: u64 = 12;
 
+/// A file of a commit.
+pub struct CommitFile {
+    pub file_id: FileId,
+    pub bytes: Bytes,
+    /// Until this time, readers take its absence for an error.
+    pub min_expiry_ms: u64,
+}
+
 /// One attempt to extend a catalog. It sends its files to `files`, the head last.
 pub struct Commit<'a> {
     head: Head,
@@ -35,7 +43,7 @@ pub struct Commit<'a> {
     store: &'a dyn CatalogStore,
     reader: &'a Arc<BlockReader>,
     prices: HashMap<FileId, Credits>,
-    files: Sender<(FileId, Bytes)>,
+    files: Sender<CommitFile>,
 }
 
 /// A run that is being written.
@@ -72,7 +80,7 @@ impl<'a> Commit<'a> {
         secrets: [Secret; 2],
         store: &'a dyn CatalogStore,
         reader: &'a Arc<BlockReader>,
-        files: Sender<(FileId, Bytes)>,
+        files: Sender<CommitFile>,
     ) -> Self {
         let (head_file, new_runs, prices) = (MAGIC.to_vec(), Vec::new(), HashMap::new());
         Self { head, head_file, new_runs, secrets, store, reader, prices, files }
@@ -119,7 +127,8 @@ impl<'a> Commit<'a> {
         };
         charge.price = self.store.compute_price(encode_head(charge).len() as u64);
         let file = encode_head(charge);
-        (self.send_file(file).await, charge.price + file_prices.values().sum::<u64>())
+        let max_expiry_ms = self.head.list_runs().map(|run| run.max_expiry_ms).max().unwrap_or(0);
+        (self.send_file(file, max_expiry_ms).await, charge.price + file_prices.values().sum::<u64>())
     }
 
     /// The smallest merge comes first, since it removes the most runs for its bytes.
@@ -221,7 +230,7 @@ impl<'a> Commit<'a> {
         writer.parts.push(append_block(file, secret, Block::Branch(leaves)));
         let (_, mut root) = append_block(file, secret, Block::Branch(writer.parts.clone()));
         if !is_inline {
-            root.file_id = Some(self.send_file(own_file).await);
+            root.file_id = Some(self.send_file(own_file, writer.max_expiry_ms).await);
         }
         writer.run = Some(Run {
             root,
@@ -233,11 +242,11 @@ impl<'a> Commit<'a> {
         byte_count
     }
 
-    async fn send_file(&mut self, file: Vec<u8>) -> FileId {
+    async fn send_file(&mut self, file: Vec<u8>, min_expiry_ms: u64) -> FileId {
         let file_id = blake3::hash(&file).into();
         self.prices.insert(file_id, self.store.compute_price(file.len() as u64));
         // The receiver stops only with an error, which ends the attempt.
-        let _ = self.files.send((file_id, file.into())).await;
+        let _ = self.files.send(CommitFile { file_id, bytes: file.into(), min_expiry_ms }).await;
         file_id
     }
 }
