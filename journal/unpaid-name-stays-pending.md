@@ -2,7 +2,11 @@
 
 A model tester of the gateway emptied an account and stored saved bytes under a new name. The gateway answered 202 and retried
 the name without end, while the file's receipt answered 202 too. Saved bytes had skipped the check of the balance. The price of
-the name is now checked against a current balance. If other payments use that up after the 202, the name waits for a deposit.
+the name is now checked against a current balance.
+
+Other payments can use that balance up after the 202. The receipt route answered for a file, so it could not fail one name without
+failing the others. Each name now has an id and, after a failure, a durable marker. A client that asks with that id gets 410.
+One that never does would take the file's receipt for its name's success, so its name still waits for a deposit.
 
 Found by reading, and fixed with it: an unnamed upload of stored bytes that had no path got none.
 

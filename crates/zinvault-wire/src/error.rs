@@ -27,6 +27,8 @@ pub enum ErrorCode {
     NotFound,
     /// The ledger already holds a deal with this id.
     AlreadyRecorded,
+    /// The name of a conditional upload has other content than the request expects.
+    NameTaken,
     /// The upload ended without a receipt and without a charge.
     UploadFailed,
     /// The file is above the network's size limit.
@@ -57,7 +59,7 @@ impl ErrorCode {
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::InsufficientBalance => StatusCode::PAYMENT_REQUIRED,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::AlreadyRecorded => StatusCode::CONFLICT,
+            Self::AlreadyRecorded | Self::NameTaken => StatusCode::CONFLICT,
             Self::UploadFailed => StatusCode::GONE,
             Self::Withheld => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
             Self::FileTooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -352,7 +352,8 @@ impl Run {
     async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {
         let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
         self.count_replacement(self.find_entry(&view, file).await, deal);
-        Ok(self.catalog.apply_change(describe_local_file(&view, deal, path, &file.root).await).await?)
+        let change = describe_local_file(&view, deal, path, &file.root).await;
+        apply_timeout(self.options.timeout, self.catalog.apply_change(change)).await
     }
 }
 

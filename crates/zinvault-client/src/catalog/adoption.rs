@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Record, Sources, Table, replace_time, split_time};
-use super::{Catalog, Change, Entry, Write, compute_next_time};
+use super::{Catalog, Change, Entry, View, Write, compute_next_time};
 use crate::ClientError;
 
 /// Precedes the guarded key. Guard records exist in outbox logs only.
@@ -117,19 +117,21 @@ impl AdoptedRecords {
     }
 }
 
-impl Catalog {
-    /// Builds the guard records for `records` from the last known state. An unreadable value makes a guard stricter.
+impl View {
+    /// Builds the guard records for `records`. An unreadable value makes a guard stricter.
     pub(super) async fn build_guard_records(&self, records: &[Record]) -> Vec<Record> {
-        let (sources, mut guards) = (self.build_view(self.snapshot.lock().clone(), Vec::new()).sources, Vec::new());
+        let mut guards = Vec::new();
         for record in records {
             if needs_guard(record) {
-                let times = list_overridden_times(&sources, &record.0).await;
+                let times = list_overridden_times(&self.sources, &record.0).await;
                 guards.push(build_guard_record(&record.0, times.into_iter().max().unwrap_or(0)));
             }
         }
         guards
     }
+}
 
+impl Catalog {
     /// Supersedes the adopted changes that conflict with `snapshot`. It fails if a conflict may be unreadable.
     pub(super) async fn resolve_adopted_records(&self, snapshot: &Snapshot) -> Result<(), ClientError> {
         let guarded_records = self.outbox.adopted.lock().guarded_records.clone();

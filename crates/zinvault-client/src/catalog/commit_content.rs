@@ -8,7 +8,9 @@ use futures::channel::mpsc;
 use zinvault_ledger::ids::{Credits, FileId};
 
 use super::outbox::Batch;
-use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, WRITE_SECTION, build_key, to_released_key};
+use super::records::{
+    BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, WRITE_SECTION, build_key, get_root_name, to_released_key,
+};
 use super::snapshot::Snapshot;
 use super::tree::{
     Charge, Commit, CommitFile, Head, PROVISIONAL_TIME_FLAG, Record, Run, RunOrder, RunTime, Secret, Sources, Table,
@@ -31,7 +33,7 @@ fn summarize_records(table: &Table, head: &mut Head) -> Rank {
         max_rank.time_ms = max_rank.time_ms.max(rank.time_ms & !PROVISIONAL_TIME_FLAG);
         max_rank.expiry_ms = max_rank.expiry_ms.max(rank.expiry_ms);
         if let [NAME_SECTION, path @ ..] = &key[..] {
-            let root_name = path.split(|&byte| byte == b'/').next().unwrap_or_default().to_vec();
+            let root_name = get_root_name(path).to_vec();
             head.changed_path_count += 1;
             if head.root_names.len() < MAX_ROOT_NAMES && !head.root_names.contains(&root_name) {
                 head.root_names.push(root_name);

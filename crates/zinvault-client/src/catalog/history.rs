@@ -4,12 +4,54 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use zinvault_ledger::ids::FileId;
 
 use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
 use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_value};
+use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Sources, Table, split_time};
-use super::{Attributes, Change, Entry, Origin, PathVersion, View, get_real_time, is_at_or_below};
+use super::{Attributes, Catalog, Change, Entry, Origin, PathVersion, View, get_real_time, is_at_or_below};
 use crate::ClientError;
+
+/// The time and the file id of a path's change. A deletion has no file id.
+type PathChange = (u64, Option<FileId>);
+
+impl Catalog {
+    /// Finds the change of each of `paths` that was current at `time_ms` in the heads of protocol version 2.
+    ///
+    /// Clients of that version overwrote a deletion, and the first time of content that returned to its path.
+    async fn search_version2_heads(
+        &self,
+        current: &Snapshot,
+        mut paths: Vec<Vec<u8>>,
+        time_ms: u64,
+    ) -> Result<Vec<(Vec<u8>, PathChange)>, ClientError> {
+        let (mut next_id, mut changes) = (current.head_id, Vec::new());
+        while let Some((head_id, path)) = next_id.zip(paths.first().map(|it| String::from_utf8_lossy(it).into_owned()))
+        {
+            let build_error = |cause| {
+                ClientError::Catalog(format!(
+                    "the state of {path:?} at that time is only in catalog revision {head_id} or an earlier one: {cause}"
+                ))
+            };
+            next_id = self.read_revision(head_id).await.map_err(build_error)?.previous_id;
+            let mut snapshot = Snapshot { head_id: Some(head_id), ..Snapshot::default() };
+            snapshot.head.log_state = current.head.log_state.clone();
+            let view = self.build_view(Arc::new(self.load_snapshot(snapshot, Default::default()).await), Vec::new());
+            if !view.snapshot.has_writer_times {
+                continue;
+            }
+            for path in std::mem::take(&mut paths) {
+                match view.find_guarded_entry(&path).await {
+                    (_, guard) if guard.time_ms > time_ms => paths.push(path),
+                    (entry, guard) => changes.push((path, (guard.time_ms, entry.map(|it| it.digest.file_id)))),
+                }
+            }
+            view.check_complete().map_err(build_error)?;
+        }
+        Ok(changes)
+    }
+}
 
 impl View {
     /// Lists every deletion of a path, in the order of the paths and then of the times.
@@ -37,9 +79,8 @@ impl View {
     /// Builds a view with only the entries at and below `tree_path` that were current at `time_ms`.
     ///
     /// A replaced version has no attributes, and is left out with a warning if the network has dropped it.
-    pub async fn rewind_tree(&self, tree_path: &[u8], time_ms: u64) -> Result<View, ClientError> {
-        // The time and the file id of each path's last change. A deletion has no file id.
-        let mut last_changes = BTreeMap::new();
+    pub async fn rewind_tree(&self, catalog: &Catalog, tree_path: &[u8], time_ms: u64) -> Result<View, ClientError> {
+        let (mut last_changes, mut version2_times) = (BTreeMap::<_, PathChange>::new(), BTreeMap::<_, u64>::new());
         let mut add_change = |PathVersion { path, modified_at_ms }, file_id| {
             if modified_at_ms <= time_ms && is_at_or_below(&path, tree_path) {
                 let last_change = last_changes.entry(path).or_insert((modified_at_ms, file_id));
@@ -48,6 +89,10 @@ impl View {
         };
         let mut files = self.list_files();
         while let Some(file) = files.read_file().await {
+            for version in file.version2_history.into_iter().filter(|it| is_at_or_below(&it.path, tree_path)) {
+                let last_time_ms = version2_times.entry(version.path).or_default();
+                *last_time_ms = version.modified_at_ms.max(*last_time_ms);
+            }
             file.history.into_iter().for_each(|version| add_change(version, Some(file.file_id)));
         }
         self.list_deletions().await.into_iter().for_each(|deletion| add_change(deletion, None));
@@ -57,8 +102,15 @@ impl View {
         while let Some((key, value)) = names.read_record().await {
             if split_time(&value).0 & !PROVISIONAL_TIME_FLAG <= time_ms && is_at_or_below(&key[1..], tree_path) {
                 last_changes.remove(&key[1..]);
+                version2_times.remove(&key[1..]);
                 table.insert_records([(key, value)]);
             }
+        }
+        version2_times.retain(|path, last_time_ms| last_changes.get(path).is_none_or(|it| it.0 <= *last_time_ms));
+        let version2_paths = version2_times.into_keys().collect();
+        for (path, change) in catalog.search_version2_heads(&self.snapshot, version2_paths, time_ms).await? {
+            let last_change = last_changes.entry(path).or_insert(change);
+            *last_change = change.max(*last_change);
         }
         let (store, account_id) = (&self.terms.store, self.terms.account_id);
         let versions = last_changes.into_iter().filter_map(|(path, (time_ms, id))| Some((path, time_ms, id?)));

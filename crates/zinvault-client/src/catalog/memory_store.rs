@@ -35,6 +35,8 @@ pub struct MemoryState {
     pub unavailable_ids: HashSet<FileId>,
     /// Set to make `read_account` fail.
     pub is_account_unavailable: bool,
+    /// What stale nodes report, unless a reader asks for a later block.
+    pub stale_state: Option<AccountState>,
     /// How long a write or an action takes.
     pub write_delay: Duration,
     /// How long an action takes to reach the ledger.
@@ -100,17 +102,22 @@ impl MemoryStore {
 
 #[async_trait]
 impl CatalogStore for MemoryStore {
-    async fn read_account(&self, account: &AccountKey, _: Height) -> Result<AccountState, ClientError> {
+    async fn read_account(&self, account: &AccountKey, min_height: Height) -> Result<AccountState, ClientError> {
         let mut state = self.0.lock();
         if state.is_account_unavailable {
             return Err(ClientError::Unavailable("no node answers".into()));
         }
+        if let Some(stale_state) = state.stale_state.clone().filter(|it| it.height >= min_height) {
+            return Ok(stale_state);
+        }
+        state.stale_state = None;
         let account = state.account.get_or_insert(Account::new(account.keyring.public_key())).clone();
         Ok(AccountState { account, height: state.height, has_log: !state.lacks_log })
     }
 
     async fn find_last_change(&self, _: &AccountKey) -> Height {
-        self.get_final_height()
+        let state = self.0.lock();
+        state.stale_state.as_ref().map_or(state.height, |stale_state| stale_state.height)
     }
 
     fn get_final_height(&self) -> Height {
@@ -228,6 +235,10 @@ impl CatalogStore for MemoryStore {
 
     fn compute_price(&self, size: u64) -> Credits {
         Parameters::production().compute_price(size)
+    }
+
+    fn compute_entry_price(&self, size: u64) -> Credits {
+        Parameters::production().compute_entry_price(size, false)
     }
 
     fn max_file_size(&self) -> u64 {

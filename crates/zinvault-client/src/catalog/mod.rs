@@ -8,6 +8,7 @@ mod commit_content;
 mod compaction;
 mod condition;
 mod history;
+mod intent;
 mod log;
 mod log_reader;
 mod manifest;
@@ -89,6 +90,8 @@ pub struct Catalog {
     series: Arc<Mutex<series::SeriesTable>>,
     /// The writes that wait for a commit, on a network without catalog logs.
     queued_writes: Mutex<Vec<Weak<writer::QueuedWrite>>>,
+    /// The outbox is frozen only under its write lock.
+    own_intents: tokio::sync::RwLock<intent::OwnIntents>,
     name_claims: Mutex<Vec<Weak<NameClaim>>>,
     /// The state of this block has every write that this process has acknowledged.
     min_height: AtomicU64,
@@ -124,6 +127,7 @@ impl Catalog {
             entry_cache: Default::default(),
             series: Default::default(),
             queued_writes: Default::default(),
+            own_intents: Default::default(),
             name_claims: Default::default(),
             min_height: Default::default(),
             _temporary_directory: temporary_directory,
@@ -141,12 +145,15 @@ impl Catalog {
     }
 
     /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
-    /// in memory only after an error.
+    /// in memory only after an error. The first change that replaces content below a root name waits for a log entry.
     pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
         if change.0.is_empty() {
             return Ok(());
         }
-        let guard_records = self.build_guard_records(&change.0).await;
+        let view = self.build_view(self.snapshot.lock().clone(), Vec::new());
+        let (has_intents, _lock) = self.save_intents(&view, &change.0).await;
+        // An adopted change without guard records replaces no value.
+        let guard_records = if has_intents { view.build_guard_records(&change.0).await } else { Vec::new() };
         self.outbox.append_records(change.0, guard_records).await
     }
 
@@ -154,6 +161,8 @@ impl Catalog {
     pub async fn fetch_view(&self) -> Result<View, ClientError> {
         let (change_height, snapshot) =
             tokio::join!(self.store.find_last_change(&self.account), self.refresh_snapshot());
+        // Stale nodes give a low hint, and the state that they prove may precede a block that is known to be final.
+        let change_height = change_height.max(self.store.get_final_height());
         if snapshot?.height < change_height {
             // The height is a hint, so it may never be reached.
             let timeout = CHANGE_TIMEOUT_TIME_UNITS * self.store.time_unit();
@@ -234,7 +243,8 @@ impl Catalog {
             }
             // A view reports the same error if it reads the affected keys.
             drop(self.resolve_adopted_records(&snapshot).await);
-            *self.snapshot.lock() = Arc::new(Snapshot { height, has_log, ..snapshot });
+            *self.snapshot.lock() =
+                Arc::new(Snapshot { height, has_log, open_intents: Default::default(), ..snapshot });
         }
         last_refresh.insert((start_time, result.map(drop))).1.clone()
     }

@@ -73,18 +73,20 @@ impl Catalog {
 
     /// Computes what [`Catalog::publish_changes`] would cost now if `draft` were applied first.
     pub async fn quote_draft(&self, draft: Draft) -> Result<Credits, ClientError> {
-        self.outbox.list_tables().iter().for_each(|table| draft.0.insert_records(table.list_records()));
-        if draft.0.is_empty() {
+        if draft.0.is_empty() && self.outbox.count_records() == 0 {
             return Ok(0);
         }
         self.quote_commit(draft.0).await
     }
 
     pub(super) async fn quote_commit(&self, table: Arc<Table>) -> Result<Credits, ClientError> {
-        let (snapshot, (sender, receiver)) = (self.fetch_base().await?, mpsc::channel(0));
+        let (mut snapshot, (sender, receiver)) = (self.fetch_base().await?, mpsc::channel(0));
+        let (intent_price, closing_records) = self.quote_intents(&mut snapshot, table.list_records()).await?;
+        table.insert_records(closing_records.0);
+        self.outbox.list_tables().iter().for_each(|own_table| table.insert_records(own_table.list_records()));
         let batch = self.prepare_batch(&snapshot, &Batch { table, ..Batch::default() }, &[]).await?;
         let commit = self.build_commit(&snapshot, &batch, self.secret, HashMap::new(), sender);
-        Ok(tokio::join!(commit, receiver.count()).0.1)
+        Ok(intent_price + tokio::join!(commit, receiver.count()).0.1)
     }
 
     /// Replaces the account's key on the ledger by that of `new_keyring`, which can then read the catalog.
@@ -114,7 +116,12 @@ impl Catalog {
         purpose: Purpose<'_>,
         paid_prices: &Mutex<HashMap<FileId, Credits>>,
     ) -> Result<Batch, ClientError> {
-        let batch = self.outbox.freeze_batch().await;
+        let batch = {
+            let mut own_intents = self.own_intents.write().await;
+            let batch = self.outbox.freeze_batch().await;
+            own_intents.retain(|_, _| batch.is_resumed);
+            batch
+        };
         let new_keyring = if let Purpose::Rotation(keyring) = purpose { Some(keyring) } else { None };
         let has_records = !batch.table.is_empty();
         let mut is_published = !has_records;

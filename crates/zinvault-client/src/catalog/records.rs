@@ -9,6 +9,7 @@
 //! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
 //! | `F` file id, 2 | the proofs of the first receipt |
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
+//! | `I` time, nonce, name | whether the intent to replace content at and below that name is closed |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
 //! | `U` name | the origin that took the name while the catalog was incomplete |
@@ -36,6 +37,7 @@ pub(super) const BUCKET_SECTION: u8 = b'B';
 pub(super) const CHARGE_SECTION: u8 = b'C';
 pub(super) const DELETION_SECTION: u8 = b'D';
 pub(super) const FILE_SECTION: u8 = b'F';
+pub(super) const INTENT_SECTION: u8 = b'I';
 pub(super) const NAME_SECTION: u8 = b'N';
 pub(super) const RENEWAL_SECTION: u8 = b'R';
 pub(super) const UNVERIFIED_NAME_SECTION: u8 = b'U';
@@ -63,6 +65,11 @@ pub(super) fn to_released_key(key: bytes::Bytes) -> bytes::Bytes {
 
 pub(super) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
     [&[section], name].concat()
+}
+
+/// Returns the first component of `path`.
+pub(super) fn get_root_name(path: &[u8]) -> &[u8] {
+    path.split(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
 fn build_file_key(file_id: &FileId, tag: u8, suffix: &[u8]) -> Vec<u8> {
@@ -235,6 +242,8 @@ pub struct ListedFile {
     pub versions: Vec<PathVersion>,
     /// Every time at which a path got this content, in the order of the paths and then of the times.
     pub history: Vec<PathVersion>,
+    /// The versions that were written under protocol version 2.
+    pub(crate) version2_history: Vec<PathVersion>,
     /// Kept from the first renewal on, since holders keep it only for the first term.
     pub(crate) first_receipt: Option<Box<ReceiptProofs>>,
 }
@@ -281,6 +290,7 @@ impl ListedFile {
                 let path = if tag == PATH_TAG { suffix } else { suffix.get(NONCE_LENGTH..)? };
                 let (rank, size) = decode_value(value)?;
                 self.history.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                self.version2_history.extend(self.history.last().filter(|_| tag == PATH_TAG).cloned());
                 self.size = size;
             }
             (&RECEIPT_TAG, _) => self.first_receipt = Some(decode_value::<([u8; 8], _)>(value)?.1.1),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::catalog_log::{CatalogLog, CommitMark};
 use zinvault_ledger::ids::{FileId, Height};
 
+use super::intent::OpenIntents;
 use super::log::AppliedLog;
 use super::manifest::{ManifestEntry, ManifestReader};
 use super::tree::{Head, Run, RunTime, Secret, Table, UnreadFile};
@@ -13,7 +14,7 @@ use crate::time::get_current_time_ms;
 use crate::{ClientError, run_blocking};
 
 /// Manifests have no times. The newest gets this one, in 1970, and each older one a millisecond less.
-const NEWEST_MANIFEST_TIME_MS: u64 = u32::MAX as u64;
+pub(super) const NEWEST_MANIFEST_TIME_MS: u64 = u32::MAX as u64;
 
 /// All that is reachable from one value of the account's pointer.
 #[derive(Clone, Default)]
@@ -37,11 +38,17 @@ pub(super) struct Snapshot {
     pub has_log: bool,
     pub ledger_log: CatalogLog,
     pub log: AppliedLog,
+    pub open_intents: OpenIntents,
     /// The block whose state it shows.
     pub height: Height,
 }
 
 impl Snapshot {
+    /// Returns the time of the last position.
+    pub fn get_clock(&self) -> u64 {
+        self.head.log_state.as_ref().map_or(0, |state| state.clock_ms)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.error.is_none() && self.log.error.is_none()
     }

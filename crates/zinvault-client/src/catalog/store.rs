@@ -85,6 +85,8 @@ pub trait CatalogStore: Send + Sync {
     ) -> Result<DealEntry, ClientError>;
     /// See [`Network::compute_price`].
     fn compute_price(&self, size: u64) -> Credits;
+    /// Computes the price of a standalone entry of `size` bytes.
+    fn compute_entry_price(&self, size: u64) -> Credits;
     /// Returns the size of the largest file that can be stored.
     fn max_file_size(&self) -> u64;
     /// Returns the lowest known `retention_ms`.
@@ -140,9 +142,12 @@ impl CatalogStore for NetworkStore {
         let (Ok(client), true) = (self.get_client(), self.has_log().await) else { return 0 };
         let request = &CatalogChangeRequest { account_id: account.id };
         let mut hedge = client.light_client.hedge_across_nodes(|node| async move { node.send_request(request).await });
-        hedge.start_calls(2);
-        let heights = [hedge.wait_for_response().await, hedge.wait_for_response().await];
-        heights.into_iter().flatten().map(|(_, height)| height).max().unwrap_or(0)
+        let (quorum, mut max_height) = (client.light_client.directory.get_quorum(), 0);
+        hedge.start_calls(quorum);
+        for _ in 0..quorum {
+            max_height = hedge.wait_for_response().await.map_or(0, |(_, height)| height).max(max_height);
+        }
+        max_height
     }
 
     fn get_final_height(&self) -> Height {
@@ -199,6 +204,10 @@ impl CatalogStore for NetworkStore {
 
     fn compute_price(&self, size: u64) -> Credits {
         self.network.compute_price(size)
+    }
+
+    fn compute_entry_price(&self, size: u64) -> Credits {
+        self.network.compute_entry_price(size, false)
     }
 
     fn max_file_size(&self) -> u64 {

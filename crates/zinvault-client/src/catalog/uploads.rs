@@ -12,7 +12,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 
 use super::store::NetworkStore;
-use super::{Catalog, Change, Naming, PendingWrite, View, Write};
+use super::{Catalog, Change, Naming, PendingWrite, StampedWrite, View, Write};
 use crate::receipt::Receipt;
 use crate::{AccountKey, Client, ClientError, UploadRequest};
 
@@ -27,7 +27,7 @@ const DEAL_ENTRY_BYTES: u64 = 148;
 /// What an upload does if its account has stored the file before, and the catalog has it under the same name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Repetition {
-    /// It writes and costs nothing.
+    /// It writes and costs nothing, unless the name has had that content since before the write began.
     Skip,
     /// It writes the name again, which gets a new time.
     Write,
@@ -164,6 +164,17 @@ impl Client {
         })
     }
 
+    /// Computes the price of [`Client::upload_file`] with its entry, and of a compaction that the entry makes due.
+    pub async fn quote_unnamed_upload(&self, request: &UploadRequest) -> Result<Credits, ClientError> {
+        let catalog = self.open_catalog(&request.account)?;
+        let file_price = self.quote_price(request.account.id, &request.digest).await?;
+        if catalog.may_have_path(&request.digest.file_id).await && file_price == 0 {
+            return Ok(0);
+        }
+        let entry_price = self.quote_write(&catalog, &Naming::default().into(), file_price > 0)?;
+        Ok(file_price + entry_price + catalog.quote_compaction().await?)
+    }
+
     /// Like [`Client::upload_named_file`], for a caller that lists the deal itself.
     pub async fn upload_unlisted_file(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
         Box::pin(crate::secrets::check_content(request)).await?;
@@ -188,6 +199,17 @@ impl Client {
 }
 
 impl View {
+    /// Returns whether the resumed write `stamped` has not applied, and the content of its path is older. A write that
+    /// another process accepted between them would then replace that content.
+    pub(super) async fn needs_new_time(&self, stamped: &StampedWrite) -> bool {
+        let StampedWrite { stamp, write } = stamped;
+        let Some(path) = write.list_paths().next() else { return false };
+        let last_write = stamp.series_id.search_all_runs(&self.sources).await;
+        let is_later = |entry: super::Entry| write.get_time_limit().is_some_and(|it| entry.modified_at_ms >= it);
+        last_write.is_none_or(|(counter, _)| counter < stamp.counter)
+            && !self.find_entry(path).await.is_some_and(is_later)
+    }
+
     /// Returns whether `file_id` is the current content of any path.
     async fn has_path(&self, file_id: &FileId) -> bool {
         for version in self.find_file(file_id).await.unwrap_or_default().versions {
@@ -200,21 +222,10 @@ impl View {
 }
 
 impl Catalog {
-    /// Returns whether `write` may repeat an earlier write for `file_id`, and then cost nothing.
-    pub async fn may_be_repetition(&self, write: &PendingWrite, file_id: &FileId) -> bool {
-        let stamped = write.as_stamped();
-        if self.series.lock().has_earlier_write(stamped) {
-            return true;
-        }
+    /// Returns whether `file_id` may be the content of some path, so that an unnamed upload of it adds none.
+    pub async fn may_have_path(&self, file_id: &FileId) -> bool {
         let view = self.get_recent_view().await;
-        let is_listed = match &stamped.write.naming {
-            Some(Naming { path: Some(path), attributes }) => view
-                .find_entry(path)
-                .await
-                .is_some_and(|it| (&it.digest.file_id, &it.attributes) == (file_id, attributes)),
-            _ => view.has_path(file_id).await,
-        };
-        is_listed || view.check_complete().is_err()
+        view.has_path(file_id).await || view.check_complete().is_err()
     }
 
     /// Returns whether `receipt` proves the entry of `write`, from this process or from its first.
@@ -266,7 +277,7 @@ impl Catalog {
             let view = self.build_view(view.snapshot, Vec::new());
             let is_listed = match &stamped.write.naming {
                 Some(Naming { path: None, .. }) => view.has_deal(deal).await && view.has_path(&deal.file_id).await,
-                Some(naming) => view.has_upload(deal, naming).await,
+                Some(naming) => view.has_upload(deal, naming).await && !view.needs_new_time(stamped).await,
                 None => view.has_deal(deal).await,
             };
             is_listed && stamped.write.change.is_empty() && view.check_complete().is_ok()

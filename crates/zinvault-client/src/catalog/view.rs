@@ -196,7 +196,7 @@ impl View {
     /// a whole has no time to compare with, and gives no guard.
     pub(crate) async fn find_entry_with_state_guard(&self, path: &[u8]) -> (Option<Entry>, Option<Guard>) {
         let (entry, mut guard) = self.find_guarded_entry(path).await;
-        guard.time_ms = guard.time_ms.max(self.snapshot.head.log_state.as_ref().map_or(0, |state| state.clock_ms));
+        guard.time_ms = guard.time_ms.max(self.snapshot.get_clock());
         (entry, self.check_unexpired().is_ok().then_some(guard))
     }
 
@@ -278,11 +278,14 @@ impl View {
         }
     }
 
-    /// Returns whether the catalog is known to list `deal` under `naming` now. An unreadable change may have replaced it.
+    /// Returns whether the catalog is known to list `deal` under `naming` now, and no unreadable or unpublished
+    /// change of another process may replace it.
     pub async fn has_upload(&self, deal: &DealEntry, naming: &Naming) -> bool {
         match &naming.path {
             Some(path) => {
-                self.find_entry(path).await.is_some_and(|it| is_unchanged(&it, deal, &naming.attributes))
+                let Some(entry) = self.find_entry(path).await else { return false };
+                is_unchanged(&entry, deal, &naming.attributes)
+                    && !Box::pin(self.has_open_intent(&entry)).await
                     && self.check_complete().is_ok()
             }
             None => self.has_deal(deal).await,

@@ -57,7 +57,7 @@ impl SeriesId {
         self.search_all_runs(&Sources { runs: runs.copied().collect(), ..sources.clone() }).await
     }
 
-    async fn search_all_runs(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
+    pub async fn search_all_runs(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
         let value = sources.get_value(self.to_key()).await?;
         decode_value(&value).map(|(rank, time_ms)| (rank.time_ms as u32, time_ms))
     }

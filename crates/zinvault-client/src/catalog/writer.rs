@@ -23,6 +23,9 @@ use crate::wire::{ErrorCode, WireError};
 /// An entry that has been sent is saved within this many time units with blocks, or never, since its deal expires.
 const ABANDONED_WRITE_TIME_UNITS: u32 = 60;
 
+/// After this time, a writer continues without an entry that it can do without.
+const OPTIONAL_ENTRY_TIME_UNITS: u32 = 30;
+
 /// A write that has begun. Later writes of the process to the same path supersede it.
 pub struct PendingWrite {
     pub(super) stamped: StampedWrite,
@@ -123,7 +126,7 @@ impl Catalog {
     /// Gives `write` its place among the process's writes, without any I/O.
     pub fn begin_write(&self, mut write: Write) -> PendingWrite {
         let log_time_ms = self.store.estimate_log_time();
-        let clock_ms = self.snapshot.lock().head.log_state.as_ref().map_or(0, |state| state.clock_ms);
+        let clock_ms = self.snapshot.lock().get_clock();
         write.set_start_time(log_time_ms.unwrap_or_else(crate::time::get_current_time_ms).max(clock_ms + 1));
         let (height, mut series) = (log_time_ms.map_or(0, |_| self.store.get_final_height()), self.series.lock());
         let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
@@ -194,6 +197,14 @@ impl Catalog {
         let saving = self.store.write_entry(&self.account, self.start_entry(write, deal)?);
         self.finish_entry(write, self.compaction.watch_write(saving).await?);
         Box::pin(self.read_outcome(write)).await
+    }
+
+    /// Returns whether the log has an entry with `change` within a timeout. It needs no lock and starts no compaction.
+    pub(super) async fn try_append_entry(&self, change: Change) -> bool {
+        let (write, timeout) = (self.begin_write(change.into()), OPTIONAL_ENTRY_TIME_UNITS * self.store.time_unit());
+        let Ok(entry) = self.start_entry(&write, None) else { return false };
+        let result = tokio::time::timeout(timeout, self.store.write_entry(&self.account, entry)).await;
+        result.is_ok_and(|result| result.map(|saved| self.finish_entry(&write, saved)).is_ok())
     }
 
     /// Returns `None` if the network has been upgraded meanwhile.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::wire::{ErrorCode, WireError};
@@ -16,7 +16,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::Services;
 use super::extract::{FileIdParameter, authenticate_account, compute_deadline, parse_query};
-use crate::uploads::Upload;
+use crate::uploads::{NameId, Upload};
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -26,6 +26,8 @@ struct Parameters {
     /// Selects the account's latest deal instead of its earliest.
     #[serde(default)]
     latest: bool,
+    /// Selects one request's name, which must have succeeded too.
+    name_id: Option<NameId>,
 }
 
 pub(super) fn build_receipt_response(receipt: &Receipt) -> Response {
@@ -38,8 +40,12 @@ pub(super) fn build_timed_response(upload: &Upload, receipt: &Receipt) -> Respon
     (timing, build_receipt_response(receipt)).into_response()
 }
 
-pub(super) fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
-    (StatusCode::ACCEPTED, Json(json!({"file_id": file_id, "state": "pending", "progress": progress}))).into_response()
+pub(super) fn build_pending_body(file_id: FileId, progress: Progress) -> Json<Value> {
+    Json(json!({"file_id": file_id, "state": "pending", "progress": progress}))
+}
+
+fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
+    (StatusCode::ACCEPTED, build_pending_body(file_id, progress)).into_response()
 }
 
 /// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
@@ -52,12 +58,23 @@ pub(super) async fn get_receipt(
 ) -> Result<Response, WireError> {
     let parameters: Parameters = parse_query(&uri)?;
     let deadline = compute_deadline(parameters.wait_ms);
+    if let Some(name_id) = &parameters.name_id {
+        if timeout_at(deadline, services.uploads.pending_names.wait_for_name(name_id)).await.is_err() {
+            let progress = services.uploads.list_uploads(&file_id).last().map(|upload| upload.get_progress());
+            return Ok(build_pending_response(file_id, progress.unwrap_or_default()));
+        }
+        if let Some(failure) =
+            services.uploads.list_uploads(name_id).iter().find(|it| matches!(it.result.get(), Some(Err(_))))
+        {
+            return wait_for_upload(failure, deadline).await;
+        }
+    }
     let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         let search_network =
             || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);
         if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
-            if timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
+            if parameters.name_id.is_none() && timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
                 return Ok(build_pending_response(file_id, upload.get_progress()));
             }
             return match upload.result.get() {
@@ -109,6 +126,7 @@ async fn prefer_earlier_receipt(client: &Client, known_receipt: &Receipt, accoun
 async fn wait_for_upload(upload: &Upload, deadline: Instant) -> Result<Response, WireError> {
     match timeout_at(deadline, upload.result.wait()).await {
         Ok(Ok(receipt)) => Ok(build_timed_response(upload, receipt)),
+        Ok(Err(error)) if error.code == ErrorCode::NameTaken => Err(error.clone()),
         Ok(Err(error)) => {
             Err(WireError::new(ErrorCode::UploadFailed, format!("the upload failed at no charge: {error}")))
         }

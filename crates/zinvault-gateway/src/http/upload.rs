@@ -8,15 +8,18 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use zinvault_client::catalog::ArchivePath;
+use zinvault_client::catalog::{ArchivePath, Catalog, Guard, Write};
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
 use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_ledger::ids::FileId;
 
 use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
-use super::receipt::{build_pending_response, build_timed_response};
-use crate::uploads::{Commitment, Listing, ListingReceiver, Upload, build_write};
+use super::receipt::{build_pending_body, build_timed_response};
+use crate::accounts::QUOTE_TIMEOUT;
+use crate::uploads::{Commitment, Listing, ListingReceiver, Submission, build_name_taken_error, build_write};
 
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 
@@ -26,11 +29,13 @@ struct Parameters {
     wait: bool,
     wait_ms: u64,
     name: Option<String>,
+    /// The id of the file that `name` must have now, or `none`.
+    replaces: Option<String>,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { wait: true, wait_ms: 50_000, name: None }
+        Self { wait: true, wait_ms: 50_000, name: None, replaces: None }
     }
 }
 
@@ -41,7 +46,7 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (parameters, upload, listing_receiver) =
+    let (parameters, Submission { upload, name_id, has_separate_name }, listing_receiver) =
         match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -55,7 +60,7 @@ pub(super) async fn post_file(
     let wait_for_result = async {
         let receipt = upload.result.wait().await.clone()?;
         // The sender is dropped if the request has nothing to list.
-        listing_receiver.await.unwrap_or(Ok(true)).map(|_| receipt)
+        listing_receiver.await.unwrap_or(Ok(true))?.then_some(receipt).ok_or_else(build_name_taken_error)
     };
     if parameters.wait
         && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
@@ -64,10 +69,18 @@ pub(super) async fn post_file(
         return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result?)).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
-    if services.uploads.list_uploads(&file_id).len() > 1 || !upload.pending_names.is_closed() {
+    if has_separate_name && name_id.is_some()
+        || services.uploads.list_uploads(&file_id).len() > 1
+        || !upload.pending_names.is_closed()
+    {
         location += &format!("?account_id={}", upload.account_id);
+        location.extend(name_id.map(|name_id| format!("&name_id={name_id}")));
     }
-    Ok(([(header::LOCATION, location)], build_pending_response(file_id, upload.get_progress())).into_response())
+    let mut body = build_pending_body(file_id, upload.get_progress());
+    if let Some(name_id) = name_id {
+        body["name_id"] = name_id.to_string().into();
+    }
+    Ok((StatusCode::ACCEPTED, [(header::LOCATION, location)], body).into_response())
 }
 
 /// Makes every check that can refuse the upload, the cheapest first, and returns once the upload is durable.
@@ -76,7 +89,7 @@ async fn accept_upload(
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Parameters, Arc<Upload>, ListingReceiver), WireError> {
+) -> Result<(Parameters, Submission, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
     let mut parameters: Parameters = parse_query(uri)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
@@ -84,11 +97,39 @@ async fn accept_upload(
     }
     let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
     let catalog = services.uploads.get_catalog(&account_id);
+    let (guard, unexpected_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
     // The write begins with the request, so a slow body does not let it replace a later request's.
-    let write = catalog.begin_write(build_write(parameters.name.take(), get_content_type(headers)));
+    let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.take(), get_content_type(headers)) });
     let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
+    if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
+        return Err(build_name_taken_error());
+    }
     let (listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
     Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?, listing_receiver))
+}
+
+/// Returns the guard for `replaces`, and the name's current file if that is another one.
+///
+/// Uploads are accepted during an outage. Without a readable catalog, only the pending names are checked.
+async fn evaluate_replaces(
+    catalog: &Catalog,
+    parameters: &Parameters,
+) -> Result<(Option<Guard>, Option<FileId>), WireError> {
+    let Some(replaces) = &parameters.replaces else { return Ok((None, None)) };
+    let expected_id = (replaces != "none").then(|| replaces.parse::<FileId>()).transpose();
+    let (Some(name), Ok(expected_id)) = (&parameters.name, expected_id) else {
+        let message = format!("`replaces` needs `name`, and must be a file id or `none`; it is {replaces:?}");
+        return Err(WireError::new(ErrorCode::BadRequest, message));
+    };
+    let find_entry = async {
+        let view = catalog.get_recent_view().await;
+        Some(view.find_guarded_entry(name.as_bytes()).await).filter(|_| view.check_complete().is_ok())
+    };
+    let Ok(Some((entry, guard))) = tokio::time::timeout(QUOTE_TIMEOUT, find_entry).await else {
+        return Ok((None, None));
+    };
+    let current_id = entry.filter(|entry| !entry.is_expired(get_current_time_ms())).map(|entry| entry.digest.file_id);
+    Ok((Some(guard), current_id.filter(|_| current_id != expected_id)))
 }
 
 /// Ignores the types that HTTP clients send when their user states none.

@@ -11,6 +11,7 @@ use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::FileId;
 
+use super::names::{NameRequest, PendingName, PendingNames, build_name_taken_error, compute_name_id};
 use crate::accounts::QUOTE_TIMEOUT;
 
 /// After this time without a waiting client, the name of a [`Commitment::WhileAwaited`] upload is no longer sent.
@@ -53,7 +54,8 @@ pub(crate) struct Listing {
     /// The write that `write` has replaced.
     abandoned_write: Option<Box<PendingWrite>>,
     commitment: Commitment,
-    /// A name is written again, since a late write of another process would otherwise replace it.
+    /// A name is written again, since a late write of another process would otherwise replace it. A resumed
+    /// write is skipped if the catalog has it, or its content with a later time.
     repetition: Repetition,
     result_sender: oneshot::Sender<Result<bool, WireError>>,
 }
@@ -100,7 +102,11 @@ impl Listing {
     }
 
     pub(super) fn has_path(&self) -> bool {
-        self.write.as_stamped().write.naming.as_ref().is_some_and(|naming| naming.path.is_some())
+        self.get_path().is_some()
+    }
+
+    fn get_path(&self) -> Option<&[u8]> {
+        self.write.as_stamped().write.naming.as_ref()?.path.as_deref()
     }
 
     /// Estimates what the write adds to the price of a new file.
@@ -108,21 +114,49 @@ impl Listing {
         client.quote_write(&self.catalog, &self.write.as_stamped().write, true)
     }
 
-    /// Refuses a further name for the stored `file_id` that the account provably cannot pay for. A name that the
-    /// file has already is then not written again.
+    /// Refuses a further name for the stored `file_id` that the account provably cannot pay for.
+    ///
+    /// That includes a repeated name: without a new record, an earlier write that is resumed later would replace it.
     pub(super) async fn check_name_balance(
-        &mut self,
+        &self,
         client: &Client,
         account: &AccountKey,
         file_id: &FileId,
     ) -> Result<(), WireError> {
         let price = client.quote_write(&self.catalog, &self.write.as_stamped().write, false)?;
         let Err(refusal) = client.check_price_now(account, price).await else { return Ok(()) };
-        self.repetition = Repetition::Skip;
-        match tokio::time::timeout(QUOTE_TIMEOUT, self.catalog.may_be_repetition(&self.write, file_id)).await {
-            Ok(false) => Err(refusal),
-            _ => Ok(()),
+        let is_free = !self.has_path()
+            && tokio::time::timeout(QUOTE_TIMEOUT, self.catalog.may_have_path(file_id)).await.unwrap_or(true);
+        if is_free { Ok(()) } else { Err(refusal) }
+    }
+
+    /// Adds the write's name to `names`, if it has one. `metadata` is that of its spool record.
+    pub(super) fn register_name(
+        &self,
+        names: &PendingNames,
+        metadata: &[u8],
+        file_id: FileId,
+    ) -> Result<Option<PendingName>, WireError> {
+        let Some(path) = self.get_path().map(Vec::from) else { return Ok(None) };
+        let request = NameRequest { account_id: self.catalog.account_id(), path, file_id };
+        let is_exclusive = self.is_durable_with_guard() && self.repetition == Repetition::Write;
+        names.insert_name(compute_name_id(metadata), request, is_exclusive).map(Some)
+    }
+
+    pub(super) fn is_durable_with_guard(&self) -> bool {
+        self.commitment == Commitment::Durable && self.write.as_stamped().write.guard.is_some()
+    }
+
+    /// Returns whether the write took effect. A guard that a repeat of the same request has failed does not count.
+    async fn send_write(&self, receipt: &Receipt) -> Result<bool, ClientError> {
+        let repetition = if self.has_path() { self.repetition } else { Repetition::Skip };
+        if self.catalog.finish_upload(&self.write, receipt, repetition).await? {
+            return Ok(!self.catalog.is_preempted(&self.write).await?);
         }
+        let Some(path) = self.get_path().filter(|_| self.is_durable_with_guard()) else { return Ok(false) };
+        let view = self.catalog.get_recent_view().await;
+        let has_content = view.find_entry(path).await.is_some_and(|it| it.digest.file_id == receipt.entry().file_id);
+        view.check_complete().map(|()| has_content)
     }
 
     fn remove_name(&mut self) {
@@ -147,23 +181,33 @@ impl Listing {
         Box::pin(client.upload_with_write(&self.catalog, &request, &self.write)).await
     }
 
-    /// Returns once the network has the write, or once the client has been told that it failed.
+    /// Returns once the network has the write, or once it has failed and its client can learn that. The error is
+    /// the result for a client that polls `name`.
     ///
     /// A client whose upload has just been paid for is not told, since an error promises that nothing was charged.
-    pub(super) async fn finish_write(mut self, client: &Client, receipt: &Receipt, is_sender: bool) {
+    pub(super) async fn finish_write(
+        mut self,
+        client: &Client,
+        receipt: &Receipt,
+        is_sender: bool,
+        name: Option<&PendingName>,
+    ) -> Result<(), WireError> {
         Box::pin(client.limit_resumed_write(&mut self.write)).await;
         if let Some(abandoned_write) = self.abandoned_write.take() {
             self.catalog.release_abandoned_write(*abandoned_write, &self.write, receipt);
         }
         loop {
             let is_durable = self.commitment == Commitment::Durable;
-            let repetition = if self.has_path() { self.repetition } else { Repetition::Skip };
-            let write = Box::pin(async {
-                let is_applied = self.catalog.finish_upload(&self.write, receipt, repetition).await?;
-                Ok::<_, ClientError>(is_applied && !self.catalog.is_preempted(&self.write).await?)
-            });
-            let error = match run_while_committed(client, self.commitment, &mut self.result_sender, write).await {
-                Some(Ok(is_applied)) => return drop(self.result_sender.send(Ok(is_applied))),
+            let mut result_sender = std::mem::replace(&mut self.result_sender, oneshot::channel().0);
+            let write = Box::pin(self.send_write(receipt));
+            let result = run_while_committed(client, self.commitment, &mut result_sender, write).await;
+            self.result_sender = result_sender;
+            let error = match result {
+                Some(Ok(is_applied)) => {
+                    let is_taken = !is_applied && self.is_durable_with_guard();
+                    let _ = self.result_sender.send(Ok(is_applied));
+                    return if is_taken { Err(build_name_taken_error()) } else { Ok(()) };
+                }
                 Some(Err(error)) => error,
                 None => {
                     self.remove_name();
@@ -173,10 +217,11 @@ impl Listing {
             tracing::warn!(%error, file_id = %receipt.entry().file_id, "cannot list a saved file yet");
             let is_paid = is_sender && !client.network().has_catalog_log();
             if !(is_paid && is_durable) {
+                let (is_refused, error) = (matches!(error, ClientError::Refused(_)), WireError::from(error));
                 let is_told =
-                    std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.into())).is_ok();
-                if is_told && !is_paid {
-                    return;
+                    std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.clone())).is_ok();
+                if !is_paid && (is_told || is_refused && name.is_some_and(PendingName::is_polled)) {
+                    return if is_durable { Err(error) } else { Ok(()) };
                 } else if !is_durable {
                     self.remove_name();
                 }

@@ -1,6 +1,7 @@
 //! Takes each upload from admission through the spool to its receipt or failure, whether or not its client waits.
 
 mod listing;
+mod names;
 mod registry;
 
 use std::collections::{HashMap, HashSet};
@@ -14,12 +15,15 @@ use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
 use zinvault_client::catalog::Catalog;
 use zinvault_client::config::GatewayLimits;
+use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, FileDigest, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
+pub(crate) use names::{NameId, build_name_taken_error};
+use names::{PendingName, PendingNames};
 use registry::Registry;
 pub(crate) use registry::Upload;
 
@@ -52,12 +56,21 @@ pub(crate) struct ReceivedUpload {
     pub buffer_bytes: Reservation,
 }
 
+/// A durable upload request.
+pub(crate) struct Submission {
+    pub upload: Arc<Upload>,
+    pub name_id: Option<NameId>,
+    /// Whether the file is known to get its receipt even if the name fails.
+    pub has_separate_name: bool,
+}
+
 /// The upload pipeline of a gateway.
 pub(crate) struct Uploads {
     pub spool: Spool,
     pub pending_quota: Arc<Quota>,
     pub unsent_quota: Arc<Quota>,
     pub spool_quota: Arc<Quota>,
+    pub pending_names: PendingNames,
     client: Arc<Client>,
     catalogs: HashMap<AccountId, Arc<Catalog>>,
     failures: FailureStore,
@@ -98,6 +111,7 @@ impl Uploads {
             pending_quota: Quota::new("pending upload slots", limits.max_pending_uploads as u64),
             unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
             spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
+            pending_names: PendingNames::default(),
             client,
             failures: failure_store,
             failure_keys: Mutex::default(),
@@ -117,8 +131,15 @@ impl Uploads {
                     unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
                     stage_timer: StageTimer::start(),
                 };
-                let listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
-                uploads.start_upload(account.key.clone(), record, listing, admission, true);
+                let metadata = &record.attributes.metadata;
+                let listing = Listing::resume(&uploads.catalogs[&account_id], metadata);
+                let name =
+                    listing.register_name(&uploads.pending_names, metadata, file_id).map_err(io::Error::other)?;
+                if name.as_ref().is_some_and(|name| uploads.failure_keys.lock().contains(&(name.id, account_id))) {
+                    uploads.spool.release_record(record);
+                } else {
+                    uploads.start_upload(account.key.clone(), record, listing, name, admission, true);
+                }
             } else {
                 tracing::warn!(%file_id, %account_id, "an upload stays in the spool until its account is configured");
             }
@@ -141,10 +162,7 @@ impl Uploads {
                 continue;
             }
             self.failure_keys.lock().insert((file_id, account_id));
-            let (upload, mut registry) =
-                (Upload::new(file_id, account_id, 0, None, StageTimer::start()), self.registry.lock());
-            registry.insert_upload(upload.clone());
-            registry.finish_upload(upload, Err(error));
+            self.register_failure(file_id, account_id, error);
         }
         Ok(())
     }
@@ -194,33 +212,39 @@ impl Uploads {
         self: &Arc<Self>,
         account: &Account,
         ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
-        mut listing: Listing,
-    ) -> Result<Arc<Upload>, WireError> {
+        listing: Listing,
+    ) -> Result<Submission, WireError> {
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
         if let Some(upload) = &earlier_upload {
             upload.probe_copies(&self.client, &account.key).await;
         }
         let is_paid = match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
-            Some(upload) if !listing.has_path() && upload.result.get().is_none() => return Ok(upload),
+            Some(upload) if !listing.has_path() && upload.result.get().is_none() => {
+                return Ok(Submission { upload, name_id: None, has_separate_name: false });
+            }
             Some(_) => true,
             None => account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?,
         };
         if is_paid {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
-        let (uploads, account) = (self.clone(), account.key.clone());
+        let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata());
+        let name = listing.register_name(&self.pending_names, &metadata, digest.file_id)?;
+        let (name_id, has_separate_name) =
+            (name.as_ref().map(|name| name.id), is_paid || listing.is_durable_with_guard());
         // A separate task, so that a disconnect cannot leave a spool record without an upload.
         let task = tokio::spawn(async move {
             let account_id = account.id;
             uploads.clear_failure(digest.file_id, account_id).await?;
-            let attributes = UploadAttributes { metadata: listing.encode_metadata(), ..UploadAttributes::default() };
+            let attributes = UploadAttributes { metadata, ..UploadAttributes::default() };
             let header = UploadHeader { account_id, digest, attributes };
             let record = match body {
                 ReceivedBody::Memory(bytes) => uploads.spool.append(header, bytes).await.map_err(to_disk_error),
                 ReceivedBody::File(writer) => run_blocking(move || writer.commit(header)).await,
             };
             drop(buffer_bytes);
-            Ok(uploads.start_upload(account, record?, listing, admission, false))
+            let upload = uploads.start_upload(account, record?, listing, name, admission, false);
+            Ok(Submission { upload, name_id, has_separate_name })
         });
         task.await.map_err(|error| to_disk_error(error.into()))?
     }
@@ -231,6 +255,7 @@ impl Uploads {
         account: Arc<AccountKey>,
         record: SpoolRecord,
         listing: Listing,
+        name: Option<PendingName>,
         admission: Admission,
         is_resumed: bool,
     ) -> Arc<Upload> {
@@ -261,8 +286,16 @@ impl Uploads {
         };
         let Admission { pending_slot, spool_bytes, .. } = admission;
         let _pending_name = (request.is_none() && listing.has_path()).then(|| upload.pending_names.subscribe());
-        let task =
-            UploadTask { upload: upload.clone(), _pending_name, request, listing, record, pending_slot, spool_bytes };
+        let task = UploadTask {
+            upload: upload.clone(),
+            _pending_name,
+            request,
+            listing,
+            name,
+            record,
+            pending_slot,
+            spool_bytes,
+        };
         self.spawn_task(self.clone().run_upload(Box::new(task)));
         upload
     }
@@ -272,21 +305,35 @@ impl Uploads {
         if let Some(request) = &task.request {
             let result = task.listing.upload_file(&self.client, request).await.map_err(WireError::from);
             match &result {
-                Ok(receipt) => Box::pin(task.listing.finish_write(&self.client, receipt, true)).await,
-                Err(error) => Box::pin(self.record_failure(&task.upload, error)).await,
+                Ok(receipt) => Box::pin(self.finish_listing(task.listing, receipt, true, task.name.as_ref())).await,
+                Err(error) => Box::pin(self.record_failure(task.upload.file_id, task.upload.account_id, error)).await,
             }
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else if let Ok(receipt) = task.upload.result.wait().await {
-            Box::pin(task.listing.finish_write(&self.client, receipt, false)).await;
+            Box::pin(self.finish_listing(task.listing, receipt, false, task.name.as_ref())).await;
         }
         self.spool.release_record(task.record);
         drop(task.spool_bytes);
     }
 
+    /// The failure of a name is kept like that of a file, under the name's id.
+    async fn finish_listing(&self, listing: Listing, receipt: &Receipt, is_sender: bool, name: Option<&PendingName>) {
+        if let (Err(error), Some(name)) = (listing.finish_write(&self.client, receipt, is_sender, name).await, name) {
+            self.record_failure(name.id, receipt.entry().account_id, &error).await;
+            self.register_failure(name.id, receipt.entry().account_id, error);
+        }
+    }
+
+    fn register_failure(&self, file_id: FileId, account_id: AccountId, error: WireError) {
+        let (upload, mut registry) =
+            (Upload::new(file_id, account_id, 0, None, StageTimer::start()), self.registry.lock());
+        registry.insert_upload(upload.clone());
+        registry.finish_upload(upload, Err(error));
+    }
+
     /// Returns once the failure is durable. Until then the upload counts as pending.
-    async fn record_failure(&self, upload: &Upload, error: &WireError) {
-        let (file_id, account_id) = (upload.file_id, upload.account_id);
+    async fn record_failure(&self, file_id: FileId, account_id: AccountId, error: &WireError) {
         tracing::warn!(%file_id, %account_id, %error, "upload failed");
         loop {
             let failure = Failure { file_id, account_id, failed_at_ms: get_current_time_ms(), error: error.clone() };
@@ -314,6 +361,7 @@ struct UploadTask {
     /// `None` if another task sends the same bytes.
     request: Option<UploadRequest>,
     listing: Listing,
+    name: Option<PendingName>,
     /// See [`Upload::pending_names`].
     _pending_name: Option<tokio::sync::watch::Receiver<()>>,
     record: SpoolRecord,

@@ -4,7 +4,7 @@
  * @typedef {{stage: "sending" | "sent" | "recorded"}
  *   | {stage: "sealed", replica_count: number}
  *   | {stage: "buried", depth: number, confirmation_depth: number}} Progress
- * @typedef {{file_id: string, state: "pending", progress: Progress}} Pending
+ * @typedef {{file_id: string, state: "pending", progress: Progress, name_id?: string}} Pending
  * @typedef {{operator_id: string}} Replica
  * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[], expires_at?: string,
  *   availability?: "available" | "unreachable" | "expired" | "withheld"}} FileStatus
@@ -110,15 +110,15 @@ export function listFiles(query, options) {
 /**
  * Uses `XMLHttpRequest`, because `fetch` does not report the progress of a request body.
  * @param {Blob} content
- * @param {string} name
+ * @param {{name: string, replaces?: string}} query
  * @param {string} token
  * @param {(fraction: number) => void} reportProgress
  * @returns {Promise<Pending>}
  */
-export function sendFile(content, name, token, reportProgress) {
+export function sendFile(content, { name, replaces }, token, reportProgress) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
-    request.open("POST", `v1/files?${new URLSearchParams({ wait: "false", name })}`);
+    request.open("POST", `v1/files?${new URLSearchParams({ wait: "false", name, ...(replaces && { replaces }) })}`);
     request.setRequestHeader("Authorization", `Bearer ${token}`);
     // A saved web page has a multipart type, which the gateway would take for a form.
     if (content.type.startsWith("multipart/")) request.setRequestHeader("Content-Type", "application/octet-stream");

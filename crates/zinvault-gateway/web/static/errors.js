@@ -21,6 +21,10 @@ const EXPLANATIONS = {
     "The archive did not save this file.",
     "Nothing was charged. Check the account's balance, and then try again.",
   ],
+  name_taken: [
+    "Another file has taken this name meanwhile.",
+    "To keep both in “My files”, remove this one and choose it again under another name.",
+  ],
   file_too_large: ["This file is too large for the archive.", "Split it into smaller files, and store those."],
   busy: ["The gateway is busy.", "Try again in a minute."],
   unavailable: ["The archive does not answer right now.", "Try again in a few minutes."],

@@ -12,7 +12,8 @@ const STANDALONE_PRICE_DIVISOR = 8;
 
 /**
  * A file with an `objection` cannot be stored. One with a `question` is stored only after a confirmation.
- * @typedef {{price: number, remark?: string, question?: string, objection?: string, replacedFileId?: string}} Quote
+ * `replaces` is the id of the file that has the name, or "none". It is absent if that is unknown.
+ * @typedef {{price: number, remark?: string, question?: string, objection?: string, replaces?: string}} Quote
  */
 
 /**
@@ -57,14 +58,17 @@ export async function quoteFile(file, path, prices, options) {
   }
   const page = await listFiles({ prefix: path, limit: "1" }, options).catch(() => null);
   const listedFile = page?.files.find((candidate) => candidate.path === path);
+  const replaces = page ? (listedFile?.file_id ?? "none") : undefined;
   if (listedFile?.size === file.size && listedFile.sha256 === (await computeSha256(file, options.signal))) {
     const isReused = await isDealReused(listedFile, prices, options);
-    return isReused ? { price: 0, remark: "already stored under this name" } : { price, remark: "for a new term" };
+    return isReused
+      ? { price: 0, remark: "already stored under this name", replaces }
+      : { price, remark: "for a new term", replaces };
   }
   const questions = [
     file.size === 0 && "This file is empty, so its scan or export may have failed.",
     listedFile && "Another file has this name. Change the name to keep both in “My files”.",
     !page && "It cannot be checked now whether another file has this name.",
   ];
-  return { price, question: questions.filter(Boolean).join(" "), replacedFileId: listedFile?.file_id };
+  return { price, question: questions.filter(Boolean).join(" "), replaces };
 }

@@ -63,7 +63,11 @@ function describeUpload(upload) {
   }
   const removeButton = createButton("Remove", () => removeUpload(upload));
   if (status.state === "failed") {
-    return [[createErrorNotice(status)], [createButton("Try again", () => enqueueUpload(upload)), removeButton]];
+    const retryButton =
+      status.code === "name_taken"
+        ? createButton("Store it anyway", () => enqueueUpload(Object.assign(upload, { replaces: undefined })))
+        : createButton("Try again", () => enqueueUpload(upload));
+    return [[createErrorNotice(status)], [retryButton, removeButton]];
   }
   const [value, text] = describeProgress(status);
   const bar = createElement("progress", { value, ariaLabel: `Progress of ${path}` });

@@ -9,11 +9,11 @@ import { accessStore } from "./upload-database.js";
  * `queued` and `sending` need this page. From `pending` on, the gateway has the bytes.
  * @typedef {{state: "queued", delayCode?: string}
  *   | {state: "sending", fraction: number}
- *   | {state: "pending", fileId: string, progress: import("./api.js").Progress}
+ *   | {state: "pending", fileId: string, nameId?: string, progress: import("./api.js").Progress}
  *   | {state: "saved", fileId: string, recordedAt: string, receiptText: string}
  *   | {state: "failed", code: string, message: string}} UploadStatus
  * @typedef {[accountId: string, timeMs: number, index: number]} UploadKey
- * @typedef {{key: UploadKey, path: string, size: number, status: UploadStatus}} Upload
+ * @typedef {{key: UploadKey, path: string, size: number, replaces?: string, status: UploadStatus}} Upload
  */
 
 /** Browsers open six connections to a host. One stays free for the rest of the page. */
@@ -84,15 +84,16 @@ export function enqueueUpload(upload) {
 
 /**
  * Stores the records in one transaction before any upload starts, so a reload keeps all of them or none.
- * @param {{path: string, file: File}[]} files At least one.
+ * @param {{path: string, file: File, quote: import("./quote.js").Quote}[]} files At least one.
  */
 export async function addUploads(files) {
   const [accountId, timeMs] = [session?.accountId ?? "", Date.now()];
   /** @type {Upload[]} */
-  const newUploads = files.map(({ path, file }, index) => ({
+  const newUploads = files.map(({ path, file, quote }, index) => ({
     key: [accountId, timeMs, index],
     path,
     size: file.size,
+    replaces: quote.replaces,
     status: { state: "queued" },
   }));
   await accessStore("uploads", (store) => newUploads.map((upload) => store.put(upload, upload.key))[0]);
@@ -150,8 +151,10 @@ async function sendUpload(upload, token) {
       /** @param {number} fraction */
       const reportProgress = (fraction) => setStatus(upload, { state: "sending", fraction });
       reportProgress(0);
-      const pending = await sendFile(await openContent(upload), upload.path, token, reportProgress);
-      return setStatus(upload, { state: "pending", fileId: pending.file_id, progress: pending.progress });
+      const query = { name: upload.path, replaces: upload.replaces };
+      const pending = await sendFile(await openContent(upload), query, token, reportProgress);
+      const { file_id: fileId, name_id: nameId, progress } = pending;
+      return setStatus(upload, { state: "pending", fileId, nameId, progress });
     } catch (error) {
       const { code, message, retryDelayMs } = toApiError(error);
       if (retryDelayMs === null) return setStatus(upload, { state: "failed", code, message });
@@ -167,9 +170,10 @@ async function sendUpload(upload, token) {
  */
 async function pollReceipt(upload, token) {
   if (upload.status.state !== "pending") return;
-  const { fileId } = upload.status;
+  const { fileId, nameId } = upload.status;
+  const query = new URLSearchParams({ account_id: upload.key[0], latest: "true", ...(nameId && { name_id: nameId }) });
   try {
-    const response = await sendRequest(`v1/files/${fileId}/receipt?account_id=${upload.key[0]}&latest=true`, { token });
+    const response = await sendRequest(`v1/files/${fileId}/receipt?${query}`, { token });
     // The receipt stays text, because parsing rounds integers above 2^53.
     const receiptText = await receiveBody(response.text());
     const { progress, recorded_at: recordedAt } = JSON.parse(receiptText);

@@ -65,6 +65,21 @@ test("a name that was taken after the quote gets a warning, and a replaced file 
   await waitForText(page, "This account has stored no file with this id.");
 });
 
+test("a name whose other upload is still pending gets a warning", async (context) => {
+  const page = await openPage(context, owner.token);
+  await selectFile(page, "lease.pdf", randomBytes(100));
+  const storeOtherFileFirst = async (/** @type {import("playwright-core").Route} */ route) => {
+    await callGateway("files?wait=false&name=lease.pdf", owner.token, randomBytes(50));
+    await route.continue();
+  };
+  await page.route(/\/v1\/files\?/, storeOtherFileFirst, { times: 1 });
+  await clickButton(page, "Store 1 file publicly");
+  await waitForText(page, "Another file has taken this name meanwhile.");
+  await clickButton(page, "Store it anyway");
+  await waitForText(page, "1 of 1 file saved.");
+  assert.equal((await callGateway("account/files?prefix=lease.pdf", owner.token)).files[0].size, 100);
+});
+
 test("the stated maximum covers the charge, and an objection ends with the other upload", async (context) => {
   const page = await openPage(context, payer.token);
   const { balance } = await callGateway("account", payer.token);

@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde_json::Value;
 
 use crate::harness::{Devnet, build_command, parse_success, run_command, run_failing_command, wait_until};
+use crate::records_office::run_as_first_client;
 
 #[test]
 fn repeated_and_mistaken_commands_move_no_credits() {
@@ -82,15 +83,26 @@ fn further_name_that_the_account_cannot_pay_for_is_refused() {
     let mut devnet = Devnet::start("--operators 4");
     let send_upload = |devnet: &Devnet, name: &str| {
         let url = format!("{}/v1/files?name={name}&wait_ms=25000", devnet.cluster.gateways[0].url);
-        devnet.http.post(url).bearer_auth(&devnet.cluster.clients[0].token).body("content").send().unwrap().status()
+        devnet.http.post(url).bearer_auth(&devnet.cluster.clients[0].token).body("content").send().unwrap()
     };
-    assert_eq!(send_upload(&devnet, "first"), 201);
-    let (balance, config) = (devnet.get_balance().to_string(), &devnet.cluster.clients[0].config);
-    run_command(&[&"withdraw", &balance, &"--reference=all", &"--config", config]);
-    wait_until("an empty account", devnet.get_intervals(60), || devnet.get_balance() == 0);
+    assert_eq!(send_upload(&devnet, "first").status(), 201);
+    let (price, balance) =
+        (run_as_first_client(&devnet, "publish first --dry-run")[0]["price"].clone(), devnet.get_balance());
+    run_as_first_client(&devnet, "publish first");
+    wait_until("the quote is charged", devnet.get_intervals(60), || price == balance - devnet.get_balance());
+
+    // The rest pays for one name, and both are accepted before it is charged.
+    run_as_first_client(&devnet, &format!("withdraw {} --reference=all", devnet.get_balance() - 2000));
+    wait_until("a low balance", devnet.get_intervals(60), || devnet.get_balance() == 2000);
+    let responses = ["second&wait=false", "third&wait=false"].map(|name| send_upload(&devnet, name));
+    let locations = responses.map(|it| format!("{}&wait_ms=120000", it.headers()["location"].to_str().unwrap()));
     for _ in 0..2 {
-        assert_eq!(send_upload(&devnet, "second&wait=false"), 402);
-        assert_eq!(send_upload(&devnet, "first"), 201);
+        let mut statuses = locations.each_ref().map(|it| devnet.build_get(it).send().unwrap().status());
+        statuses.sort();
+        assert_eq!(statuses, [200, 410]);
+        assert_eq!(send_upload(&devnet, "fourth&wait=false").status(), 402);
+        assert_eq!(send_upload(&devnet, "first").status(), 402);
+        devnet.save_file(b"content");
         devnet.crash_and_restart_gateway();
     }
 }

@@ -128,6 +128,10 @@ fn gateway_responds_as_its_openapi_document_says() {
         checker.check_request(request, expected_status);
     }
     let file_id = compute_file_id(b"content");
+    for (replaces, expected_status) in [("none", 409), ("latest", 400)] {
+        let path = format!("/v1/files?name=unnamed/{file_id}&replaces={replaces}");
+        checker.check_request(build_post(&path, "other").bearer_auth(token), expected_status);
+    }
     run_command(&[&"withhold", &file_id, &"--reason=order 17", &"--config", &clients[0].config]);
     for (suffix, expected_status) in [("", 451), ("/status", 200), ("/history", 200)] {
         checker.check_request(build_read(suffix), expected_status);

@@ -235,17 +235,47 @@ async fn state_guard_fails_only_after_a_later_change_of_its_path() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a killed put replaces the content that a later put has confirmed")]
 async fn killed_put_does_not_replace_a_later_put_of_the_unchanged_content() {
+    for is_frozen in [false, true] {
+        let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+        fixture.publish_file("a", &make_deal(1)).await;
+        let killed = fixture.open_catalog_in(&directory);
+        add_file(&killed, "a", &make_deal(2)).await;
+        kill_writer(killed, is_frozen).await;
+        fixture.publish_file("a", &make_deal(1)).await;
+        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+        fixture.assert_listing("a=1").await;
+    }
+}
+
+#[tokio::test]
+async fn repeated_put_is_free_unless_an_open_intent_covers_its_path() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let is_free = async |path| {
+        let paid_credits = fixture.store.0.lock().paid_credits;
+        fixture.publish_file(path, &make_deal(1)).await;
+        fixture.store.0.lock().paid_credits == paid_credits
+    };
+    for path in ["land/a", "land/b", "land/c", "maps/a"] {
+        assert!(!is_free(path).await);
+    }
+    add_file(&fixture.open_catalog_in(&directory), "land/a", &make_deal(2)).await;
+    assert!(is_free("maps/a").await);
+    assert_eq!([is_free("land/b").await, is_free("land/b").await], [false, true]);
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    assert!(is_free("land/c").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_put_whose_intent_was_not_saved_replaces_nothing() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
     fixture.publish_file("a", &make_deal(1)).await;
-    let killed = fixture.open_catalog_in(&directory);
-    add_file(&killed, "a", &make_deal(2)).await;
-    kill_writer(killed, true).await;
+    fixture.store.0.lock().write_delay = Duration::from_millis(HOUR_MS);
+    add_file(&fixture.open_catalog_in(&directory), "a", &make_deal(2)).await;
+    fixture.store.0.lock().write_delay = Duration::ZERO;
     fixture.publish_file("a", &make_deal(1)).await;
     fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
-    let listing = fixture.describe_catalog().await;
-    assert_eq!(listing, "a=1", "known issue: a killed put replaces the content that a later put has confirmed");
+    assert_eq!(fixture.describe_catalog().await, "a=1");
 }
 
 #[tokio::test]
@@ -321,4 +351,16 @@ async fn resumed_commit_with_a_refund_pays_once() {
     let paid_credits = fixture.store.0.lock().paid_credits;
     fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
     assert_eq!(fixture.store.0.lock().paid_credits, paid_credits);
+}
+
+#[tokio::test]
+async fn put_is_not_skipped_because_stale_nodes_report_its_earlier_content() {
+    let fixture = Fixture::new();
+    fixture.publish_file("a", &make_deal(1)).await;
+    let stale_state = fixture.store.read_account(&fixture.account, 0).await.unwrap();
+    write_file(&fixture.open_catalog(), "a", 2).await;
+    fixture.store.0.lock().stale_state = Some(stale_state);
+    fixture.publish_file("a", &make_deal(1)).await;
+    fixture.store.0.lock().stale_state = None;
+    fixture.assert_listing("a=1").await;
 }

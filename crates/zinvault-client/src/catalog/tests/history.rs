@@ -20,10 +20,14 @@ async fn rewound_view_has_the_version_of_each_time() {
     let sizes = [None, Some(1), Some(2), None, Some(1), None, Some(4), None];
     for time_ms in 0..80 {
         let expected = Vec::from_iter(sizes[time_ms as usize / 10].map(|size| ("a".to_owned(), size)));
-        assert_eq!(list_sizes(&view.rewind_tree(b"a", time_ms).await.unwrap(), "").await, expected, "{time_ms}");
+        assert_eq!(
+            list_sizes(&view.rewind_tree(&catalog, b"a", time_ms).await.unwrap(), "").await,
+            expected,
+            "{time_ms}"
+        );
     }
     fixture.store.0.lock().unavailable_ids.insert(make_deal(2).file_id);
-    assert!(view.rewind_tree(b"a", 20).await.is_err());
+    assert!(view.rewind_tree(&catalog, b"a", 20).await.is_err());
 }
 
 #[tokio::test]
@@ -67,7 +71,10 @@ async fn content_that_returns_to_its_path_before_version_3_keeps_its_first_time(
     fixture.store.0.lock().lacks_log = false;
     let view = fixture.open_catalog().fetch_view().await.unwrap();
     for (number, time_ms) in versions {
-        assert_eq!(list_sizes(&view.rewind_tree(b"", time_ms + 5).await.unwrap(), "").await, [("deed".into(), number)]);
+        assert_eq!(
+            list_sizes(&view.rewind_tree(&catalog, b"", time_ms + 5).await.unwrap(), "").await,
+            [("deed".into(), number)]
+        );
     }
     assert_eq!(view.find_file(&make_deal(2).file_id).await.unwrap().history.len(), 2);
 }
@@ -80,4 +87,31 @@ async fn head_that_is_not_found_early_in_its_term_makes_the_view_incomplete() {
     super::log::write_file(&fixture.open_catalog(), "b", 2).await;
     fixture.store.0.lock().files.remove(&head_id);
     assert_eq!(fixture.describe_catalog().await, "b=2!");
+}
+
+#[tokio::test]
+async fn overwritten_deletion_of_version_2_is_found_in_earlier_heads_or_reported() {
+    let fixture = Fixture::with_log(false);
+    fixture.store.0.lock().deals.extend([1, 2].map(make_deal));
+    let (catalog, mut deletion) = (fixture.open_catalog(), Change::default());
+    super::log::add_timed_file(&catalog, "deed", 1, 10).await;
+    catalog.publish_changes().await.unwrap();
+    deletion.add_record(b"Ndeed".into(), 20, 0, &None::<()>);
+    catalog.apply_change(deletion).await.unwrap();
+    catalog.publish_changes().await.unwrap();
+    let deleting_head_id = catalog.get_local_view().revision_id().unwrap();
+    super::log::add_timed_file(&catalog, "deed", 2, 30).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.store.0.lock().lacks_log = false;
+    fixture.publish_file("map", &make_deal(3)).await;
+    let list_sizes_at = async |time_ms| {
+        let reader = fixture.open_catalog();
+        let view = reader.fetch_view().await.unwrap().rewind_tree(&reader, b"deed", time_ms).await.ok()?;
+        Some(Vec::from_iter(list_sizes(&view, "").await.into_iter().map(|(_, size)| size)))
+    };
+    for (time_ms, expected) in [(5, vec![]), (15, vec![1]), (25, vec![]), (35, vec![2])] {
+        assert_eq!(list_sizes_at(time_ms).await, Some(expected), "{time_ms}");
+    }
+    fixture.store.0.lock().files.remove(&deleting_head_id);
+    assert_eq!([list_sizes_at(25).await, list_sizes_at(35).await], [None, Some(vec![2])]);
 }

@@ -152,3 +152,35 @@ async fn superseded_copy_stays_a_version() {
     fixture.assert_listing("a=2").await;
     assert_eq!(fixture.count_versions(1).await, 1);
 }
+
+#[tokio::test]
+async fn resumed_write_of_unchanged_content_is_skipped_only_once_it_has_applied() {
+    let fixture = Fixture::new();
+    let catalog = fixture.open_catalog();
+    write_file(&catalog, "a", 1).await;
+    let [earlier, repeat] = [(); 2].map(|()| {
+        advance_clock();
+        fixture.open_catalog().begin_write(build_write("a")).to_resumable()
+    });
+    assert!(catalog.fetch_view().await.unwrap().needs_new_time(&repeat).await);
+    for (stamped, number) in [(repeat.clone(), 1), (earlier, 2)] {
+        catalog.apply_write(&catalog.resume_write(stamped), Some(make_deal(number))).await.unwrap();
+    }
+    fixture.assert_listing("a=1").await;
+    assert!(!catalog.fetch_view().await.unwrap().needs_new_time(&repeat).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a spooled upload replaces the content that a later put has confirmed")]
+async fn spooled_upload_does_not_replace_a_later_put_of_the_unchanged_content() {
+    let fixture = Fixture::new();
+    fixture.publish_file("a", &make_deal(1)).await;
+    advance_clock();
+    let gateway = fixture.open_catalog();
+    let spooled = gateway.begin_write(build_write("a")).to_resumable();
+    advance_clock();
+    fixture.publish_file("a", &make_deal(1)).await;
+    gateway.apply_write(&gateway.resume_write(spooled), Some(make_deal(2))).await.unwrap();
+    let listing = fixture.describe_catalog().await;
+    assert_eq!(listing, "a=1", "known issue: a spooled upload replaces the content that a later put has confirmed");
+}

@@ -120,7 +120,7 @@ impl<'a> Session<'a> {
         pending.set_attributes(attributes.clone());
         let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
         let upload = self.backend.services.uploads.submit_upload(self.account, received, listing);
-        let upload = upload.await.map_err(to_s3_error)?;
+        let upload = upload.await.map_err(to_s3_error)?.upload;
         let is_applied = listing_receiver.await.unwrap_or(Ok(false)).map_err(to_s3_error)?;
         let deal = *upload.result.wait().await.as_ref().map_err(|error| to_s3_error(error.clone()))?.entry();
         if !is_applied && condition.is_empty() {

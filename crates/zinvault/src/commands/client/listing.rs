@@ -42,7 +42,14 @@ impl SelectionArguments {
     async fn fetch_view(&self, archive: &Archive) -> Result<View> {
         Ok(match (self.manifest, self.as_of) {
             (Some(revision_id), _) => archive.catalog()?.fetch_revision_view(revision_id).await?,
-            (_, Some(time_ms)) => archive.catalog()?.fetch_view().await?.rewind_tree(self.get_path(), time_ms).await?,
+            (_, Some(time_ms)) => {
+                archive
+                    .catalog()?
+                    .fetch_view()
+                    .await?
+                    .rewind_tree(&*archive.catalog()?, self.get_path(), time_ms)
+                    .await?
+            }
             _ => archive.catalog()?.fetch_view().await?,
         })
     }
@@ -226,8 +233,8 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
         let request = UploadRequest::from_bytes(archive.account.clone(), encode_manifest(None, &entries)?);
         let (manifest_id, file_count) = (request.digest.file_id, entries.len());
         if payment.dry_run {
-            let price = client.quote_price(archive.account.id, &request.digest).await?;
-            let text = format!("a manifest of {file_count} paths costs {price} credits, plus its catalog entry");
+            let price = client.quote_unnamed_upload(&request).await?;
+            let text = format!("a manifest of {file_count} paths costs {price} credits");
             return output.print_result(&json!({"file_count": file_count, "price": price}), text);
         }
         tokio::time::timeout(payment.get_timeout(client), client.upload_file(&request)).await??;

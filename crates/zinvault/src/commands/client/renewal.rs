@@ -40,8 +40,9 @@ async fn find_expiries(archive: &Archive, view: &View, end_ms: u64, reporter: &R
     for (file_id, error) in &expiries.failures {
         reporter.report_failure(json!({"file_id": file_id}), file_id, error);
     }
-    for OwnedFile { file_id, path, .. } in &expiries.expired_files {
-        let fields = json!({"file_id": file_id, "expired": true});
+    for OwnedFile { file_id, path, expires_at_ms, .. } in &expiries.expired_files {
+        let expires_at = (*expires_at_ms > 0).then(|| format_timestamp(*expires_at_ms));
+        let fields = json!({"file_id": file_id, "expired": true, "expires_at": expires_at});
         reporter.report_failure(
             merge_fields(fields, path.as_deref().map(describe_path).unwrap_or_default()),
             path.as_deref().map_or_else(|| file_id.to_string(), format_path),

@@ -56,7 +56,7 @@ fn measure_price_and_commits_of_documents_filed_one_at_a_time() {
     let (_recorder, first_balance) = (Recorder::new(devnet), devnet.get_balance());
     for number in 0..DOCUMENT_COUNT {
         let (path, content) = (format!("{BUCKET}/2027/case-{number:06}.pdf"), generate_content(number, DOCUMENT_SIZE));
-        build_s3_request(devnet, 0, Method::PUT, &path, &content).send().unwrap().error_for_status().unwrap();
+        build_s3_request(devnet, 0, Method::PUT, &path, &content, None).send().unwrap().error_for_status().unwrap();
     }
     let network = zinvault_client::Network::read_genesis_file(&devnet.cluster.genesis).unwrap();
     let file_price = DOCUMENT_COUNT * network.compute_price(DOCUMENT_SIZE as u64);

@@ -2,6 +2,7 @@
 
 mod checker;
 mod measurements;
+mod model;
 mod recorder;
 mod s3_client;
 

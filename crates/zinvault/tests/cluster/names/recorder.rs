@@ -26,7 +26,7 @@ pub struct Recorder<'a> {
 
 impl<'a> Recorder<'a> {
     pub fn new(devnet: &'a Devnet) -> Self {
-        build_s3_request(devnet, 0, Method::PUT, BUCKET, b"").send().unwrap().error_for_status().unwrap();
+        build_s3_request(devnet, 0, Method::PUT, BUCKET, b"", None).send().unwrap().error_for_status().unwrap();
         Self { devnet, operations_by_key: Mutex::default(), start_time: Instant::now() }
     }
 
@@ -47,7 +47,7 @@ impl<'a> Recorder<'a> {
     /// Returns `None` after an error.
     pub fn read_key(&self, gateway_index: usize, key: &str) -> Option<Version> {
         let (start_ms, path) = (self.read_clock() - MAX_READ_LAG_MS, format!("{BUCKET}/{key}"));
-        let response = build_s3_request(self.devnet, gateway_index, Method::GET, &path, b"").send().ok()?;
+        let response = build_s3_request(self.devnet, gateway_index, Method::GET, &path, b"", None).send().ok()?;
         let etag = response.headers().get("etag").map(|etag| etag.to_str().unwrap().to_owned());
         let content = match response.status().as_u16() {
             200 => Some(response.text().ok()?),
@@ -61,7 +61,8 @@ impl<'a> Recorder<'a> {
     /// Writes or deletes `key`, if it has the version `expected` where that is given. Returns the status.
     pub fn write_key(&self, gateway_index: usize, key: &str, new: Content, expected: Option<Version>) -> Option<u16> {
         let (method, body) = new.as_ref().map_or((Method::DELETE, ""), |text| (Method::PUT, text));
-        let request = build_s3_request(self.devnet, gateway_index, method, &format!("{BUCKET}/{key}"), body.as_bytes());
+        let request =
+            build_s3_request(self.devnet, gateway_index, method, &format!("{BUCKET}/{key}"), body.as_bytes(), None);
         let (request, effect) = match expected {
             None => (request, Effect::Write(new)),
             Some(None) => (request.header("if-none-match", "*"), Effect::Swap { expected: None, new }),
