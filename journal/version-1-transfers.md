@@ -7,6 +7,8 @@ Version 1 keeps no references, and its blocks are pruned long before an upgrade 
 such a withdrawal. `withdraw` now writes each attempt under version 1 to `data_dir/withdrawals`, and confirms it from the
 blocks of a quorum of operators instead of from the nonce. `deposit submit` says that the account was credited under version 1.
 
-A withdrawal that an earlier release made, or one from another `data_dir`, is still paid again. Nothing records it.
+For a withdrawal by an earlier release or from another `data_dir`, it also searches the retained blocks, on one node's word for
+each. That reads up to 8,640 blocks, so it is done only while the network runs version 1. After the pruning or the upgrade,
+such a withdrawal is still paid again.
 
-Test: `transfers_of_version_1_are_applied_once`, which needs release 0.1.0.
+Tests: `transfers_of_version_1_are_applied_once` and `withdrawal_of_version_1_is_recognized_after_the_upgrade_without_its_record`, which need release 0.1.0.

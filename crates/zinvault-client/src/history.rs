@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use serde::Serialize;
 use zinvault_ledger::history::{HistoryGap, HistoryProof, OutcomePosition};
-use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::light::verify_ancestor;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::saved::RecordedSeal;
@@ -126,7 +126,7 @@ fn describe_missing_terms(sequences: BTreeSet<u32>) -> Option<String> {
     let deal_count = sequences.last().map_or(0, |&sequence| u64::from(sequence) + 1);
     let missing_count = deal_count - sequences.len() as u64;
     (missing_count > 0).then(|| {
-        format!("the events of {missing_count} of the account's {deal_count} deals are missing: their volumes have expired or cannot be reached")
+        format!("the events of {missing_count} of the account's {deal_count} deals may be missing: their volumes have expired or cannot be reached")
     })
 }
 
@@ -177,6 +177,16 @@ impl Client {
             history.is_complete &= merged.is_complete(volume, *deal_height);
             source_urls.extend(merged.source_urls);
         }
+        let mut expired_ids = BTreeSet::new();
+        for receipt in own_receipts.iter().filter(|receipt| !volumes.contains_key(&receipt.saved().volume_id)) {
+            if expired_ids.insert(receipt.saved().volume_id) {
+                let nodes = self.list_history_sources(&receipt.saved().seals.map(|seal| seal.operator_id).into()).await;
+                let mut merged = MergedEvents::default();
+                self.merge_events(&nodes, receipt.saved().volume_id, &mut merged).await;
+                history.events.extend(merged.list_events(receipt.entry().height));
+                source_urls.extend(merged.source_urls);
+            }
+        }
         history.events.sort_by_key(|event| event.height);
         history.gaps.sort_by_key(|gap| gap.first_height);
         Ok(FileHistory { source_count: source_urls.len(), ..history })
@@ -187,8 +197,7 @@ impl Client {
     async fn collect_events(&self, volume: &Volume, deal_height: Height) -> Result<MergedEvents, ClientError> {
         let volume_id = volume.id;
         let holder_ids = BTreeSet::from_iter(volume.list_source_ids());
-        let mut nodes = self.light_client.resolve_operators(&holder_ids).await;
-        nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
+        let mut nodes = self.list_history_sources(&holder_ids).await;
 
         let mut merged = MergedEvents::default();
         self.merge_events(&nodes, volume_id, &mut merged).await;
@@ -217,6 +226,13 @@ impl Client {
             return Err(ClientError::Unavailable(message));
         }
         Ok(merged)
+    }
+
+    /// Lists the nodes of `holder_ids` and the configured nodes.
+    async fn list_history_sources(&self, holder_ids: &BTreeSet<OperatorId>) -> Vec<std::sync::Arc<Node>> {
+        let mut nodes = self.light_client.resolve_operators(holder_ids).await;
+        nodes.extend(self.light_client.directory.list_nodes().into_iter().filter(|node| node.operator_id.is_none()));
+        nodes
     }
 
     async fn merge_events(&self, nodes: &[std::sync::Arc<Node>], volume_id: VolumeId, merged: &mut MergedEvents) {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinvault_config::read_genesis;
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::Genesis;
-use zinvault_ledger::ids::{AccountId, Credits, NetworkId};
+use zinvault_ledger::ids::{AccountId, Credits, NetworkId, OperatorId};
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::parameters::Parameters;
 
@@ -23,6 +24,7 @@ pub struct Network {
     current_parameters: Arc<parking_lot::RwLock<Parameters>>,
     founders: Arc<TrustedVoters>,
     founder_urls: Arc<OperatorUrls>,
+    founder_ids_by_key: Arc<BTreeMap<PublicKey, OperatorId>>,
     genesis_balances: Arc<BTreeMap<AccountId, Credits>>,
 }
 
@@ -31,7 +33,9 @@ impl From<&Genesis> for Network {
         let founder_urls = genesis.founders.iter().map(|founder| (founder.compute_id(), founder.profile.url.clone()));
         let balances =
             genesis.accounts.iter().map(|account| (AccountId::from_first_key(&account.key), account.balance));
+        let founder_ids = genesis.founders.iter().map(|founder| (founder.keys.signing_key, founder.compute_id()));
         Self {
+            founder_ids_by_key: Arc::new(founder_ids.collect()),
             genesis_balances: Arc::new(balances.collect()),
             parameters: Arc::new(genesis.parameters.clone()),
             current_parameters: Arc::new(genesis.parameters.clone().into()),
@@ -114,6 +118,10 @@ impl Network {
     /// Creates a receipt verifier that trusts the founders.
     pub fn create_verifier(&self) -> ReceiptVerifier {
         ReceiptVerifier::new(self.founders().clone(), self.confirmation_depth())
+    }
+
+    pub(crate) fn get_founder_ids_by_key(&self) -> &BTreeMap<PublicKey, OperatorId> {
+        &self.founder_ids_by_key
     }
 
     pub(crate) fn list_founder_urls(&self) -> OperatorUrls {

@@ -51,3 +51,73 @@ async fn lagging_holders_do_not_make_a_saved_file_pending() {
     assert!(client.find_deal(entry.file_id, None).await.unwrap().receipt.is_some());
     assert!(client.find_receipt(entry.file_id, None).await.unwrap().is_some());
 }
+
+const LARGE_OPERATOR_COUNT: usize = 19;
+/// Just under a third of the large network. None of them is a holder.
+const MINORITY: std::ops::Range<usize> = 13..LARGE_OPERATOR_COUNT;
+
+async fn start_large_network() -> (Arc<MockNetwork>, DealEntry) {
+    let network = MockNetwork::start_operators(LARGE_OPERATOR_COUNT, false, 10_000).await;
+    let entry = *store_file(&network.start_client()).await.entry();
+    (network, entry)
+}
+
+#[tokio::test]
+async fn minority_of_the_weight_neither_hides_a_file_nor_confirms_an_account() {
+    let (network, entry) = start_large_network().await;
+    network.set_behavior(0..MINORITY.start, Behavior::Unavailable);
+    network.set_behavior(MINORITY, Behavior::DeniesFiles);
+    let client = network.start_client();
+    let error = client.open_file(entry.file_id).await.err();
+    assert!(matches!(error, Some(ClientError::Unavailable(_))), "{error:?}");
+    let error = client.get_account_entry(entry.account_id).await.unwrap_err().to_string();
+    assert!(error.contains("the last final block"), "{error}");
+
+    // The client now avoids the honest operators, which have failed.
+    network.set_behavior(0..MINORITY.start, Behavior::Honest);
+    assert_eq!((*store_file(&client).await.entry(), network.count_deals()), (entry, 1));
+}
+
+#[tokio::test]
+async fn volume_that_a_minority_invents_is_ignored() {
+    let (network, entry) = start_large_network().await;
+    network.set_behavior(MINORITY, Behavior::ListsUnreachableVolume);
+    for _ in 0..4 {
+        assert_eq!(*network.start_client().get_receipt(entry.file_id, None).await.unwrap().entry(), entry);
+    }
+}
+
+/// Stores a file, after which two holders deny it and the third is down.
+async fn start_with_denying_holders() -> (Arc<Client>, DealEntry) {
+    let (network, entry) = start_with_file(Behavior::LacksDeals).await;
+    network.set_behavior([0, 1], Behavior::DeniesFiles);
+    network.set_behavior([2], Behavior::Unavailable);
+    (network.start_client(), entry)
+}
+
+#[tokio::test]
+async fn two_holders_do_not_hide_a_file() {
+    let (client, entry) = start_with_denying_holders().await;
+    let error = client.find_deal(entry.file_id, None).await.err();
+    assert!(matches!(error, Some(ClientError::Unavailable(_))), "{error:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: two holders hide an account's deal")]
+async fn two_holders_do_not_hide_the_deal_of_an_account() {
+    let (client, entry) = start_with_denying_holders().await;
+    let error = client.find_deal(entry.file_id, Some(entry.account_id)).await.err();
+    assert!(!matches!(error, Some(ClientError::NotFound { .. })), "known issue: two holders hide an account's deal");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: liars and cut-off operators add up")]
+async fn two_liars_and_one_cut_off_operator_do_not_hide_a_file() {
+    let (network, entry) = start_with_file(Behavior::Unavailable).await;
+    // The client reaches three of seven operators, which all show a stalled chain without the deal.
+    network.is_paused.store(true, Ordering::SeqCst);
+    network.replace_chain();
+    network.set_behavior(4..OPERATOR_COUNT, Behavior::Honest);
+    let error = network.start_client().find_deal(entry.file_id, None).await.err();
+    assert!(!matches!(error, Some(ClientError::NotFound { .. })), "known issue: liars and cut-off operators add up");
+}

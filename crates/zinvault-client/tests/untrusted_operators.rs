@@ -126,7 +126,20 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
 async fn many_uploads_share_their_queries() {
     // With production's timeouts, a busy machine causes no hedged queries.
     let network = MockNetwork::start_with(false, 10_000).await;
-    store_many(&network.start_client(), 400).await;
+    // Each block with deals costs queries, so the deals pace the blocks. By the clock, a slow machine would use more.
+    network.is_paused.store(true, Ordering::SeqCst);
+    let add_blocks = async {
+        while network.count_deals() < 400 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let mut chain = network.chain.lock();
+            if chain.pool.len() >= 25.min(400 - chain.entries.len()) {
+                chain.add_block();
+            }
+        }
+        network.is_paused.store(false, Ordering::SeqCst);
+    };
+    let client = network.start_client();
+    tokio::join!(store_many(&client, 400), add_blocks);
     let event_request_count = network.event_request_count.load(Ordering::Relaxed) as u64;
     let block_count = network.chain.lock().get_tip().height;
     assert!(event_request_count <= 2 * block_count, "{block_count} blocks took {event_request_count} requests");

@@ -137,3 +137,23 @@ async fn fields_that_cannot_be_honoured_are_refused_in_headers_and_trailers() {
         expect_status(address, 1, &build_request("", field), 400).await;
     }
 }
+
+#[tokio::test]
+async fn refusal_follows_the_handshake() {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let router = Router::new().route("/", get(std::future::pending::<()>));
+    tokio::spawn(async move {
+        let server = HttpServer::new(1);
+        server
+            .serve_with_handshake(&listener, router, |mut socket| async move {
+                socket.write_all(b"handshake ").await.map(|()| socket)
+            })
+            .await
+    });
+    let _long_poll = send_text(address, 1, "GET / HTTP/1.1\r\n\r\n").await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let mut response = String::new();
+    send_text(address, 1, &format!("{POST_HEAD}\r\n")).await.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("handshake HTTP/1.1 429"), "{response}");
+}

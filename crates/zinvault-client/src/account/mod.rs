@@ -64,6 +64,13 @@ impl Client {
         self.light_client.fetch_operator(operator_id).await
     }
 
+    /// Lets later reads of accounts succeed without a quorum of operators, so that they may return an old state.
+    ///
+    /// An operator needs this to record its new URL while too few others are reachable at theirs.
+    pub fn allow_unconfirmed_accounts(&self) {
+        self.light_client.allows_unconfirmed_accounts.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Reads an account's proven entry in the ledger state.
     pub async fn get_account_entry(&self, account_id: AccountId) -> Result<Option<Account>, ClientError> {
         Ok(self.state.accounts.run_query(account_id).await?.1)

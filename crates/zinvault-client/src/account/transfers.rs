@@ -1,14 +1,18 @@
 //! Proven lists of deposits and withdrawals. The ledger keeps them from protocol version 2 on.
 
+use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 use serde_json::Value;
-use zinvault_ledger::ids::{AccountId, Height};
+use zinvault_ledger::ids::{AccountId, Credits, Height};
 use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor};
 
-use crate::transport::{CallError, Hedge};
+use crate::transport::CallError;
 use crate::{Client, ClientError};
 
 const MAX_BLOCK_DOCUMENT_LENGTH: usize = 64 << 20;
+/// A day of blocks, which is what nodes retain.
+const MAX_SEARCHED_BLOCK_COUNT: usize = 8_640;
+const MAX_CONCURRENT_BLOCKS: usize = 8;
 
 /// The fields of a node's `/v1/blocks/{height}` that show a withdrawal.
 #[derive(Deserialize)]
@@ -16,6 +20,16 @@ struct BlockDocument {
     finalized: bool,
     pruned: bool,
     records: Vec<Value>,
+}
+
+impl BlockDocument {
+    /// Returns the amount of the matching withdrawal.
+    fn find_withdrawal(&self, account_id: &str, reference: &str) -> Option<Credits> {
+        let is_match = |record: &&Value| {
+            record["type"] == "withdrawn" && record["account_id"] == account_id && record["reference"] == reference
+        };
+        self.records.iter().find(is_match)?["amount"].as_u64()
+    }
 }
 
 impl Client {
@@ -40,31 +54,55 @@ impl Client {
         reference: &str,
         first_height: Height,
     ) -> Result<bool, ClientError> {
-        let (light_client, account_id) = (&self.light_client, account_id.to_string());
-        let is_match = |record: &Value| {
-            record["type"] == "withdrawn" && record["account_id"] == account_id && record["reference"] == reference
-        };
+        let (light_client, account_id) = (&self.light_client, &account_id.to_string());
         let last_height = light_client.get_recent_final_block().await.height;
         self.wait_until_state_is_visible().await;
+        let quorum = light_client.resolve_quorum().await;
         for height in first_height..=last_height {
             let path = &format!("/v1/blocks/{height}");
-            let mut hedge =
-                Hedge::new(light_client.directory.list_operators(), &light_client.query_delay, |node| async move {
-                    let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
-                    let has_match = (block.finalized && !block.pruned).then(|| block.records.iter().any(is_match));
-                    has_match.ok_or(CallError::from_invalid("the block is pruned or not final"))
-                });
-            let mut vote_counts = [0; 2];
-            while !vote_counts.contains(&light_client.directory.get_quorum()) {
+            let mut hedge = light_client.hedge_across_quorum(&quorum, |node| async move {
+                let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
+                let has_match =
+                    (block.finalized && !block.pruned).then(|| block.find_withdrawal(account_id, reference).is_some());
+                has_match.ok_or(CallError::from_invalid("the block is pruned or not final"))
+            });
+            let mut voters = [Vec::new(), Vec::new()];
+            while !voters.iter().any(|nodes| quorum.is_reached(nodes)) {
                 let response = hedge.wait_for_response().await;
-                let (_, has_match) = response.ok_or_else(|| hedge.build_error(&format!("block {height}")))?;
-                vote_counts[usize::from(has_match)] += 1;
+                let (node, has_match) = response.ok_or_else(|| hedge.build_error(&format!("block {height}")))?;
+                voters[usize::from(has_match)].push(node);
             }
-            if vote_counts[1] > vote_counts[0] {
+            if quorum.is_reached(&voters[1]) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Searches the retained blocks, newest first, for the height and amount of a withdrawal. The result is one node's word.
+    pub async fn find_recent_withdrawal(
+        &self,
+        account_id: AccountId,
+        reference: &str,
+    ) -> Result<Option<(Height, Credits)>, ClientError> {
+        let fetch_block = async |height: Height| {
+            let path = &format!("/v1/blocks/{height}");
+            let hedge = self.light_client.hedge_across_nodes(|node| async move {
+                let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
+                block.finalized.then_some(block).ok_or(CallError::from_invalid("the block is not final"))
+            });
+            hedge.get_first_response(&format!("block {height}")).await.map(|block| (height, block))
+        };
+        let last_height = self.light_client.get_recent_final_block().await.height;
+        self.wait_until_state_is_visible().await;
+        let heights = futures::stream::iter((1..=last_height).rev().take(MAX_SEARCHED_BLOCK_COUNT));
+        let mut blocks = heights.map(fetch_block).buffered(MAX_CONCURRENT_BLOCKS);
+        while let Some((height, block)) = blocks.try_next().await?.filter(|(_, block)| !block.pruned) {
+            if let Some(amount) = block.find_withdrawal(&account_id.to_string(), reference) {
+                return Ok(Some((height, amount)));
+            }
+        }
+        Ok(None)
     }
 
     /// Lists all transfers of an account, oldest first.

@@ -121,20 +121,18 @@ impl LightClient {
     }
 
     async fn ask_quorum_for_finality(&self) -> Result<(), ClientError> {
-        let mut hedge = Hedge::new(self.directory.list_operators(), &self.query_delay, |node| async move {
+        // The weights of a stored checkpoint may be long out of date.
+        self.get_known_final_block().await;
+        let quorum = self.resolve_quorum().await;
+        let mut hedge = self.hedge_across_quorum(&quorum, |node| async move {
             let tip = node.send_request(&TipRequest::default()).await?;
             if !tip.is_synced {
                 return Err(CallError::Refused(WireError::new(ErrorCode::Syncing, "the node is catching up")));
             }
             self.fetch_finality(&node, tip.finalized_height).await
         });
-        let quorum = self.directory.get_quorum();
-        hedge.start_calls(quorum);
-        for _ in 0..quorum {
-            let response = hedge.wait_for_response().await;
-            response.ok_or_else(|| hedge.build_error(&format!("the last final block from {quorum} operators")))?;
-        }
-        Ok(())
+        let (_, is_reached) = hedge.wait_for_quorum(&quorum).await;
+        is_reached.then_some(()).ok_or_else(|| hedge.build_error(&format!("the last final block from {quorum}")))
     }
 
     /// Returns the checkpoint's block, which may be one time unit old. The first call updates the checkpoint, since a

@@ -4,6 +4,7 @@ mod checkpoint;
 mod follower;
 mod parameters;
 mod proof_cache;
+mod quorum;
 mod state;
 
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use zinvault_ledger::version::UnsupportedVersion;
 pub use checkpoint::read_checkpoint;
 pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
+pub(crate) use quorum::Quorum;
 pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results};
 
 use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};
@@ -46,6 +48,8 @@ pub(crate) struct LightClient {
     final_tick: Mutex<Option<Tick>>,
     /// When a quorum of operators last knew no later final block. Held while they are asked.
     confirmation_time: tokio::sync::Mutex<Option<Instant>>,
+    /// See [`crate::Client::allow_unconfirmed_accounts`].
+    pub allows_unconfirmed_accounts: std::sync::atomic::AtomicBool,
     first_checkpoint_update: tokio::sync::OnceCell<()>,
     /// Held while a finality proof is fetched, so that the tip pollers do not all fetch the same one.
     finality_fetch_lock: tokio::sync::Mutex<()>,
@@ -69,6 +73,7 @@ impl LightClient {
             reports: Mutex::default(),
             final_tick: Mutex::default(),
             confirmation_time: Default::default(),
+            allows_unconfirmed_accounts: Default::default(),
             first_checkpoint_update: Default::default(),
             finality_fetch_lock: Default::default(),
             directory_fetch_time: Default::default(),

@@ -1,6 +1,6 @@
 //! Reads accounts, volumes and the operator directory from the state of a recent final block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,7 +54,9 @@ impl StateReader {
 
 async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (StateOrigin, Option<Account>)>) {
     let ids = list_distinct_keys(&batch);
-    if let Err(error) = Box::pin(light_client.confirm_checkpoint()).await {
+    if let Err(error) = Box::pin(light_client.confirm_checkpoint()).await
+        && !light_client.allows_unconfirmed_accounts.load(std::sync::atomic::Ordering::Relaxed)
+    {
         return send_results(batch, &ids, Err(error));
     }
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
@@ -191,18 +193,21 @@ impl LightClient {
         let known_urls = self.directory.get_operator_urls();
         let operator_ids = known_urls.keys().copied().take(MAX_BATCH_LENGTH).collect();
         let request = StateRequest { operator_ids, include_all_operators: true, ..StateRequest::default() };
-        let urls = self.fetch_state(request, |Header { state_root, .. }, response| {
-            let mut urls = known_urls.clone();
+        let result = self.fetch_state(request, |Header { state_root, .. }, response| {
+            let (mut urls, mut ids_by_key) = (known_urls.clone(), BTreeMap::new());
             for (operator_id, proof) in &response.operators {
                 let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;
+                ids_by_key.extend(operator.map(|operator| (operator.keys.signing_key, *operator_id)));
                 match operator.filter(|operator| !matches!(operator.membership, Membership::Unbonding { .. })) {
                     Some(operator) => urls.insert(*operator_id, operator.profile.url.clone()),
                     None => urls.remove(operator_id),
                 };
             }
-            Ok(urls)
+            Ok((urls, ids_by_key))
         });
-        self.directory.set_operator_urls(&urls.await?);
+        let (urls, ids_by_key) = result.await?;
+        self.directory.set_operator_urls(&urls);
+        self.directory.set_signing_keys(ids_by_key, &self.get_checkpoint().voters);
         *fetch_time = Some(Instant::now());
         Ok(())
     }

@@ -142,12 +142,20 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
     let delay = if is_final { &light_client.query_delay } else { &light_client.finality_delay };
     let mut hedge = Hedge::new(holders, delay, call_node);
 
-    let mut open_queries: Vec<_> =
-        batch.into_iter().map(|(_, sender)| Some(OpenQuery { sender, answer_count: 0, deals: Vec::new() })).collect();
-    while let Some(answer_count) = open_queries.iter().flatten().map(|query| query.answer_count).min() {
+    let mut open_queries = Vec::from_iter(batch.into_iter().map(|(item, sender)| {
+        Some(OpenQuery { sender, has_account: item.query.account_id.is_some(), answer_count: 0, deals: Vec::new() })
+    }));
+    let mut response_count = 0;
+    while open_queries.iter().any(Option::is_some) {
         // Once a quorum reports no deal, the remaining holders get a short time to contradict it.
-        let timeout = if answer_count < ABSENCE_QUORUM { Duration::MAX } else { light_client.query_delay.get_delay() };
+        let mut timeout = Duration::MAX;
+        if open_queries.iter().flatten().all(|query| query.answer_count >= ABSENCE_QUORUM && !query.contradicts_index())
+        {
+            hedge.start_calls(operator_ids.len());
+            timeout = light_client.query_delay.get_delay();
+        }
         let Ok(Some((_, results))) = tokio::time::timeout(timeout, hedge.wait_for_response()).await else { break };
+        response_count += 1;
         for (open_query, result) in open_queries.iter_mut().zip(results) {
             let Some(deals) = result else { continue };
             let Some(query) = open_query.take() else { continue };
@@ -173,8 +181,10 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
         let recovered = parse_response(&node, &request.queries, response)?;
         Ok(Vec::from_iter(results.into_iter().zip(recovered).map(|(result, recovered)| result.or(recovered))))
     };
-    let is_unanswered =
-        |query: &OpenQuery| query.answer_count < ABSENCE_QUORUM && !query.has_live_deal(get_current_time_ms());
+    let is_unanswered = |query: &OpenQuery| {
+        query.answer_count < ABSENCE_QUORUM && !query.has_live_deal(get_current_time_ms())
+            || query.contradicts_index() && response_count < operator_ids.len()
+    };
     let others = open_queries.iter().flatten().any(is_unanswered).then(|| light_client.directory.list_operators());
     let others = others.into_iter().flatten().take(MAX_OTHER_NODES).collect();
     let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_other_node);
@@ -199,12 +209,18 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
 /// A query for which no holder has reported a reusable deal so far.
 struct OpenQuery {
     sender: oneshot::Sender<Result<Vec<FoundDeal>, ClientError>>,
+    has_account: bool,
     answer_count: usize,
     /// The first answer with a live deal, or else the last one.
     deals: Vec<FoundDeal>,
 }
 
 impl OpenQuery {
+    /// Returns whether the holders deny every deal of a file that the indexes list. All of them must then do so.
+    fn contradicts_index(&self) -> bool {
+        !self.has_account && self.deals.iter().all(|deal| matches!(deal.state, DealState::Voided))
+    }
+
     fn has_live_deal(&self, now_ms: u64) -> bool {
         self.deals.iter().any(|deal| deal.is_live(now_ms))
     }

@@ -62,9 +62,13 @@ impl Lookup {
     /// Spawns the batching tasks.
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
         let (index_client, holder_client) = (light_client.clone(), light_client.clone());
+        let interval_client = light_client.clone();
         Self {
             light_client: light_client.clone(),
-            index_batcher: Batcher::spawn(move |batch| index::query_indexes(index_client.clone(), batch)),
+            index_batcher: Batcher::spawn_with_interval(
+                move || index::compute_batch_interval(&interval_client),
+                move |batch| index::query_indexes(index_client.clone(), batch),
+            ),
             holder_batcher: Batcher::spawn(move |batch| holders::query_holders(holder_client.clone(), batch)),
         }
     }

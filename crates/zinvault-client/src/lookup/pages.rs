@@ -6,7 +6,7 @@ use zinvault_ledger::ids::{FileId, Height, VolumeId};
 
 use crate::ClientError;
 use crate::chain::LightClient;
-use crate::transport::{CallError, Hedge, Node};
+use crate::transport::{CallError, Node};
 use crate::wire::{LookupPageRequest, MAX_FILE_VOLUMES, VolumeLocation};
 
 /// Bounds what a lying index can cause. It allows three times the 40,000 volumes of a full archive.
@@ -20,7 +20,7 @@ pub(super) async fn fetch_pages(
     min_height: Height,
     volumes: &mut Vec<VolumeLocation>,
 ) -> Result<(), ClientError> {
-    let quorum = light_client.directory.get_quorum();
+    let quorum = light_client.resolve_quorum().await;
     for _ in 0..MAX_PAGE_COUNT {
         let request = &LookupPageRequest { file_id, before_volume_id };
         let call_node = |node: Arc<Node>| async move {
@@ -31,13 +31,12 @@ pub(super) async fn fetch_pages(
                 CallError::Invalid(format!("the page does not answer {request:?} at height {min_height}"))
             })
         };
-        let mut hedge = Hedge::new(light_client.directory.list_operators(), &light_client.query_delay, call_node);
-        hedge.start_calls(quorum);
+        let mut hedge = light_client.hedge_across_quorum(&quorum, call_node);
+        let (responses, true) = hedge.wait_for_quorum(&quorum).await else {
+            return Err(hedge.build_error(&format!("the volumes of file {file_id} below {before_volume_id}")));
+        };
         let mut next_volume_id = None;
-        for _ in 0..quorum {
-            let Some((_, page)) = hedge.wait_for_response().await else {
-                return Err(hedge.build_error(&format!("the volumes of file {file_id} below {before_volume_id}")));
-            };
+        for (_, page) in responses {
             next_volume_id = next_volume_id.max(page.get(MAX_FILE_VOLUMES - 1).map(|location| location.volume_id));
             volumes.extend(page);
         }

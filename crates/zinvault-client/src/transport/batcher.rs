@@ -27,6 +27,17 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        Self::spawn_with_interval(|| BATCH_INTERVAL, handle_batch)
+    }
+
+    /// Like [`Self::spawn`], for batches that are costly. `get_interval` can lengthen the time between them.
+    pub fn spawn_with_interval<F>(
+        get_interval: impl Fn() -> Duration + Send + 'static,
+        handle_batch: impl Fn(Batch<Q, R>) -> F + Send + 'static,
+    ) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let (sender, mut receiver) = mpsc::channel(4 * MAX_BATCH_LENGTH);
         let batch_permits = Arc::new(Semaphore::new(MAX_RUNNING_BATCHES));
         tokio::spawn(async move {
@@ -42,7 +53,7 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
                     drop(permit);
                 });
                 if query_count < MAX_BATCH_LENGTH {
-                    tokio::time::sleep(BATCH_INTERVAL).await;
+                    tokio::time::sleep(get_interval().max(BATCH_INTERVAL)).await;
                 }
             }
         });

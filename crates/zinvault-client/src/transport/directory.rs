@@ -1,13 +1,15 @@
 //! The nodes that a client knows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use zinvault_config::address::{AddressPolicy, to_host_and_port};
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::signers::SignerSet;
 
 use super::{ConnectionPools, Node, clock};
 use crate::Network;
@@ -26,6 +28,8 @@ pub(crate) struct Directory {
     pools: Arc<ConnectionPools>,
     configured_nodes: Vec<Arc<Node>>,
     operators: RwLock<BTreeMap<OperatorId, Arc<Node>>>,
+    /// A voter set has signing keys, but no operator ids.
+    ids_by_key: RwLock<BTreeMap<PublicKey, OperatorId>>,
     /// A random sample of the operators, oldest first, and the time of its last change.
     preferred_ids: Mutex<(VecDeque<OperatorId>, u64)>,
 }
@@ -39,7 +43,8 @@ impl Directory {
         );
         let pools = ConnectionPools::new(network.id(), policy)?;
         let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &pools)).collect();
-        Ok(Self { pools, configured_nodes, operators: RwLock::default(), preferred_ids: Mutex::default() })
+        let ids_by_key = RwLock::new(network.get_founder_ids_by_key().clone());
+        Ok(Self { pools, configured_nodes, ids_by_key, operators: RwLock::default(), preferred_ids: Mutex::default() })
     }
 
     /// Returns the operators' URLs.
@@ -58,7 +63,24 @@ impl Directory {
         *operators = urls.iter().map(|(id, url)| (*id, get_node(id, url))).collect();
     }
 
-    /// Returns how many operators must agree on a statement that has no proof, such as that a file is unknown.
+    /// Replaces the signing keys. A rotated key keeps its operator for as long as it is in `voters`.
+    pub fn set_signing_keys(&self, mut new_ids_by_key: BTreeMap<PublicKey, OperatorId>, voters: &SignerSet) {
+        let voter_keys = BTreeSet::from_iter(voters.voters.iter().map(|voter| voter.signing_key));
+        let mut ids_by_key = self.ids_by_key.write();
+        new_ids_by_key.extend(ids_by_key.iter().filter(|(key, _)| voter_keys.contains(key)));
+        *ids_by_key = new_ids_by_key;
+    }
+
+    /// Returns the weights of those `voters` whose operators are known.
+    pub fn attribute_weights(&self, voters: &SignerSet) -> HashMap<OperatorId, u64> {
+        let ids_by_key = self.ids_by_key.read();
+        let weights = voters.voters.iter().filter_map(|voter| {
+            Some((voter.operator_id.or(ids_by_key.get(&voter.signing_key).copied())?, voter.weight))
+        });
+        weights.collect()
+    }
+
+    /// Returns the least number of operators, whatever their weight, that must agree on a statement without a proof.
     pub fn get_quorum(&self) -> usize {
         zinvault_upload::compute_quorum(self.operators.read().len())
     }

@@ -85,6 +85,8 @@ pub(crate) struct Node {
     /// `None` for a node from the configuration, which never counts toward a quorum.
     pub operator_id: Option<OperatorId>,
     pub url: String,
+    /// Orders otherwise equal nodes, differently in each client.
+    pub random_rank: u32,
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
@@ -101,6 +103,7 @@ impl Node {
         Arc::new(Self {
             operator_id,
             url: url.to_owned(),
+            random_rank: rand::random(),
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),

@@ -6,17 +6,20 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{
-    BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StoredDeal,
+    BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StateAnchor, StateResponse,
+    StoredDeal,
 };
 use zinvault_ledger::Hash;
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
+use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::{Header, SignedHeader};
 use zinvault_ledger::ids::{FileId, Height, OperatorId};
 use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
 use zinvault_ledger::signers::{Signer, SignerSet};
+use zinvault_ledger::state::State;
 use zinvault_ledger::voters::{get_handover_height, get_set_id};
 use zinvault_seal::merkle::MerkleTree;
 
@@ -32,6 +35,9 @@ pub struct Chain {
     pub events: Vec<BlockEvents>,
     /// Gives every voter a new key in each epoch.
     rotates_keys: bool,
+    genesis: Genesis,
+    /// With `rotates_keys`, a state for each voter set, whose operators have that set's keys and the founders' URLs.
+    key_states: HashMap<u64, State>,
     founders: TrustedVoters,
     headers: Vec<SignedHeader>,
     history: MerkleTree,
@@ -44,8 +50,11 @@ pub fn make_keyring(key_generation: u64, operator_index: usize) -> Keyring {
 }
 
 impl Chain {
-    pub fn new(founders: TrustedVoters, rotates_keys: bool) -> Self {
+    pub fn new(genesis: &Genesis, rotates_keys: bool) -> Self {
+        let founders = genesis.build_trusted_voters();
         let mut chain = Self {
+            genesis: genesis.clone(),
+            key_states: HashMap::new(),
             files: HashMap::new(),
             pool: Vec::new(),
             entries: Vec::new(),
@@ -84,6 +93,28 @@ impl Chain {
         SignerSet { set_id, voters: voters.collect(), ..self.founders.voters }
     }
 
+    fn compute_state_root(&mut self, set_id: u64) -> Hash {
+        let build_state = || {
+            let mut genesis = self.genesis.clone();
+            for (index, founder) in genesis.founders.iter_mut().enumerate() {
+                founder.keys = (&make_keyring(set_id, index)).into();
+            }
+            State::from_genesis(&genesis).unwrap()
+        };
+        match self.rotates_keys {
+            true => self.key_states.entry(set_id).or_insert_with(build_state).compute_root(),
+            false => Hash::ZERO,
+        }
+    }
+
+    /// Proves the operators, if their keys rotate.
+    pub fn prove_directory(&self) -> Option<StateResponse> {
+        let anchor = self.prove_finality(None);
+        let state = self.key_states.get(&anchor.voters.set_id)?;
+        let operators = state.list_operators().map(|it| (it.id, state.prove_operator(&it.id))).collect();
+        Some(StateResponse { anchor: StateAnchor::New(anchor.into()), accounts: vec![], volumes: vec![], operators })
+    }
+
     pub fn add_block(&mut self) {
         let (height, parent_hash) = (self.get_tip().height + 1, self.get_tip().hash);
         let deals = self.record_deals(height);
@@ -98,6 +129,7 @@ impl Chain {
         let header = Header {
             height,
             tick: height,
+            state_root: self.compute_state_root(set_id),
             parent_hash,
             timestamp_ms: get_current_time_ms(),
             producer_id: self.get_operator_id(0),

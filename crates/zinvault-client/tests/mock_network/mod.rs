@@ -33,7 +33,7 @@ pub struct MockNetwork {
     pub finality_request_count: AtomicUsize,
     /// No block is added while it is set.
     pub is_paused: AtomicBool,
-    behaviors: Mutex<[Behavior; OPERATOR_COUNT]>,
+    behaviors: Mutex<Vec<Behavior>>,
     block_signal: tokio::sync::Notify,
 }
 
@@ -49,19 +49,23 @@ impl MockNetwork {
     }
 
     pub async fn start_with(rotates_keys: bool, time_unit_ms: u64) -> Arc<Self> {
+        Self::start_operators(OPERATOR_COUNT, rotates_keys, time_unit_ms).await
+    }
+
+    pub async fn start_operators(operator_count: usize, rotates_keys: bool, time_unit_ms: u64) -> Arc<Self> {
         let mut listeners = Vec::new();
-        for _ in 0..OPERATOR_COUNT {
+        for _ in 0..operator_count {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
         let genesis = make_genesis(&listeners, time_unit_ms);
         let network = Arc::new(Self {
-            chain: Mutex::new(Chain::new(genesis.build_trusted_voters(), rotates_keys)),
+            chain: Mutex::new(Chain::new(&genesis, rotates_keys)),
             genesis,
             query_count: AtomicUsize::new(0),
             event_request_count: AtomicUsize::new(0),
             finality_request_count: AtomicUsize::new(0),
             is_paused: AtomicBool::new(false),
-            behaviors: Mutex::new([Behavior::Honest; OPERATOR_COUNT]),
+            behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
             block_signal: tokio::sync::Notify::new(),
         });
         for (index, listener) in listeners.into_iter().enumerate() {
@@ -87,7 +91,7 @@ impl MockNetwork {
 
     /// Replaces the chain by one of the same voters and length, which has no deals.
     pub fn replace_chain(&self) {
-        let (mut chain, mut new_chain) = (self.chain.lock(), Chain::new(self.genesis.build_trusted_voters(), false));
+        let (mut chain, mut new_chain) = (self.chain.lock(), Chain::new(&self.genesis, false));
         while new_chain.get_tip().height < chain.get_tip().height {
             new_chain.add_block();
         }

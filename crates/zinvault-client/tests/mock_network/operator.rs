@@ -50,6 +50,8 @@ pub enum Behavior {
     ReportsPause,
     /// Claims to know no file.
     DeniesFiles,
+    /// Has no volume's deals, like a node that holds no copy.
+    LacksDeals,
     /// Acknowledges uploads and never submits them.
     DropsUploads,
     /// Claims that no account can pay.
@@ -98,6 +100,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route(STATUS_PATH, get(get_report))
         .route_request(get_tip)
         .route_request(get_events)
+        .route_request(get_state)
         .route_request(get_finality)
         .route_request(get_chain_proof)
         .route_request(look_up_files)
@@ -180,6 +183,11 @@ async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<Bl
     Ok(events.take(MAX_EVENT_BLOCKS).cloned().collect())
 }
 
+async fn get_state(operator: Operator, request: StateRequest) -> Result<StateResponse, WireError> {
+    let response = operator.network.chain.lock().prove_directory().filter(|_| request.include_all_operators);
+    response.ok_or(WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
+}
+
 async fn get_finality(operator: Operator, request: FinalityRequest) -> Result<FinalityProof, WireError> {
     operator.network.finality_request_count.fetch_add(1, Ordering::Relaxed);
     let mut proof = operator.network.chain.lock().prove_finality(request.set_id);
@@ -212,6 +220,9 @@ async fn look_up_page(operator: Operator, request: LookupPageRequest) -> Result<
 
 async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsResponse, WireError> {
     let mut response = operator.network.chain.lock().find_deals(&request.queries);
+    if operator.get_behavior() == Behavior::LacksDeals {
+        response.results.fill(None);
+    }
     let is_stale = request.min_height < operator.network.chain.lock().get_finalized_height();
     for (query, deals) in request.queries.iter().zip(response.results.iter_mut().flatten()) {
         match (operator.get_behavior(), deals.first_mut()) {

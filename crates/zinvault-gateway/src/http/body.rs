@@ -18,9 +18,9 @@ use crate::uploads::{ReceivedBody, ReceivedUpload, run_blocking};
 /// A body up to this length stays in memory until it is spooled. A longer one goes to disk in parts of this length.
 pub(super) const BUFFER_LENGTH: u64 = 1 << 20;
 /// A body is slow once one of its parts has taken this long.
-const PART_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PART_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`BUFFER_LENGTH`] for a slow body.
-const SLOW_BUFFER_LENGTH: u64 = 32 << 10;
+pub(super) const SLOW_BUFFER_LENGTH: u64 = 32 << 10;
 
 /// The chunks of a request body.
 pub(super) type BodyChunks<'a> = dyn Stream<Item = Result<Bytes, WireError>> + Send + Unpin + 'a;

@@ -182,3 +182,20 @@ fn file_is_not_saved_on_the_word_of_its_standbys() {
     };
     assert_eq!([3, 4].map(is_saved), [true, false]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a short outage costs a standby its accrued pay")]
+fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
+    let mut chain = start_chain_with(Parameters { retention_ms: 300_000, ..build_parameters() }, 7);
+    let (volume_id, holder_ids) = save_upload(&mut chain, 60 << 10);
+    let standby_id = list_standby_ids(&chain, volume_id)[0];
+    let outage_end_ms = chain.state.ledger_time_ms() + 2 * chain.state.parameters().grace_ms;
+    chain.run_until(|state| state.ledger_time_ms() >= outage_end_ms);
+    let earlier_earnings = get_operator(&chain, standby_id).storage_earnings;
+    for &holder_id in &holder_ids[..2] {
+        let report = chain.sign_operator_action(holder_id, OperatorAction::ReportStandby { volume_id, standby_id });
+        include_batch(&mut chain, report);
+    }
+    let earnings = get_operator(&chain, standby_id).storage_earnings;
+    assert!(earnings > earlier_earnings, "known issue: a short outage costs a standby its accrued pay");
+}

@@ -259,6 +259,23 @@ fn audit_without_withheld_chunks_pays_and_still_measures_the_public_ones() {
     [3, PROTOCOL_VERSION].map(Fixture::start_at).into_iter().for_each(check_public_chunks_are_measured);
 }
 
+#[test]
+fn one_scan_of_version3_refuses_half_of_the_public_chunks_and_measures_all_of_them() {
+    let mut fixture = Fixture::start_at(3);
+    let obligation = fixture.wait_for_scan();
+    fixture.withhold_first_file();
+    let answer = fixture.build_answer(&obligation, SECOND_FILE);
+    fixture.record_order(Reinstate, Some(0));
+    let batch = fixture.sign_answer(&obligation, answer);
+    include_batch(&mut fixture.chain, batch);
+
+    let obligation = fixture.wait_for_scan();
+    fixture.record_order(Withhold, Some(0));
+    let measure_chunks = |positions| fixture.measure_answer(&obligation, &fixture.build_answer(&obligation, positions));
+    assert_matches!(measure_chunks(FILE_CHUNKS..FILE_CHUNKS * 3 / 2), Err(BatchError::WrongHits { .. }));
+    assert_matches!(measure_chunks(SECOND_FILE), Ok(900_000..1_100_000));
+}
+
 fn check_public_chunks_are_measured(mut fixture: Fixture) {
     let obligation = fixture.wait_for_scan();
     let earlier_answer = OperatorAction::AnswerAudit(fixture.build_answer(&obligation, 0..SECOND_FILE.end));

@@ -153,6 +153,6 @@ fn remove_unkept_histories(context: &NodeContext) -> StoreResult<()> {
     // The view is taken second, so that it is at least as new as the one under which any listed log was created.
     let (volume_ids, view) = (context.catalog.history.list_volumes()?, context.chain.get_view());
     let kept_volumes = KeptVolumes::new(context, &view);
-    let mut unkept_ids = volume_ids.into_iter().filter(|&volume_id| !kept_volumes.has_history(volume_id));
+    let mut unkept_ids = volume_ids.into_iter().filter(|&volume_id| !kept_volumes.retains_history(volume_id));
     unkept_ids.try_for_each(|volume_id| context.catalog.history.remove_volume(volume_id))
 }

@@ -104,6 +104,12 @@ impl<'a> KeptVolumes<'a> {
             || self.context.replicas.contains_volume(volume_id)
     }
 
+    /// Like [`Self::has_history`], and also true for an expired volume, whose files may have been renewed.
+    pub(super) fn retains_history(&self, volume_id: VolumeId) -> bool {
+        let state = &self.view.finalized.state;
+        self.has_history(volume_id) || volume_id < state.next_volume_id() && state.get_volume(volume_id).is_none()
+    }
+
     pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
         let is_keeper = |state: &zinvault_ledger::state::State| {
             let assignment = state.get_volume(volume_id).zip(self.context.operator_id);

@@ -227,7 +227,7 @@ fn read_own_segment(
 
 async fn handle_history(service: Service, request: HistoryRequest) -> Result<HistoryResponse, WireError> {
     let (context, HistoryRequest { volume_id, after }) = (service.context.clone(), request);
-    if !KeptVolumes::new(&context, &*context.require_synced()?).has_history(volume_id) {
+    if !KeptVolumes::new(&context, &*context.require_synced()?).retains_history(volume_id) {
         return Err(WireError::new(ErrorCode::NotFound, format!("this node keeps no history of volume {volume_id}")));
     }
     let read_history =

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use zinvault_config::address::to_source;
 
 use super::connections::{Connection, ConnectionTable, TOLERATED_IDLE_TIME};
+use super::memory::ConnectionPeak;
 use super::metering::{MeteredSocket, RequestBody, ResponseBody};
 use crate::{ErrorCode, SEGMENT_LENGTH, WireError};
 
@@ -40,7 +41,7 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The refused connections that are being told so. Further ones are closed without a response.
 const MAX_REFUSAL_COUNT: usize = 16;
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Opens a listening socket whose queue takes a burst of connections. `[::]` also accepts IPv4.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -88,8 +89,17 @@ impl HttpServer {
         F: Future<Output = io::Result<S>> + Send + 'static,
     {
         let (mut tasks, mut accepts_since_pause) = (JoinSet::new(), 0);
+        let mut peak = ConnectionPeak::default();
         loop {
-            let (socket, source) = match listener.accept().await {
+            let result = tokio::select! {
+                biased;
+                Some(_) = tasks.join_next() => {
+                    peak.record_close(tasks.len());
+                    continue;
+                }
+                result = listener.accept() => result,
+            };
+            let (socket, source) = match result {
                 Ok((socket, address)) => (socket, to_source(address.ip())),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -97,7 +107,6 @@ impl HttpServer {
                     continue;
                 }
             };
-            while tasks.try_join_next().is_some() {}
             accepts_since_pause += 1;
             let mut connection = self.table.admit_connection(source);
             // A burst fills the table before its connections can finish or prove idle. Pauses are rationed, because
@@ -108,8 +117,11 @@ impl HttpServer {
                 connection = self.table.admit_connection(source);
             }
             let Some(connection) = connection else {
-                if let Ok(permit) = self.refusal_permits.clone().try_acquire_owned() {
-                    tasks.spawn(async move { drop((timeout(REFUSAL_TIMEOUT, send_refusal(socket)).await, permit)) });
+                if let Ok(permit) = self.refusal_permits.clone().try_acquire_owned()
+                    && let Some(connection) = ConnectionTable::new(1, MAX_BUFFERED_BYTES).admit_connection(source)
+                {
+                    let refusal = send_refusal(run_handshake(MeteredSocket { socket, connection }));
+                    tasks.spawn(async move { drop((timeout(REFUSAL_TIMEOUT, refusal).await, permit)) });
                 }
                 continue;
             };
@@ -136,11 +148,14 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
 }
 
-async fn send_refusal(mut socket: TcpStream) -> io::Result<u64> {
+async fn send_refusal<S: AsyncRead + AsyncWrite + Unpin>(
+    handshake: impl Future<Output = io::Result<S>>,
+) -> io::Result<u64> {
     const BODY: &str =
         r#"{"error":{"code":"busy","message":"this address holds its share of the server's connections"}}"#;
     let head =
         "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1\r\ncontent-type: application/json";
+    let mut socket = handshake.await?;
     socket.write_all(format!("{head}\r\ncontent-length: {}\r\n\r\n{BODY}", BODY.len()).as_bytes()).await?;
     socket.shutdown().await?;
     // Closing with unread bytes would reset the connection before the client has read the response.

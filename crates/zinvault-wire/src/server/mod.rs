@@ -4,6 +4,7 @@ mod accept;
 mod body;
 mod connections;
 mod integrity;
+mod memory;
 mod metering;
 pub mod quota;
 

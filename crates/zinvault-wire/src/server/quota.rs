@@ -87,6 +87,11 @@ impl Reservation {
         Ok(())
     }
 
+    /// Returns whether the account could reserve `amount` beside this reservation.
+    pub fn has_room_for(&self, amount: u64) -> bool {
+        self.quota.try_reserve(self.account_id, amount).is_ok()
+    }
+
     /// Lowers the reservation to at most `amount`.
     pub fn shrink_to(&mut self, amount: u64) {
         let (excess, mut usage) = (self.amount.saturating_sub(amount), self.quota.usage.lock());

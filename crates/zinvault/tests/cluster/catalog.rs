@@ -148,6 +148,8 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     let history = &run_as_first_client(&devnet, &format!("history {file_id}"))[0];
     assert!(history["deal"]["recorded_at"] == first_receipt["recorded_at"] && history["deals"][2].is_object());
     assert_ne!(history["volume_id"], first_receipt["volume_id"]);
+    let is_first_term = |event: &serde_json::Value| event["volume_id"] == first_receipt["volume_id"];
+    assert!(history["events"].as_array().unwrap().iter().any(is_first_term), "{history}");
 }
 
 #[test]
@@ -251,4 +253,37 @@ fn tree_takes_over_the_files_of_its_own_subdirectory() {
     write_file(&devnet.get_path("docs/new/deed"), b"final");
     run_as_first_client(&devnet, "put docs");
     assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "file_id"), [compute_file_id(b"final")]);
+}
+
+#[test]
+#[ignore = "waits for a term of 90 s to end"]
+#[should_panic(expected = "known issue: an expired term's events may be missing")]
+fn history_of_a_renewed_file_is_complete() {
+    let devnet = Devnet::start("--operators 4 --set retention_ms=90000 --set volume_age_ms=5000");
+    write_file(&devnet.get_path("deed"), b"deed");
+    run_as_first_client(&devnet, "put deed");
+    let get_history = || run_as_first_client(&devnet, "history deed").remove(0);
+    let first_volume_id = get_history()["volume_id"].clone();
+    let is_due = || !run_as_first_client(&devnet, "expiries --within 30s").is_empty();
+    wait_until("the term nearly ends", Duration::from_secs(90), is_due);
+    run_as_first_client(&devnet, "renew --within 1year");
+    wait_until("the first volume expires", Duration::from_secs(90), || get_history()["volume_id"] != first_volume_id);
+    assert_eq!(get_history()["is_complete"], true, "known issue: an expired term's events may be missing");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a file that changes before its receipt is charged")]
+fn put_that_fails_for_a_changed_file_costs_nothing() {
+    let devnet = Devnet::start("--operators 4 --set confirmation_depth=16");
+    write_file(&devnet.get_path("draft"), b"draft");
+    let get_balance = || run_as_first_client(&devnet, "balance")[0]["balance"].clone();
+    let balance = get_balance();
+    let mut put = build_client_command(&devnet, &devnet.cluster.clients[0].config, "put draft").spawn().unwrap();
+    let path = format!("/v1/files/{}/status", compute_file_id(b"draft"));
+    wait_until("the deal is final", Duration::from_secs(60), || {
+        devnet.build_get(&path).send().unwrap().status() == 200
+    });
+    std::fs::write(devnet.get_path("draft"), b"final text").unwrap();
+    let is_failed = !put.wait().unwrap().success();
+    assert!(!is_failed || get_balance() == balance, "known issue: a file that changes before its receipt is charged");
 }

@@ -46,3 +46,31 @@ fn lookup_follows_operators_that_have_all_moved() {
     std::fs::write(&config, format!("genesis = {:?}\nnodes = {urls:?}\n", devnet.cluster.genesis)).unwrap();
     assert_eq!(run_command(&[&"status", &compute_file_id(&content), &"--config", &config])[0]["state"], "saved");
 }
+
+#[test]
+fn url_is_corrected_while_one_operator_is_reachable_at_its_own() {
+    let devnet = Devnet::start("--operators 4");
+    let (node_urls, genesis) =
+        (Vec::from_iter(devnet.cluster.nodes.iter().map(|it| &it.process.url)), &devnet.cluster.genesis);
+    let update_url = |index: usize, url: &str| {
+        let node = &devnet.cluster.nodes[index];
+        let (key_file, config) = (node.config.with_file_name("owner.key"), devnet.get_path("mover.toml"));
+        std::fs::write(
+            &config,
+            format!("genesis = {genesis:?}\nkey_file = {key_file:?}\nnodes = {node_urls:?}\ndata_dir = \"mover\"\n"),
+        )
+        .unwrap();
+        run_command(&[
+            &"operator",
+            &"update",
+            &node.operator_id.unwrap().to_string(),
+            &"--url",
+            &url,
+            &"--config",
+            &config,
+        ])
+        .remove(0)
+    };
+    (0..3).for_each(|index| drop(update_url(index, &format!("http://127.0.0.1:{}", devnet.unused_port))));
+    assert!(update_url(0, node_urls[0]).to_string().contains(node_urls[0]));
+}

@@ -5,6 +5,7 @@ mod catalog;
 mod chain;
 mod cheating;
 mod concurrent_commands;
+mod connection_memory;
 mod disk_faults;
 mod environment;
 mod expiry;

@@ -222,3 +222,11 @@ def check_last_write_wins_between_gateways(fixture):
         return has_keys and client.get_object(Bucket="shared", Key="rewritten")["Body"].read() == b"a"
 
     wait_until(lambda: has_converged(first) and has_converged(second))
+
+
+def check_suffix_of_an_empty_object_is_the_whole_object(fixture):
+    client = fixture.create_client("suffixes")
+    client.put_object(Bucket="suffixes", Key="empty", Body=b"")
+    for read_object in [client.get_object, client.head_object]:
+        metadata = read_object(Bucket="suffixes", Key="empty", Range="bytes=-5")["ResponseMetadata"]
+        assert metadata["HTTPStatusCode"] == 200 and "content-range" not in metadata["HTTPHeaders"], metadata

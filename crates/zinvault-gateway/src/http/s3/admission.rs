@@ -12,12 +12,17 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use s3s::{HttpRequest, S3Result, s3_error};
-use zinvault_client::wire::WireError;
+use tokio::time::{Sleep, sleep};
 use zinvault_client::wire::server::{convert_body_error, discard_body};
+use zinvault_client::wire::{ErrorCode, WireError};
 
 use super::object::{get_header, join_repeated_headers};
 use super::parameters::parse_query;
 use crate::admission::Reservation;
+use crate::http::body::{BUFFER_LENGTH, PART_TIMEOUT, SLOW_BUFFER_LENGTH};
+
+/// A body is stalled if fewer bytes arrive in a [`PART_TIMEOUT`].
+const MIN_PROGRESS_LENGTH: usize = 4 << 10;
 
 /// What a request's handler shares with its undecoded body.
 #[derive(Default)]
@@ -39,6 +44,40 @@ struct UndecodedBody {
     /// Only `Expect`.
     headers: HeaderMap,
     state: SharedBodyState,
+    stall_timer: Option<Pin<Box<Sleep>>>,
+    /// The bytes that have arrived since `stall_timer` started.
+    progress_length: usize,
+}
+
+impl UndecodedBody {
+    fn new(body: Body, headers: HeaderMap, state: SharedBodyState) -> Self {
+        Self { chunks: Some(body.into_data_stream()), headers, state, stall_timer: None, progress_length: 0 }
+    }
+
+    /// Completes once the body is stalled inside a chunk whose memory the account's other uploads need.
+    ///
+    /// `s3s` releases no part of an incomplete chunk, so only the end of the request frees that memory.
+    fn poll_eviction(&mut self, context: &mut Context<'_>) -> Poll<WireError> {
+        let BodyState { buffered_length, buffer_reservation, error, .. } = &mut *self.state.lock();
+        let Some(reservation) = buffer_reservation else { return Poll::Pending };
+        reservation.shrink_to(*buffered_length);
+        if *buffered_length <= SLOW_BUFFER_LENGTH {
+            return Poll::Pending;
+        }
+        loop {
+            if self.stall_timer.is_none() || self.progress_length >= MIN_PROGRESS_LENGTH {
+                (self.stall_timer, self.progress_length) = (None, 0);
+            }
+            ready!(self.stall_timer.get_or_insert_with(|| Box::pin(sleep(PART_TIMEOUT))).as_mut().poll(context));
+            self.stall_timer = None;
+            if !reservation.has_room_for(2 * BUFFER_LENGTH) {
+                let message = format!(
+                    "the body stalled after {buffered_length} bytes of a chunk, and other uploads need its buffer"
+                );
+                return Poll::Ready(error.insert(WireError::new(ErrorCode::Busy, message)).clone());
+            }
+        }
+    }
 }
 
 impl Stream for UndecodedBody {
@@ -46,10 +85,14 @@ impl Stream for UndecodedBody {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let poll = self.chunks.as_mut().map_or(Poll::Ready(None), |chunks| chunks.poll_next_unpin(context));
+        if poll.is_pending() {
+            return self.poll_eviction(context).map(|error| Some(Err(error)));
+        }
         let Some(result) = ready!(poll) else {
             self.chunks = None;
             return Poll::Ready(None);
         };
+        self.progress_length += result.as_ref().map_or(0, Bytes::len);
         let state = &mut *self.state.lock();
         let result = result.map_err(convert_body_error).and_then(|bytes| {
             state.buffered_length += bytes.len() as u64;
@@ -75,8 +118,8 @@ pub(super) fn admit_request(request: Request) -> S3Result<HttpRequest> {
         s3s::Body::empty()
     } else {
         let expectation = parts.headers.get(header::EXPECT).map(|value| (header::EXPECT, value.clone()));
-        let (chunks, headers) = (Some(body.into_data_stream()), HeaderMap::from_iter(expectation));
-        s3s::Body::http_body_unsync(Body::from_stream(UndecodedBody { chunks, headers, state: state.clone() }))
+        let body = UndecodedBody::new(body, HeaderMap::from_iter(expectation), state.clone());
+        s3s::Body::http_body_unsync(Body::from_stream(body))
     };
     check_request_form(&parts)?;
     check_signed_headers(&parts)?;
@@ -126,4 +169,41 @@ fn check_signed_headers(parts: &Parts) -> S3Result {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::admission::Quota;
+
+    /// Returns a body that has delivered [`BUFFER_LENGTH`] bytes of a chunk, and then stalls.
+    async fn start_stalled_body(quota: &Arc<Quota>) -> UndecodedBody {
+        let chunks = stream::iter([Ok::<_, WireError>(vec![0; BUFFER_LENGTH as usize])]).chain(stream::pending());
+        let mut body = UndecodedBody::new(Body::from_stream(chunks), HeaderMap::new(), SharedBodyState::default());
+        body.state.lock().buffer_reservation = quota.try_reserve(Default::default(), 0).ok();
+        body.next().await.unwrap().unwrap();
+        body
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_that_stalls_between_chunks_keeps_no_buffer() {
+        let quota = Quota::new("bytes", 16 * BUFFER_LENGTH);
+        let mut body = start_stalled_body(&quota).await;
+        body.state.lock().buffered_length = 0;
+        assert!(timeout(PART_TIMEOUT, body.next()).await.is_err());
+        assert_eq!(quota.get_usage(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_that_stalls_in_a_chunk_ends_only_if_its_account_has_no_buffer_left() {
+        let quota = Quota::new("bytes", 16 * BUFFER_LENGTH);
+        let mut body = start_stalled_body(&quota).await;
+        assert!(timeout(3 * PART_TIMEOUT, body.next()).await.is_err());
+        let _other_uploads = quota.try_reserve(Default::default(), 8 * BUFFER_LENGTH).unwrap();
+        let result = timeout(2 * PART_TIMEOUT, body.next()).await.expect("the body keeps its buffer");
+        assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::Busy);
+    }
 }

@@ -38,6 +38,8 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
     let (range, size) =
         (range.filter(|_| get_header(&request.headers, "if-range").is_none_or(is_current)), entry.digest.size);
     let part = range.map(|range| range.check(size)).transpose()?;
+    // A suffix of an empty object has no valid `Content-Range`, so the answer is the whole object.
+    let part = part.filter(|part| !part.is_empty());
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");

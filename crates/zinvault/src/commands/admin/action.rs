@@ -26,16 +26,18 @@ pub struct ActionResult {
 
 /// Signs `action` with the configured account's key unless it is in effect already, and waits until it is final.
 pub fn submit_action(config: &ConfigArguments, action: AccountAction) -> Result<ActionResult> {
-    submit_built_action(config, async |_| Ok(action.clone()))
+    submit_built_action(config, |_| (), async |_| Ok(action.clone()))
 }
 
 /// Like [`submit_action`], for an action that depends on the state. `build_action` runs after each read of the nonce,
 /// so no other record of the account lies between what it has read and the action.
 pub fn submit_built_action(
     config: &ConfigArguments,
+    configure_client: impl Fn(&Client),
     build_action: impl AsyncFn(&Client) -> Result<AccountAction>,
 ) -> Result<ActionResult> {
     run_async(config.run_with_client(async |client, config| {
+        configure_client(client);
         let key = AccountKey::from_config(config)?;
         let (mut already_applied, mut unlisted) = (true, None);
         loop {
@@ -52,7 +54,10 @@ pub fn submit_built_action(
                 };
                 is_applied = unlisted.is_applied(client, *amount, entry.nonce).await?;
                 if !is_applied && client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.is_none() {
-                    unlisted.start_attempt(client, *amount, entry.nonce)?;
+                    is_applied = already_applied && unlisted.is_in_recent_blocks(client, *amount, entry.nonce).await?;
+                    if !is_applied {
+                        unlisted.start_attempt(client, *amount, entry.nonce)?;
+                    }
                 }
             }
             if is_applied {

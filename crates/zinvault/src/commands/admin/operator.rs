@@ -157,7 +157,8 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 fn update_profile(arguments: UpdateArguments, output: Output) -> Result<()> {
     let UpdateArguments { target, p2p_address, url, capacity, sealing_rate } = arguments;
     let operator_id = target.operator_id;
-    submit_built_action(&target.config, async |client| {
+    let configure_client = |client: &Client| url.iter().for_each(|_| client.allow_unconfirmed_accounts());
+    submit_built_action(&target.config, configure_client, async |client| {
         // An older profile than the nonce would revert the update in between.
         client.wait_until_state_is_visible().await;
         let current = get_registered_operator(client, operator_id).await?.profile;

@@ -60,6 +60,17 @@ impl UnlistedWithdrawal {
         Ok(true)
     }
 
+    /// Like [`Self::is_applied`], for an attempt that this `data_dir` has not recorded.
+    pub async fn is_in_recent_blocks(&mut self, client: &Client, amount: Credits, nonce: u64) -> Result<bool> {
+        if nonce > 0
+            && let Some(found) = client.find_recent_withdrawal(self.account_id, &self.reference).await?
+        {
+            self.attempt = Some(Attempt { amount: found.1, nonce: 0, first_height: found.0, is_applied: false });
+            return self.is_applied(client, amount, nonce).await;
+        }
+        Ok(false)
+    }
+
     /// Records that a record with `nonce` is about to be submitted.
     pub fn start_attempt(&mut self, client: &Client, amount: Credits, nonce: u64) -> Result<()> {
         let first_height = client.get_chain_position().finalized_height.saturating_sub(1);

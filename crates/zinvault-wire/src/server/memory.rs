@@ -1,0 +1,32 @@
+//! Returns the buffers of closed connections to the operating system. The allocator of glibc keeps them otherwise.
+
+/// Memory is released once half of the connections have closed, and at least this many.
+const MIN_CLOSED_COUNT: usize = 256;
+
+/// The most connections that a listener has had since memory was last released.
+#[derive(Default)]
+pub(super) struct ConnectionPeak(usize);
+
+impl ConnectionPeak {
+    /// Records that a connection has closed and `open_count` remain.
+    pub fn record_close(&mut self, open_count: usize) {
+        self.0 = self.0.max(open_count + 1);
+        if self.0 - open_count >= open_count.max(MIN_CLOSED_COUNT) {
+            self.0 = open_count;
+            tokio::task::spawn_blocking(release_free_memory);
+        }
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code, reason = "the standard library has no binding for `malloc_trim`")]
+fn release_free_memory() {
+    // SAFETY: the signature is that of glibc, whose function is thread-safe and accepts any argument.
+    unsafe extern "C" {
+        safe fn malloc_trim(padding_bytes: usize) -> std::ffi::c_int;
+    }
+    malloc_trim(0);
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn release_free_memory() {}
