@@ -192,7 +192,7 @@ fn validate_account_action(action: &AccountAction) -> Result<(), FormatError> {
         AccountAction::RotateKey { new_key } | AccountAction::CommitCatalog { new_key: Some(new_key), .. } => {
             new_key.is_valid().then_some(()).ok_or(FormatError::InvalidKey)
         }
-        AccountAction::CommitCatalog { new_key: None, .. } => Ok(()),
+        AccountAction::CommitCatalog { new_key: None, .. } | AccountAction::CommitWholeLog { .. } => Ok(()),
         AccountAction::DemandAudit(demand) => validate_demand(demand),
         AccountAction::RegisterOperator { keys, profile } => keys.keys.validate().and(profile.validate_format()),
         AccountAction::UpdateOperator { profile, .. } => profile.validate_format(),

@@ -123,6 +123,11 @@ impl CatalogLog {
         self.locations.len() + self.unsaved_count as usize
     }
 
+    /// Returns whether no saved or unsaved location follows those below `position`.
+    pub fn ends_at(&self, position: LogPosition) -> bool {
+        self.end_position() == position && self.unsaved_count == 0
+    }
+
     /// Checks the catalog entry of `deal`, if it has one or is one.
     pub(crate) fn check_deal(&self, deal: &Deal, parameters: &Parameters) -> Result<(), DealError> {
         let has_log = parameters.rules().has_catalog_log;

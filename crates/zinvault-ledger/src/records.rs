@@ -388,6 +388,11 @@ pub enum AccountAction {
         absorbed_end: LogPosition,
         new_key: Option<PublicKey>,
     },
+    /// Like `CommitCatalog`, but only uses the nonce if the log has an unsaved location or one from `absorbed_end` on.
+    CommitWholeLog {
+        manifest: FileId,
+        absorbed_end: LogPosition,
+    },
 }
 
 /// An [`AccountAction`].

@@ -2,16 +2,20 @@
 //!
 //! Each name, bucket and renewal rule in an outbox log has a *guard record*: the published time that its writer saw.
 //! The adopting process compares that time with the catalog after every refresh, so no writer's clock decides.
+//!
+//! An entry can still be saved between the last comparison and the commit. The commit therefore either applies only
+//! to an unchanged log, or gives the adopted changes times that precede any such entry.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::outbox::Batch;
 use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Record, Sources, Table, replace_time, split_time};
-use super::{Catalog, Change, Entry, View, Write, compute_next_time};
+use super::{Catalog, Change, Entry, View};
 use crate::ClientError;
 
 /// Precedes the guarded key. Guard records exist in outbox logs only.
@@ -152,32 +156,18 @@ impl Catalog {
         result
     }
 
-    /// Repeats each entry that was saved between the last check of `published_records` and their commit.
-    pub(super) async fn restore_overtaken_entries(
-        &self,
-        published_records: Vec<GuardedRecord>,
-    ) -> Result<(), ClientError> {
-        if published_records.is_empty() {
-            return Ok(());
+    /// Copies `batch` with times for its adopted changes that precede every entry after `snapshot`.
+    pub(super) fn backdate_adopted_records(&self, snapshot: &Snapshot, batch: &Batch) -> Batch {
+        let table = Arc::<Table>::default();
+        table.insert_records(batch.table.list_records());
+        // Only in an adopted batch do provisional times count. Unchanged ones keep its parts, which may be paid for.
+        let flag = if batch.is_adopted { PROVISIONAL_TIME_FLAG } else { 0 };
+        for GuardedRecord { record, observed_time_ms } in self.outbox.adopted.lock().list_records_in(&table) {
+            let time_ms = get_writer_time(&record.1).min(snapshot.get_clock()).max(observed_time_ms + 1);
+            let convert_record = |(key, value)| (key, replace_time(&value, |_| time_ms | flag));
+            table.insert_records(remove_change(&table, &record).into_iter().map(convert_record));
         }
-        let view = self.build_view(self.refresh_snapshot().await?, Vec::new());
-        for GuardedRecord { record: (key, value), observed_time_ms } in published_records {
-            let logged_record = view.snapshot.log.records.find_first_record(&key).filter(|it| it.0 == key);
-            let Some((path, (_, logged_value))) = key.strip_prefix(&[NAME_SECTION]).zip(logged_record) else {
-                continue;
-            };
-            let (logged_time_ms, guard) = (split_time(&logged_value).0, view.find_guarded_entry(path).await.1);
-            let current_value = view.sources.get_value(key.to_vec()).await.unwrap_or_default();
-            let is_overtaken = observed_time_ms < logged_time_ms && logged_time_ms < guard.time_ms;
-            if is_overtaken && split_time(&current_value).1 == split_time(&value).1 {
-                let record = (key.clone(), replace_time(&logged_value, |_| compute_next_time(None)));
-                let change = Change(build_history_record(&record).into_iter().chain([record]).collect());
-                let write = self.begin_write(Write { guard: Some(guard), ..change.into() });
-                let saved = self.store.write_entry(&self.account, self.start_entry(&write, None)?).await?;
-                self.finish_entry(&write, saved);
-            }
-        }
-        Ok(())
+        Batch { table, ..*batch }
     }
 
     /// Makes the adopted changes in `table` safe to commit on `snapshot`. If their conflicts are unknown, they move to

@@ -47,6 +47,8 @@ pub struct MemoryState {
     pub read_byte_count: u64,
     /// Set to behave as a network of protocol version 2.
     pub lacks_log: bool,
+    /// Set to behave as a network of protocol version 3.
+    pub lacks_exclusive_commits: bool,
     /// Every saved entry. Each has a location of its own.
     pub entries: Vec<StoredEntry>,
     /// Grows with each entry and each action.
@@ -112,7 +114,12 @@ impl CatalogStore for MemoryStore {
         }
         state.stale_state = None;
         let account = state.account.get_or_insert(Account::new(account.keyring.public_key())).clone();
-        Ok(AccountState { account, height: state.height, has_log: !state.lacks_log })
+        Ok(AccountState {
+            account,
+            height: state.height,
+            has_log: !state.lacks_log,
+            has_exclusive_commits: !state.lacks_exclusive_commits,
+        })
     }
 
     async fn find_last_change(&self, _: &AccountKey) -> Height {
@@ -173,6 +180,12 @@ impl CatalogStore for MemoryStore {
         self.0.lock().height += 1;
         if let Some(entry) = Some(self.0.lock().authenticate_account(account)?).filter(|entry| entry.nonce == nonce) {
             entry.nonce += 1;
+            let action = match action {
+                AccountAction::CommitWholeLog { manifest, absorbed_end } if entry.catalog_log.ends_at(absorbed_end) => {
+                    AccountAction::CommitCatalog { manifest, absorbed_end, new_key: None }
+                }
+                action => action,
+            };
             match action {
                 AccountAction::SetManifest { manifest } => entry.manifest = Some(manifest),
                 AccountAction::RotateKey { new_key } => entry.key = new_key,

@@ -229,7 +229,7 @@ impl Catalog {
         let start_time = Instant::now();
         self.reader.clear_errors();
         let result = self.store.read_account(&self.account, self.min_height.load(Ordering::Relaxed)).await;
-        if let &Ok(AccountState { ref account, height, has_log }) = &result {
+        if let &Ok(AccountState { ref account, height, has_log, has_exclusive_commits }) = &result {
             let (head_id, mut snapshot) = (account.manifest, Snapshot::clone(&old_snapshot));
             if head_id != snapshot.head_id
                 || !snapshot.is_complete()
@@ -243,8 +243,13 @@ impl Catalog {
             }
             // A view reports the same error if it reads the affected keys.
             drop(self.resolve_adopted_records(&snapshot).await);
-            *self.snapshot.lock() =
-                Arc::new(Snapshot { height, has_log, open_intents: Default::default(), ..snapshot });
+            *self.snapshot.lock() = Arc::new(Snapshot {
+                height,
+                has_log,
+                has_exclusive_commits,
+                open_intents: Default::default(),
+                ..snapshot
+            });
         }
         last_refresh.insert((start_time, result.map(drop))).1.clone()
     }

@@ -14,6 +14,7 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{Credits, FileId};
 use zinvault_ledger::records::AccountAction;
 
+use super::intent::can_append_entry;
 use super::outbox::Batch;
 use super::snapshot::Snapshot;
 use super::tree::{CommitFile, Secret, Sources, Table};
@@ -124,7 +125,7 @@ impl Catalog {
         };
         let new_keyring = if let Purpose::Rotation(keyring) = purpose { Some(keyring) } else { None };
         let has_records = !batch.table.is_empty();
-        let mut is_published = !has_records;
+        let (mut is_published, mut has_lost_race, mut is_backdating) = (!has_records, false, false);
         loop {
             let is_queued = |write: &Weak<QueuedWrite>| write.upgrade().is_some_and(|it| it.is_applied.get().is_none());
             self.queued_writes.lock().retain(is_queued);
@@ -153,7 +154,23 @@ impl Catalog {
                 self.check_name_claims(&mut snapshot, &batch.table).await;
             }
             let adopted_count = self.outbox.adopted.lock().count_records();
-            let prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;
+            let may_overtake =
+                snapshot.has_log && !self.outbox.adopted.lock().list_records_in(&unpublished.table).is_empty();
+            let is_log_idle = !has_lost_race && snapshot.is_complete() && snapshot.ledger_log.unsaved_count == 0;
+            if may_overtake
+                && !is_backdating
+                && !(snapshot.has_exclusive_commits && is_log_idle && new_keyring.is_none())
+            {
+                is_backdating = true;
+                // An empty entry advances the catalog's clock to the present.
+                if can_append_entry(&snapshot) && Box::pin(self.try_append_entry(Change::default())).await {
+                    continue;
+                }
+            }
+            let mut prepared = self.prepare_batch(&snapshot, unpublished, &writes).await?;
+            if is_backdating {
+                prepared = self.backdate_adopted_records(&snapshot, unpublished);
+            }
             let next_secret = new_keyring.map_or(self.secret, Secret::from);
             let head_id = self.store_commit(&snapshot, &prepared, next_secret, paid_prices).await?;
             if adopted_count > 0 {
@@ -164,15 +181,12 @@ impl Catalog {
                     continue;
                 }
             }
-            let adopted_records = self.outbox.adopted.lock().list_records_in(&unpublished.table);
-            if !self.replace_head(&snapshot, head_id, new_keyring).await? {
+            if !self.replace_head(&snapshot, head_id, new_keyring, may_overtake && !is_backdating).await? {
+                has_lost_race = true;
                 tracing::debug!("another writer has changed the catalog; building on its head");
                 continue;
             }
             paid_prices.lock().clear();
-            if new_keyring.is_none() {
-                Box::pin(self.restore_overtaken_entries(adopted_records)).await?;
-            }
             is_published = true;
             let sources = Sources::new(&self.reader, [], vec![prepared.table]);
             for write in writes {
@@ -231,15 +245,18 @@ impl Catalog {
     }
 
     /// Returns `false` if another writer replaced the head of `snapshot` first, or if the network has been upgraded.
+    /// If `is_exclusive`, any new entry has that result too.
     async fn replace_head(
         &self,
         snapshot: &Snapshot,
         manifest: FileId,
         new_keyring: Option<&Keyring>,
+        is_exclusive: bool,
     ) -> Result<bool, ClientError> {
         let log = &snapshot.ledger_log;
         let absorbed_end = if snapshot.is_complete() { log.end_position() } else { log.start_position };
         let action = match snapshot.has_log {
+            true if is_exclusive => AccountAction::CommitWholeLog { manifest, absorbed_end },
             true => {
                 AccountAction::CommitCatalog { manifest, absorbed_end, new_key: new_keyring.map(Keyring::public_key) }
             }
@@ -249,6 +266,9 @@ impl Catalog {
             // An error must not hide a commit that has succeeded, since queued writes would be evaluated again.
             match self.store.read_account(&self.account, 0).await {
                 Ok(state) if state.account.manifest == snapshot.head_id && state.has_log == snapshot.has_log => {
+                    if is_exclusive && !state.account.catalog_log.ends_at(absorbed_end) {
+                        return Ok(false);
+                    }
                     match self.store.submit_action(&self.account, state.account.nonce, action.clone()).await {
                         Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
                         result => result?,

@@ -29,7 +29,7 @@ pub(super) struct Series {
     last_counter: Option<u32>,
     /// By counter.
     pub pending_writes: BTreeMap<u32, Arc<WriteState>>,
-    /// Superseding a write to several paths would also undo it for the others, so later writes wait for it.
+    /// Superseding a write to several paths would also undo it for the others, so later writes wait for its end.
     pub has_several_paths: bool,
 }
 
@@ -38,6 +38,8 @@ pub(super) struct Series {
 pub(super) struct SeriesTable {
     /// The series of the unconditional ones.
     series_by_path: HashMap<Vec<u8>, Vec<Series>>,
+    /// The series of the guarded ones, by path.
+    guarded_ids: HashMap<Vec<u8>, Vec<SeriesId>>,
     /// The namings of those that have ended while their entries may still be saved, by path, series and counter.
     abandoned_attributes: BTreeMap<(Vec<u8>, u64, u32), Attributes>,
 }
@@ -51,7 +53,17 @@ fn list_series_paths(write: &Write) -> Vec<&[u8]> {
     write.list_paths().filter(|_| write.guard.is_none()).collect()
 }
 
+fn get_guarded_path(write: &Write) -> Option<Vec<u8>> {
+    write.guard.as_ref().map(|guard| guard.path.clone())
+}
+
 impl SeriesTable {
+    /// Lists the pending guarded writes that the unconditional `write` follows.
+    pub fn list_guarded_ids(&self, write: &Write) -> Vec<SeriesId> {
+        let ids = list_series_paths(write).into_iter().filter_map(|path| self.guarded_ids.get(path));
+        ids.flatten().copied().take(MAX_SUPERSEDED_SERIES).collect()
+    }
+
     /// Stamps `write`. Call [`SeriesTable::count_write`] next.
     pub fn stamp_write(&mut self, write: Write, final_height: Height) -> StampedWrite {
         let mut stamp =
@@ -77,6 +89,9 @@ impl SeriesTable {
     pub fn count_write(&mut self, stamped: &StampedWrite, last_counter: Option<u32>) -> Arc<WriteState> {
         let (paths, state) = (list_series_paths(&stamped.write), Arc::<WriteState>::default());
         let Stamp { series_id: id, counter, .. } = stamped.stamp;
+        if let Some(path) = get_guarded_path(&stamped.write) {
+            self.guarded_ids.entry(path).or_default().push(id);
+        }
         for path in &paths {
             let all_series = self.series_by_path.entry(path.to_vec()).or_default();
             match all_series.iter_mut().find(|series| series.id == id) {
@@ -135,6 +150,13 @@ impl SeriesTable {
         if let Some(key) = build_naming_key(stamped) {
             self.abandoned_attributes.remove(&key);
         }
+        if let Some(Entry::Occupied(mut entry)) = get_guarded_path(&stamped.write).map(|it| self.guarded_ids.entry(it))
+        {
+            entry.get_mut().retain(|id| *id != stamped.stamp.series_id);
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
         for path in list_series_paths(&stamped.write) {
             let Entry::Occupied(mut entry) = self.series_by_path.entry(path.to_vec()) else { continue };
             entry.get_mut().retain_mut(|series| {
@@ -151,9 +173,9 @@ impl SeriesTable {
 }
 
 impl Stamp {
-    /// Adds `series` to the superseded ones, if it has one path.
+    /// Adds `series` to the superseded ones. A resumed write also follows those that have applied.
     pub fn supersede_series(&mut self, series: &Series) {
-        if !series.has_several_paths && self.superseded_ids.len() < MAX_SUPERSEDED_SERIES {
+        if self.superseded_ids.len() < MAX_SUPERSEDED_SERIES {
             self.superseded_ids.push(series.id);
         }
     }

@@ -36,6 +36,7 @@ pub(super) struct Snapshot {
     pub has_unverified_commit: bool,
     /// Whether the network has catalog logs.
     pub has_log: bool,
+    pub has_exclusive_commits: bool,
     pub ledger_log: CatalogLog,
     pub log: AppliedLog,
     pub open_intents: OpenIntents,

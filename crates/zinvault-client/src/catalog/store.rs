@@ -29,6 +29,8 @@ pub struct AccountState {
     pub height: Height,
     /// Whether the network has catalog logs at that block.
     pub has_log: bool,
+    /// Whether the network accepts [`AccountAction::CommitWholeLog`].
+    pub has_exclusive_commits: bool,
 }
 
 /// Where a saved catalog entry lies.
@@ -124,7 +126,8 @@ impl CatalogStore for NetworkStore {
                 client.check_account_id(account).await?;
             }
             let account = entry.unwrap_or_else(|| Account::new(account.keyring.public_key()));
-            let state = AccountState { account, height, has_log: Rules::for_version(protocol_version).has_catalog_log };
+            let &Rules { has_catalog_log: has_log, has_exclusive_commits, .. } = Rules::for_version(protocol_version);
+            let state = AccountState { account, height, has_log, has_exclusive_commits };
             let state = {
                 let mut newest_state = self.newest_account.lock();
                 newest_state.take_if(|newest_state| newest_state.height < height);

@@ -15,7 +15,7 @@ use super::publish::Purpose;
 use super::series::{SeriesTable, WriteState};
 use super::store::SavedEntry;
 use super::tree::PROVISIONAL_TIME_FLAG;
-use super::write::LogEntry;
+use super::write::{LogEntry, SeriesId};
 use super::{Attributes, Catalog, CatalogStore, Change, StampedWrite, Write};
 use crate::ClientError;
 use crate::wire::{ErrorCode, WireError};
@@ -36,6 +36,8 @@ pub struct PendingWrite {
     state: Arc<WriteState>,
     /// The earlier writes that must end before this one is sent.
     blocking_writes: Vec<Arc<WriteState>>,
+    /// The earlier guarded writes. Their guards order them while the process runs, but not against a resumed write.
+    guarded_ids: Vec<SeriesId>,
 }
 
 impl PendingWrite {
@@ -43,6 +45,7 @@ impl PendingWrite {
     pub fn to_resumable(&self) -> StampedWrite {
         let mut stamped = self.stamped.clone();
         stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms & !PROVISIONAL_TIME_FLAG);
+        stamped.stamp.superseded_ids.extend(&self.guarded_ids);
         stamped
     }
 
@@ -131,7 +134,9 @@ impl Catalog {
         let (height, mut series) = (log_time_ms.map_or(0, |_| self.store.get_final_height()), self.series.lock());
         let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
         let state = series.count_write(&stamped, Some(stamped.stamp.counter));
-        self.track_write(stamped, state, blocking_writes)
+        let mut write = self.track_write(stamped, state, blocking_writes);
+        write.guarded_ids = series.list_guarded_ids(&write.stamped.write);
+        write
     }
 
     /// Continues a write of an earlier process. It takes effect at most once.
@@ -147,7 +152,15 @@ impl Catalog {
         blocking_writes: Vec<Arc<WriteState>>,
     ) -> PendingWrite {
         let (series, store) = (self.series.clone(), self.store.clone());
-        PendingWrite { stamped, is_in_flight: false.into(), series, store, state, blocking_writes }
+        PendingWrite {
+            stamped,
+            is_in_flight: false.into(),
+            series,
+            store,
+            state,
+            blocking_writes,
+            guarded_ids: Vec::new(),
+        }
     }
 
     /// Lists the attributes of the abandoned writes to `path` that may still take effect.

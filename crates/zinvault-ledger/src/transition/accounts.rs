@@ -39,6 +39,13 @@ impl Transition<'_> {
                 self.commit_catalog(&account_id, manifest, absorbed_end)?;
                 new_key.into_iter().for_each(|new_key| self.rotate_account_key(account_id, new_key));
             }
+            AccountAction::CommitWholeLog { manifest, absorbed_end } => {
+                let version = self.parameters.protocol_version();
+                ensure!(self.parameters.rules().has_exclusive_commits, BatchError::WrongVersion { version });
+                if self.get_account_mut(&account_id).catalog_log.ends_at(absorbed_end) {
+                    self.commit_catalog(&account_id, manifest, absorbed_end)?;
+                }
+            }
             AccountAction::DemandAudit(ref demand) => {
                 self.apply_demand(Demander::Account(account_id), demand, self.height())?;
             }

@@ -185,3 +185,20 @@ fn full_log_refuses_only_its_own_entries_until_a_commit() {
     include_batch(&mut chain, commit);
     assert!(chain.state.check_deal(&deal).is_ok());
 }
+
+#[test]
+fn commit_of_the_whole_log_applies_only_without_a_later_entry() {
+    let mut chain = start_chain();
+    let is_applied = |chain: &mut TestChain, absorbed_end| {
+        let action = AccountAction::CommitWholeLog { manifest: Hash::ZERO, absorbed_end };
+        let batch = chain.sign_account_action(derive_account_id(0), action);
+        include_batch(chain, batch);
+        chain.state.get_account(&derive_account_id(0)).unwrap().manifest.is_some()
+    };
+    record_entry(&mut chain, 0);
+    assert_eq!(get_log(&chain).unsaved_count, 1);
+    assert!(!is_applied(&mut chain, 0));
+    run_until_settled(&mut chain);
+    assert!(!is_applied(&mut chain, 0));
+    assert!(is_applied(&mut chain, 1));
+}

@@ -164,7 +164,9 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
     let Batch::Account(signed) = batch else { return None };
     let (r#type, operator_id) = match signed.body.action {
         AccountAction::RotateKey { .. } => ("key_rotation", None),
-        AccountAction::SetManifest { .. } | AccountAction::CommitCatalog { .. } => ("manifest", None),
+        AccountAction::SetManifest { .. }
+        | AccountAction::CommitCatalog { .. }
+        | AccountAction::CommitWholeLog { .. } => ("manifest", None),
         AccountAction::UpdateOperator { operator_id, .. } => ("operator_update", Some(operator_id)),
         AccountAction::RotateOperatorKeys { operator_id, .. } => ("key_rotation", Some(operator_id)),
         AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),

@@ -32,17 +32,17 @@ fn get_expiry_warning(devnet: &Devnet, path: &str, client_index: usize) -> Strin
     request.send().unwrap().json::<Value>().unwrap()["expiry_warning"].as_str().unwrap_or_default().to_owned()
 }
 
-/// Stores a file for the first client as a gateway of release 0.1.0 did, so that its receipt is its only record.
+/// Stores a file as a gateway of release 0.1.0 did, so that its receipt is its only record.
 #[tokio::main]
-async fn upload_unlisted_file(devnet: &Devnet, content: &'static str) -> Receipt {
-    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+async fn upload_unlisted_file(devnet: &Devnet, client_index: usize, content: &'static str) -> Receipt {
+    let config = ClientConfig::read_file(&devnet.cluster.clients[client_index].config).unwrap();
     let request = UploadRequest::from_bytes(AccountKey::from_config(&config).unwrap(), content);
     Client::from_config(&config).unwrap().upload_unlisted_file(&request).await.unwrap()
 }
 
 /// Client 0 renews by hand, and too late for one file.
 fn check_manual_renewal(devnet: &Devnet) {
-    let receipt = upload_unlisted_file(devnet, "unlisted");
+    let receipt = upload_unlisted_file(devnet, 0, "unlisted");
     let document = serde_json::to_vec(&receipt.to_document(ReceiptForm::Standalone)).unwrap();
     write_file(&devnet.get_path("saved/2027/Deed 7.txt"), &[b"\xef\xbb\xbf", &document[..]].concat());
     assert_eq!(run_as_first_client(devnet, "expiries --receipt-dir saved")[0]["file_id"], compute_file_id(b"unlisted"));
@@ -63,6 +63,8 @@ fn check_manual_renewal(devnet: &Devnet) {
         output = run_as_client(devnet, 0, "renew --within 1s --receipt-dir saved --dry-run");
         !output.status.success()
     });
+    let row: Value = serde_json::from_slice(output.stdout.split(|&byte| byte == b'\n').next().unwrap()).unwrap();
+    assert!(row["expired"] == true && row.get("expires_at").is_some(), "{row}");
     assert_failure(output, "it has expired");
     let entries = parse_success(run_as_client(devnet, 0, "ls"));
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry["expires_at"])), [&second["expires_at"]; 2]);
@@ -79,6 +81,25 @@ fn check_expiry_is_reported(devnet: &Devnet) {
     for arguments in ["ls", "expiries", "renew --within 1day", "restore --output restored"] {
         assert_failure(run_as_client(devnet, 1, &format!("{arguments} --receipt-dir none")), "catalog has expired");
     }
+}
+
+/// Client 3 pays for a renewal without listing it, as a killed writer does.
+fn check_unlisted_renewal(devnet: &Devnet) {
+    let run_command = |arguments| parse_success(run_as_client(devnet, 3, &format!("{arguments} --receipt-dir maps")));
+    write_file(&devnet.get_path("atlas/map"), b"map");
+    write_file(&devnet.get_path("later/index"), b"index");
+    run_command("put atlas");
+    wait_until("half of the term has passed", TERM, || !run_command("expiries --within 48s").is_empty());
+    assert_eq!(upload_unlisted_file(devnet, 3, "map").entry().sequence, 1);
+    // A rule repeats the records of its files, so that they outlive the first term.
+    run_command("put later");
+    run_command("renew --resume atlas");
+    wait_until("the unlisted renewal is reported", TERM, || {
+        std::thread::sleep(Duration::from_secs(1));
+        run_command("expiries --within 1s")
+            .iter()
+            .any(|row| row["partly_renewed"] == true && row["path"] == "atlas/map")
+    });
 }
 
 /// The gateway renews the files of client 2, except one whose renewal was stopped.
@@ -106,7 +127,7 @@ fn check_automatic_renewal(devnet: &Devnet) {
 #[test]
 #[ignore = "waits for a term of 100 s to end"]
 fn files_are_renewed_or_reported_at_the_end_of_their_term() {
-    let options = format!("--operators 4 --set retention_ms={} --set volume_age_ms=5000", TERM.as_millis());
+    let options = format!("--operators 4 --clients 4 --set retention_ms={} --set volume_age_ms=5000", TERM.as_millis());
     let mut devnet = Devnet::start(&options);
     let config_path = std::path::PathBuf::from(devnet.cluster.gateways[0].command.last().unwrap());
     let config = GatewayConfig::read_file(&config_path).unwrap();
@@ -116,6 +137,7 @@ fn files_are_renewed_or_reported_at_the_end_of_their_term() {
     std::thread::scope(|scope| {
         scope.spawn(|| check_manual_renewal(&devnet));
         scope.spawn(|| check_expiry_is_reported(&devnet));
+        scope.spawn(|| check_unlisted_renewal(&devnet));
         check_automatic_renewal(&devnet);
     });
 }

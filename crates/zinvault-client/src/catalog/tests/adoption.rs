@@ -176,28 +176,30 @@ async fn entry_that_is_saved_just_before_a_resumed_commit_is_recorded_stays_curr
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a resumed commit that is killed again keeps the path of an overtaken entry")]
-async fn overtaken_entry_is_restored_after_a_second_kill() {
-    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-    let killed = fixture.open_catalog_in(&directory);
-    add_file(&killed, "a", &make_deal(1)).await;
-    kill_writer(killed, true).await;
-    fixture.store.0.lock().submission_delay = Duration::from_secs(2);
-    let write_during_submission = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        write_file(&fixture.open_catalog(), "a", 2).await;
-        fixture.store.0.lock().write_delay = Duration::from_secs(10);
-    };
-    let resumed = fixture.open_catalog_in(&directory);
-    let publication = tokio::time::timeout(Duration::from_secs(3), resumed.publish_changes());
-    tokio::join!(publication, write_during_submission).0.unwrap_err();
-    drop(resumed);
-    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
-    let listing = fixture.describe_catalog().await;
-    assert_eq!(
-        listing, "a=2",
-        "known issue: a resumed commit that is killed again keeps the path of an overtaken entry"
-    );
+async fn entry_before_a_resumed_commit_stays_current_after_a_second_kill() {
+    for case_index in 0..8 {
+        let [is_frozen, is_version3, has_fast_clock] = [1, 2, 4].map(|bit| case_index & bit > 0);
+        let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+        fixture.store.0.lock().lacks_exclusive_commits = is_version3;
+        let killed = fixture.open_catalog_in(&directory);
+        for path in ["a", "b"] {
+            add_timed_file(&killed, path, 1, compute_next_time(None) + u64::from(has_fast_clock) * HOUR_MS).await;
+        }
+        kill_writer(killed, is_frozen).await;
+        fixture.store.0.lock().submission_delay = Duration::from_secs(2);
+        let write_during_submission = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            write_file(&fixture.open_catalog(), "a", 2).await;
+            fixture.store.0.lock().write_delay = Duration::from_secs(10);
+        };
+        let resumed = fixture.open_catalog_in(&directory);
+        let publication = tokio::time::timeout(Duration::from_secs(3), resumed.publish_changes());
+        tokio::join!(publication, write_during_submission).0.unwrap_err();
+        drop(resumed);
+        assert!(fixture.describe_catalog().await.starts_with("a=2"), "case {case_index}");
+        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+        fixture.assert_listing("a=2 b=1").await;
+    }
 }
 
 #[tokio::test]

@@ -65,6 +65,8 @@ struct Scenario {
     /// The `data_dir` of the commands.
     directory: TempDir,
     backups: Vec<TempDir>,
+    /// The writes that a gateway has spooled, with the sizes of their files.
+    spool_backups: Vec<(StampedWrite, u64)>,
 }
 
 impl Scenario {
@@ -125,6 +127,7 @@ impl Scenario {
     /// Kills a `put` with a skewed clock at a random step. Another writer may change `path` before the next commit.
     async fn kill_and_resume_put(&mut self, path: &str) {
         let (catalog, deal) = (self.open_command_catalog(), self.record_deal(self.model.deals.len() as u64 + 1));
+        let old_size = self.model.paths.get(path).copied().flatten().filter(|&size| self.model.is_stored(size));
         let skew_ms = self.random.random_range(0..2) * DAY_MS;
         set_current_time_ms(get_current_time_ms() + skew_ms);
         add_file(&catalog, path, &deal).await;
@@ -139,11 +142,52 @@ impl Scenario {
         copy_outbox(&self.directory, self.backups.last().unwrap());
         self.model.set_path(path, deal.size);
         self.advance_clock(1000);
-        if self.random.random() {
-            self.write_entry(path).await;
+        match (self.random.random_range(0..4), old_size) {
+            (0, _) => self.write_entry(path).await,
+            (1, _) => self.write_entry_during_killed_commit(path).await,
+            (2, Some(size)) if self.model.is_stored(size) => {
+                self.fixture.publish_file(path, &self.model.get_last_deal(size)).await;
+                self.model.set_path(path, size);
+            }
+            _ => {}
         }
         self.advance_clock(1000);
         self.open_command_catalog().publish_changes().await.unwrap();
+    }
+
+    /// Saves an entry while a resumed commit is on its way to the ledger, and kills that process after its block.
+    async fn write_entry_during_killed_commit(&mut self, path: &str) {
+        let (catalog, store) = (self.open_command_catalog(), self.fixture.store.clone());
+        store.0.lock().submission_delay = Duration::from_secs(2);
+        let write_entry = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.write_entry(path).await;
+            store.0.lock().write_delay = Duration::from_secs(10);
+        };
+        drop(tokio::join!(tokio::time::timeout(Duration::from_secs(3), catalog.publish_changes()), write_entry));
+        let state = &mut *store.0.lock();
+        (state.submission_delay, state.write_delay) = Default::default();
+    }
+
+    /// Kills a gateway before or after its entry is saved. Another writer may change `path` before the restart.
+    async fn kill_and_resume_upload(&mut self, path: &str) {
+        let (catalog, deal) = (self.fixture.open_catalog(), self.store_content());
+        let write = catalog.begin_write(super::log::build_write(path));
+        if self.random.random() {
+            catalog.apply_write(&write, Some(deal)).await.unwrap();
+        }
+        self.model.set_path(path, deal.size);
+        self.advance_clock(1000);
+        if self.random.random() {
+            self.write_entry(path).await;
+        }
+        self.spool_backups.push((write.to_resumable(), deal.size));
+        self.resume_upload(write.to_resumable(), deal.size).await;
+    }
+
+    async fn resume_upload(&self, stamped: StampedWrite, size: u64) {
+        let catalog = self.fixture.open_catalog();
+        catalog.apply_write(&catalog.resume_write(stamped), Some(self.model.get_last_deal(size))).await.unwrap();
     }
 
     /// Saves the guarded entry of a killed `put` after a later write.
@@ -182,7 +226,7 @@ impl Scenario {
 
     async fn run_operation(&mut self) {
         let path = &self.choose_path();
-        match self.random.random_range(0..16) {
+        match self.random.random_range(0..19) {
             0..3 => self.put_file(path).await,
             3..8 => self.write_entry(path).await,
             8..10 => self.kill_and_resume_put(path).await,
@@ -191,6 +235,12 @@ impl Scenario {
             12 => self.toggle_renewal_rule().await,
             13 => self.rotate_key().await,
             14 => self.term_ms = TERM_DAY_COUNTS[self.random.random_range(0..3)] * DAY_MS,
+            15..17 => self.kill_and_resume_upload(path).await,
+            17 => {
+                let backups = self.spool_backups.iter().filter(|(_, size)| self.model.is_stored(*size));
+                let Some((stamped, size)) = backups.choose(&mut self.random).cloned() else { return };
+                self.resume_upload(stamped, size).await;
+            }
             _ => {
                 let Some(backup) = self.backups.iter().choose(&mut self.random) else { return };
                 copy_outbox(backup, &self.directory);
@@ -261,7 +311,9 @@ async fn run_scenario(seed: u64) {
         term_ms: TERM_DAY_COUNTS[1] * DAY_MS,
         directory: tempfile::tempdir().unwrap(),
         backups: Vec::new(),
+        spool_backups: Vec::new(),
     };
+    scenario.fixture.store.0.lock().lacks_exclusive_commits = seed % 4 >= 2;
     scenario.advance_clock(0);
     scenario.put_file("land/first").await;
     for step_index in 0..STEP_COUNT {

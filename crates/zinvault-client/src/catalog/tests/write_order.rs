@@ -184,3 +184,22 @@ async fn spooled_upload_does_not_replace_a_later_put_of_the_unchanged_content() 
     let listing = fixture.describe_catalog().await;
     assert_eq!(listing, "a=1", "known issue: a spooled upload replaces the content that a later put has confirmed");
 }
+
+#[tokio::test]
+async fn resumed_write_follows_the_earlier_requests_of_its_process() {
+    for has_guard in [false, true] {
+        let (fixture, mut deletion) = (Fixture::new(), Change::default());
+        let (crashed, restarted) = (fixture.open_catalog(), fixture.open_catalog());
+        for path in ["a", "b"] {
+            write_file(&crashed, path, 1).await;
+            deletion.remove_entry(path.as_bytes(), compute_next_time(None));
+        }
+        let guard = has_guard.then_some(crashed.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+        let earlier = crashed.begin_write(Write { guard, ..deletion.into() });
+        let spooled = crashed.begin_write(build_write("a")).to_resumable();
+        advance_clock();
+        assert!(crashed.apply_write(&earlier, None).await.unwrap());
+        restarted.apply_write(&restarted.resume_write(spooled), Some(make_deal(2))).await.unwrap();
+        fixture.assert_listing("a=2").await;
+    }
+}

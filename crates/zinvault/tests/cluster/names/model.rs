@@ -151,7 +151,11 @@ impl Scenario {
         self.model.optional_versions.insert((path.into(), compute_file_id(content.as_bytes())));
         let (config, arguments) = (self.write_config(Some("office")), self.prepare_directory(path, &content));
         let (balance, step_index) = (self.devnet.get_balance(), self.random.random_range(0..3));
-        let mut child = build_client_command(&self.devnet, &config, &arguments).stdout(Stdio::null()).spawn().unwrap();
+        let mut child = build_client_command(&self.devnet, &config, &arguments)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
         poll_until(super::TIMEOUT, || {
             let files = list_files(&self.devnet.get_path("office"));
             let mut logs = files.iter().filter(|file| file.extension().is_some_and(|it| it == "outbox"));
