@@ -381,3 +381,16 @@ async fn deal_is_reused_only_if_its_bytes_are_readable() {
     assert_eq!(run_upload(&client, make_request(b"filing")).await.unwrap().entry().sequence, 1);
     assert_eq!(network.count_deals(), 2);
 }
+
+#[tokio::test]
+async fn renewal_is_not_the_earliest_receipt_while_no_operator_supplies_the_catalog() {
+    let (network, account) =
+        (MockNetwork::start_with(false, 10_000).await, AccountKey::new(Keyring::from_seed(&[7; 32]), None));
+    let request = UploadRequest { min_sequence: 1, ..UploadRequest::from_bytes(account.clone(), b"deed".to_vec()) };
+    let (client, file_id) = (network.start_client(), request.digest.file_id);
+    client.upload_unlisted_file(&request).await.unwrap();
+    client.open_catalog(&account).unwrap();
+    let error = client.get_receipt(file_id, Some(account.id)).await.unwrap_err();
+    assert!(error.to_string().contains("may have the first receipt"), "{error}");
+    assert_eq!(client.get_latest_receipt(file_id, Some(account.id)).await.unwrap().entry().sequence, 1);
+}

@@ -39,7 +39,7 @@ impl Renewal {
 impl Archive {
     /// Fetches the account's receipts for `file_id`. The result is due unless the file was renewed recently.
     pub async fn plan_renewal(&self, file_id: FileId) -> Result<Renewal, ArchiveError> {
-        let receipts = self.client.list_receipts(file_id, Some(self.account.id)).await?;
+        let receipts = self.client.list_readable_receipts(file_id, self.account.id).await?;
         let last_receipt = receipts.iter().max_by_key(|receipt| receipt.entry().sequence).unwrap_or(&receipts[0]);
         let renewal = Renewal { first_receipt: receipts[0].clone(), last_receipt: last_receipt.clone(), is_due: true };
         Ok(Renewal { is_due: !renewal.is_recently_renewed(), ..renewal })

@@ -28,6 +28,14 @@ pub(crate) struct ReceiptSearch {
     pub omissions: Vec<String>,
 }
 
+impl ReceiptSearch {
+    /// Returns all receipts of `file_id`, which are at least one.
+    fn into_receipts(self, file_id: FileId) -> Result<Vec<Receipt>, ClientError> {
+        let Self { receipts, error, .. } = self;
+        error.or_else(|| receipts.is_empty().then(|| build_pending_error(file_id))).map_or(Ok(receipts), Err)
+    }
+}
+
 pub(crate) fn build_pending_error(file_id: FileId) -> ClientError {
     ClientError::Unavailable(format!("file {file_id} is recorded but not saved yet"))
 }
@@ -35,7 +43,7 @@ pub(crate) fn build_pending_error(file_id: FileId) -> ClientError {
 impl Client {
     /// Fetches and verifies the earliest receipt of `account_id`, or of any account.
     ///
-    /// A pending file is an error, and so is an unreachable volume that may have an earlier deal.
+    /// A pending file is an error, and so is an unreachable volume or catalog that may have an earlier deal.
     pub async fn get_receipt(&self, file_id: FileId, account_id: Option<AccountId>) -> Result<Receipt, ClientError> {
         self.find_receipt(file_id, account_id).await?.ok_or_else(|| build_pending_error(file_id))
     }
@@ -69,8 +77,16 @@ impl Client {
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<Vec<Receipt>, ClientError> {
-        let ReceiptSearch { receipts, error, .. } = self.search_receipts(file_id, account_id, usize::MAX).await?;
-        error.or_else(|| receipts.is_empty().then(|| build_pending_error(file_id))).map_or(Ok(receipts), Err)
+        self.search_receipts(file_id, account_id, usize::MAX).await?.into_receipts(file_id)
+    }
+
+    /// Like [`Client::list_receipts`], but omits a first receipt that lies in an unreadable part of the catalog.
+    pub(crate) async fn list_readable_receipts(
+        &self,
+        file_id: FileId,
+        account_id: AccountId,
+    ) -> Result<Vec<Receipt>, ClientError> {
+        self.search_readable_receipts(file_id, Some(account_id), usize::MAX).await?.0.into_receipts(file_id)
     }
 
     /// Verifies the earliest `max_count` saved deals among those that can be reached.
@@ -80,22 +96,42 @@ impl Client {
         account_id: Option<AccountId>,
         max_count: usize,
     ) -> Result<ReceiptSearch, ClientError> {
+        let (mut search, catalog_error) = self.search_readable_receipts(file_id, account_id, max_count).await?;
+        if let Some(cause) = catalog_error {
+            let message = format!("an unreadable part of the catalog may have the first receipt of {file_id}: {cause}");
+            search.error.get_or_insert(ClientError::Unavailable(message.clone()));
+            search.omissions.push(message);
+        }
+        Ok(search)
+    }
+
+    /// Also returns why a catalog's first receipt may be missing.
+    async fn search_readable_receipts(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        max_count: usize,
+    ) -> Result<(ReceiptSearch, Option<ClientError>), ClientError> {
         let mut attempt_count = 0;
         loop {
             let CurrentDeals { deals, error, omissions } =
                 Box::pin(self.find_current_deals(file_id, account_id, usize::MAX)).await?;
-            let mut deals = self.list_proof_sources(file_id, deals).await;
+            let (mut deals, catalog_error) = self.list_proof_sources(file_id, deals).await;
             deals.sort_by_key(|(entry, _)| (entry.height, entry.account_id));
             let receipts: Vec<_> = deals.into_iter().take(max_count).map(|(_, it)| self.verify_proofs(it)).collect();
             attempt_count += 1;
             match futures::stream::iter(receipts).buffered(MAX_CONCURRENT_VERIFICATIONS).try_collect().await {
                 Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
-                result => return result.map(|receipts| ReceiptSearch { receipts, error, omissions }),
+                result => return result.map(|receipts| (ReceiptSearch { receipts, error, omissions }, catalog_error)),
             }
         }
     }
 
-    async fn list_proof_sources(&self, file_id: FileId, found_deals: Vec<FoundDeal>) -> Vec<(DealEntry, ProofSource)> {
+    async fn list_proof_sources(
+        &self,
+        file_id: FileId,
+        found_deals: Vec<FoundDeal>,
+    ) -> (Vec<(DealEntry, ProofSource)>, Option<ClientError>) {
         let (mut deals, mut min_sequences) = (Vec::new(), BTreeMap::<AccountId, u32>::new());
         for deal in found_deals {
             if let DealState::Saved(receipt) = deal.state {
@@ -104,16 +140,19 @@ impl Client {
                 deals.push((deal.entry, ProofSource::Holder(receipt)));
             }
         }
+        let mut catalog_error = None;
         for (account_id, min_sequence) in min_sequences {
-            if min_sequence > 0
-                && let Some(catalog) = self.catalogs.find_catalog(&account_id)
-                && let Some(file) = catalog.get_recent_view().await.find_file(&file_id).await
-                && let Some(proofs) = file.first_receipt.filter(|proofs| proofs.deal.entry.sequence < min_sequence)
-            {
+            let Some(catalog) = self.catalogs.find_catalog(&account_id).filter(|_| min_sequence > 0) else { continue };
+            let view = catalog.get_recent_view().await;
+            let first_receipt = view.find_file(&file_id).await.and_then(|file| file.first_receipt);
+            if first_receipt.as_ref().is_none_or(|proofs| proofs.deal.entry.sequence > 0) {
+                catalog_error = catalog_error.or(view.check_complete().err());
+            }
+            if let Some(proofs) = first_receipt.filter(|proofs| proofs.deal.entry.sequence < min_sequence) {
                 deals.push((proofs.deal.entry, ProofSource::Catalog(proofs)));
             }
         }
-        deals
+        (deals, catalog_error)
     }
 
     async fn verify_proofs(&self, source: ProofSource) -> Result<Receipt, ClientError> {
