@@ -54,3 +54,7 @@ From `put` to the receipt took 17.6 s without link delays, which is 61 MB/s. Wit
 took most of 40 s, at twelve segments in a round trip, and there are now 24. The deal was also released once, although all three
 holders had sealed it within 16 s, on a saturated machine (all measured). Whether the attestations or the standbys were late is
 not known. A large file now extends the release timeout by up to a minute.
+
+A later attempt to repeat it gave ten simulated operators several files of about 1 GB at once. One was released 76 s after its block, with five
+complete copies and no attestation of a standby: every check had timed out behind other files' bytes. The simulator serves a link's files in
+order of arrival, which real connections do not, so that does not explain the first case. It has not been seen again on real processes.

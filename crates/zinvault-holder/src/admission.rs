@@ -11,7 +11,7 @@ use zinvault_ledger::ids::{AccountId, Credits, DealId, Height, OperatorId, Tick,
 use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::DEAL_OVERHEAD_BYTES;
 
-use crate::backlog::{list_unsealed_appends, list_waiting_volumes};
+use crate::backlog::list_unsealed_appends;
 
 /// An account alone can reserve 8/9 of a budget, and each of `n` busy accounts 8/(8n + 1).
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
@@ -62,7 +62,7 @@ impl Capacity {
     pub fn new(state: &State, operator_id: &OperatorId) -> Self {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
         let (window_bytes, mut backlog_bytes) = (compute_window_bytes(state, operator_id), [0u64, 0]);
-        for volume in list_waiting_volumes(state, *operator_id) {
+        for volume in state.list_waiting_volumes(*operator_id) {
             let mut volume_bytes = 0u64;
             for unsealed in list_unsealed_appends(volume, *operator_id) {
                 volume_bytes = volume_bytes.saturating_add(unsealed.cost_bytes);

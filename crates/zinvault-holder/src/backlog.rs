@@ -20,17 +20,6 @@ pub(crate) struct UnsealedAppend<'a> {
     pub cost_bytes: u64,
 }
 
-/// Lists the operators whose seal records the receipts of `volume` wait for.
-pub(crate) fn list_sealers(volume: &Volume) -> impl Iterator<Item = OperatorId> {
-    volume.holder_ids().into_iter().chain(volume.list_current_standbys().map(|standby| standby.operator_id))
-}
-
-/// Lists the volumes whose receipts wait for `sealer_id`.
-pub(crate) fn list_waiting_volumes(state: &State, sealer_id: OperatorId) -> impl Iterator<Item = &Volume> {
-    let volumes = state.list_unsealed_volumes(&sealer_id).chain(state.list_incomplete_standby_volumes(&sealer_id));
-    volumes.filter(move |volume| volume.has_waiting_receipts() && list_sealers(volume).any(|id| id == sealer_id))
-}
-
 /// Lists the appends of `volume` that the last record of `sealer_id` does not cover, oldest first.
 pub(crate) fn list_unsealed_appends(
     volume: &Volume,
@@ -84,12 +73,12 @@ impl<'a> RecentPeriod<'a> {
     /// Measures the rate at which `sealer_id` has recorded uploads.
     pub fn measure_bytes_per_ms(&self, sealer_id: OperatorId) -> u64 {
         let mut volume_ids = self.grown_ids.clone();
-        volume_ids.extend(list_waiting_volumes(self.start, sealer_id).map(|volume| volume.id));
+        volume_ids.extend(self.start.list_waiting_volumes(sealer_id).map(|volume| volume.id));
         let find_sealed_bytes = |state: &State, volume_id| {
             let Some(volume) = state.get_volume(volume_id) else { return Some(0) };
             let ReplicaVersion { sealed_chunk_count, prefix, .. } = volume.find_recorded_version(&sealer_id)?;
             let cost_bytes = compute_cost(sealed_chunk_count, prefix.chunk_count, prefix.deal_count.into());
-            list_sealers(volume).any(|id| id == sealer_id).then_some(cost_bytes)
+            volume.list_sealer_ids().any(|id| id == sealer_id).then_some(cost_bytes)
         };
         let find_gain = |id| Some(find_sealed_bytes(self.tip, id)?.saturating_sub(find_sealed_bytes(self.start, id)?));
         let sealed_bytes = volume_ids.into_iter().filter_map(find_gain).fold(0, u64::saturating_add);

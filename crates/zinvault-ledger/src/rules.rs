@@ -48,6 +48,8 @@ define_rules! {
     pub(crate) checks_deal_capacity: bool = false => false => true;
     /// The most time units by which the size of a bulk file lengthens `release_ms`.
     pub(crate) max_release_extension_units: u64 = 0 => 6;
+    /// The age of a deal, in time units, up to which any progress of overloaded sealers postpones its release.
+    pub(crate) overload_extension_units: u64 = 0 => 0 => 6;
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.
     pub(crate) silence_report_count: usize = 2 => 1;
 

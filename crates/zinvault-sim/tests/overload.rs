@@ -22,11 +22,11 @@ fn twice_the_sealing_capacity_is_delayed_and_nothing_is_released() {
     assert_eq!(report.extra_figures["released_deal_share"], 0.0);
 }
 
-#[test]
-fn operators_that_declare_eight_times_their_sealing_rate_release_nothing() {
-    let load = Load { phases: vec![(60_000, 0), (40_000, 12_000)], mean_file_bytes: 280_000 };
+/// Ten operators seal their declared rate divided by `rate_divisor`.
+fn assert_nothing_is_released(rate_divisor: u64, load_phase: (u64, u64)) {
+    let load = Load { phases: vec![(60_000, 0), load_phase], mean_file_bytes: 280_000 };
     let mut simulation = Simulation::new(WorldConfig { link_delay_ms: 0..=200, ..WorldConfig::new(0, 10, 10) });
-    simulation.world.nodes.iter_mut().for_each(|node| node.sealing_rate /= 8);
+    simulation.world.nodes.iter_mut().for_each(|node| node.sealing_rate /= rate_divisor);
     let clients = Clients::new(&mut simulation.world, &load);
     simulation.add_actor(clients);
     simulation.run_for(load.compute_duration_ms());
@@ -34,4 +34,14 @@ fn operators_that_declare_eight_times_their_sealing_rate_release_nothing() {
     let report = Report::from(simulation.into_metrics());
     println!("{report:#?}");
     assert_eq!((report.violations, report.extra_figures["released_deal_share"]), (0, 0.0));
+}
+
+#[test]
+fn operators_that_declare_eight_times_their_sealing_rate_release_nothing() {
+    assert_nothing_is_released(8, (40_000, 12_000));
+}
+
+#[test]
+fn burst_on_slow_sealers_releases_nothing() {
+    assert_nothing_is_released(16, (10_000, 20_000));
 }

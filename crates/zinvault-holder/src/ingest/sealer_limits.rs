@@ -13,9 +13,7 @@ use zinvault_ledger::volume::Volume;
 use zinvault_wire::{RetryScope, WireError};
 
 use crate::admission::{UnrecordedDeals, compute_window_bytes, select_class};
-use crate::backlog::{
-    RecentPeriod, count_waited_intervals, get_interval_ms, list_sealers, list_unsealed_appends, list_waiting_volumes,
-};
+use crate::backlog::{RecentPeriod, count_waited_intervals, get_interval_ms, list_unsealed_appends};
 use crate::context::Context;
 
 /// A sealer is late if a small file has waited this many block intervals for its record.
@@ -66,7 +64,7 @@ impl SealerLimits {
         let period = RecentPeriod::new(&context.view, get_period_ms(context.tip()));
         self.grown_volume_count = period.grown_ids.len();
         let list_volume_sealers = |ids: &BTreeSet<_>| {
-            BTreeSet::from_iter(ids.iter().filter_map(|id| tip.get_volume(*id)).flat_map(list_sealers))
+            BTreeSet::from_iter(ids.iter().filter_map(|id| tip.get_volume(*id)).flat_map(Volume::list_sealer_ids))
         };
         let (mut sealer_ids, delayed_sealer_ids) =
             (list_volume_sealers(&period.grown_ids), list_volume_sealers(delayed_ids));
@@ -97,7 +95,7 @@ impl SealerLimits {
     ) -> Result<(), WireError> {
         let (tip, is_bulk) = (context.tip(), context.parameters().is_bulk_file(deal.size));
         let (mut max_used_percent, mut admitted_percents, mut is_overloaded) = (0, Vec::new(), false);
-        for sealer_id in list_sealers(volume) {
+        for sealer_id in volume.list_sealer_ids() {
             let measure_load = || SealerLoad::new(context, order, sealer_id, self.measured_limits.get(&sealer_id));
             let load = self.loads.entry(sealer_id).or_insert_with(measure_load);
             // A holder could refuse anyway. A standby's declared rate must not slow the volume.
@@ -158,11 +156,12 @@ impl SealerLoad {
             <[BTreeMap<_, u64>; 2]>::default(),
         );
         for listed in order.iter().filter(|it| period.grown_ids.contains(&it.volume_id)) {
-            if tip.get_volume(listed.volume_id).is_some_and(|volume| list_sealers(volume).any(|id| id == sealer_id)) {
+            if tip.get_volume(listed.volume_id).is_some_and(|volume| volume.list_sealer_ids().any(|id| id == sealer_id))
+            {
                 select_class(volume_bytes.each_mut(), listed.is_bulk).insert(listed.volume_id, 0);
             }
         }
-        for volume in list_waiting_volumes(tip, sealer_id) {
+        for volume in tip.list_waiting_volumes(sealer_id) {
             for unsealed in list_unsealed_appends(volume, sealer_id) {
                 let is_bulk = tip.parameters().is_bulk_file(unsealed.mean_file_bytes);
                 let cost_bytes = select_class(volume_bytes.each_mut(), is_bulk).entry(volume.id).or_default();
@@ -208,7 +207,7 @@ fn measure_longest_wait(tip: &State, sealer_id: OperatorId) -> u64 {
         let extra_count = if volume.holder_ids().contains(&sealer_id) { 0 } else { STANDBY_INTERVAL_COUNT };
         count_waited_intervals(tip, oldest.append).checked_sub(extra_count)
     };
-    list_waiting_volumes(tip, sealer_id).filter_map(measure_wait).max().unwrap_or(0)
+    tip.list_waiting_volumes(sealer_id).filter_map(measure_wait).max().unwrap_or(0)
 }
 
 /// Lists the accounts that have paid at least half of the mean for the unsaved deals of open volumes.

@@ -4,15 +4,32 @@ use std::sync::Arc;
 
 use super::Transition;
 use super::seals::compute_sealing_ms;
-use crate::ids::CHUNK_BYTES;
+use crate::ids::{CHUNK_BYTES, OperatorId};
 use crate::outcome::Outcome;
-use crate::state::DISPUTED_TIME_MS;
+use crate::state::{DISPUTED_TIME_MS, State};
 use crate::volume::{Append, ProgressMark, Volume};
 
 /// Beyond this size, deals get one more second for each [`EXTENSION_RATE`] bytes. Sealing a large file saturates its
 /// holders, which delays their checks and the standbys, and a release makes the client send all of it again.
 const MAX_UNEXTENDED_BYTES: u64 = 32 << 20;
 const EXTENSION_RATE: u64 = 16 << 20;
+/// A sealer is late if a deal has waited this fraction of `release_ms` for its record.
+const LATENESS_DIVISOR: u64 = 5;
+
+impl Volume {
+    /// Lists the *sealers*: the holders and standbys whose seal records the volume's receipts wait for.
+    pub fn list_sealer_ids(&self) -> impl Iterator<Item = OperatorId> {
+        self.holder_ids().into_iter().chain(self.list_current_standbys().map(|standby| standby.operator_id))
+    }
+}
+
+impl State {
+    /// Lists the volumes whose receipts wait for `sealer_id`.
+    pub fn list_waiting_volumes(&self, sealer_id: OperatorId) -> impl Iterator<Item = &Volume> {
+        let volumes = self.list_unsealed_volumes(&sealer_id).chain(self.list_incomplete_standby_volumes(&sealer_id));
+        volumes.filter(move |it| it.has_waiting_receipts() && it.list_sealer_ids().any(|id| id == sealer_id))
+    }
+}
 
 impl Transition<'_> {
     /// Releases the unsaved deals once attested bytes have not grown at `min_sealing_rate` for both `release_ms` and
@@ -37,7 +54,9 @@ impl Transition<'_> {
         if !self.state.rules().has_time_disputes {
             self.limit_first_recorded_times(volume);
         }
-        if compute_sealing_ms(gained_bytes, self.parameters.min_sealing_rate) > now.time_ms - mark.time_ms {
+        if compute_sealing_ms(gained_bytes, self.parameters.min_sealing_rate) > now.time_ms - mark.time_ms
+            || gained_bytes > 0 && self.is_delayed_by_overload(volume)
+        {
             volume.progress = Some(now);
         } else if now.height >= mark.height + self.parameters.release_blocks
             && self.state.confirmed_time_ms() >= mark.time_ms + timeout_ms + extension_ms
@@ -45,6 +64,25 @@ impl Transition<'_> {
             self.penalize_stall(volume);
             self.release_deals(volume);
         }
+    }
+
+    /// Returns whether most of the volume's sealers are late in some volume, and its deals may still wait for them.
+    ///
+    /// A release would only add to their work. A minority of the sealers cannot cause this state.
+    fn is_delayed_by_overload(&self, volume: &Volume) -> bool {
+        let max_age_ms = self.state.rules().overload_extension_units * self.parameters.time_unit_ms;
+        let late_ms = self.now_ms().saturating_sub(self.parameters.release_ms / LATENESS_DIVISOR);
+        let is_late = |sealer_id: &OperatorId| {
+            self.state.list_waiting_volumes(*sealer_id).any(|waiting| {
+                let sealed_count = waiting.find_recorded_version(sealer_id).unwrap_or_default().sealed_chunk_count;
+                waiting.appends.iter().any(|it| it.prefix.chunk_count > sealed_count && it.ledger_time_ms <= late_ms)
+            })
+        };
+        volume
+            .appends
+            .first()
+            .is_some_and(|it| it.ledger_time_ms <= late_ms && self.now_ms() < it.ledger_time_ms + max_age_ms)
+            && 2 * volume.list_sealer_ids().filter(is_late).count() > volume.list_sealer_ids().count()
     }
 
     /// Dishonest holders can vouch for a block that is backdated across a stall. A release must not carry that time

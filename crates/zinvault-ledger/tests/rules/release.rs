@@ -193,6 +193,35 @@ fn stalling_mixed_volumes_gains_a_coalition_no_whole_volumes() {
     assert!(saved_counts[3] * 20 <= saved_counts.iter().sum());
 }
 
+/// Returns the time units until the release of a deal of which `slow_count` holders seal one chunk in each block.
+fn measure_release_units(slow_count: usize) -> u64 {
+    let parameters = Parameters { standby_count: 0, ..start_fast_chain().state.parameters().clone() };
+    let mut chain = start_chain_with(parameters, 7);
+    let (volume_id, holder_ids) = record_upload(&mut chain, 200 << 10);
+    let (start_ms, mut chunk_count) = (chain.state.ledger_time_ms(), 0);
+    chain.non_sealer_ids.extend(&holder_ids[..slow_count]);
+    loop {
+        let (volume, mut batches) = (get_volume(&chain, volume_id).clone(), Vec::new());
+        chunk_count += 1;
+        for holder_id in &holder_ids[..slow_count] {
+            let mut chunks = chain.holdings.extend_copy(holder_id, &volume, Default::default());
+            chunks.truncate(chunk_count);
+            let record = chain.holdings.store_copy(holder_id, &volume, chunks);
+            batches.push(chain.sign_seals(*holder_id, vec![record]));
+        }
+        if has_release(&[chain.run_block(batches)]) {
+            return (chain.state.ledger_time_ms() - start_ms) / chain.state.parameters().time_unit_ms;
+        }
+        assert!(chunk_count < 200, "the deal was not released");
+    }
+}
+
+#[test]
+fn slow_progress_postpones_a_release_only_if_most_sealers_are_late() {
+    let unit_counts = [1, 2].map(measure_release_units);
+    assert!(unit_counts[0] < 6 && (7..12).contains(&unit_counts[1]), "released after {unit_counts:?} time units");
+}
+
 /// The network stalls for ten minutes, after which a file is uploaded. The next block claims the stall's start.
 fn record_backdated_upload(chain: &mut TestChain, dishonest_holder_count: usize) -> (u64, BuiltBlock) {
     let upload_ms = chain.state.timestamp_ms() + 600_000;
