@@ -20,11 +20,19 @@ impl State {
         Some(TicketRange { kind: TicketKind::Refresh, volume_id, prefix, positions: position..position + 1 })
     }
 
-    /// Returns whether `ticket` comes from the founding file although the operator has a refresh job. Such a ticket is
-    /// due `idle_delay_ms` later, so it wins only if hardly any voter can read its window.
+    /// Returns whether `ticket` comes from the founding file although the operator has a refresh job, or no copy of that file.
+    /// Such a ticket is due `idle_delay_ms` later, so it wins only if hardly any voter can read its window.
     pub fn is_fallback_ticket(&self, operator_id: &OperatorId, ticket: &TicketProof) -> bool {
         self.find_founding_range().is_some_and(|range| range.volume_id == ticket.volume_id)
-            && self.get_operator(operator_id).is_some_and(|operator| operator.refresh.is_some())
+            && (self.get_operator(operator_id).is_some_and(|operator| operator.refresh.is_some())
+                || self.lacks_founding_copy(operator_id))
+    }
+
+    /// Returns whether an ordinary ticket of the founding file needs a copy that the operator does not hold.
+    pub(crate) fn lacks_founding_copy(&self, operator_id: &OperatorId) -> bool {
+        // Founding volumes have the lowest ids.
+        let mut volumes = self.list_operator_volumes(operator_id).take_while(|volume| volume.is_founding());
+        self.rules().requires_founding_copy && !volumes.any(|volume| volume.holder_ids().contains(operator_id))
     }
 
     /// Seals the operator's ticket from [`State::find_founding_range`] under `challenge`.

@@ -57,7 +57,7 @@ impl State {
         if let Some(job) = self.get_operator(operator_id).and_then(|operator| operator.refresh) {
             let (positions, prefix) = (job.get_window(self), job.prefix);
             ranges.push(TicketRange { kind: TicketKind::Refresh, volume_id: job.volume_id, prefix, positions });
-        } else {
+        } else if ranges.is_empty() || !self.lacks_founding_copy(operator_id) {
             ranges.extend(self.find_founding_range());
         }
         ranges

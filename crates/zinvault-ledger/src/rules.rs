@@ -115,6 +115,8 @@ define_rules! {
     // Blocks and votes
     /// Whether a founder has its starting weight whenever it is online, and keeps it in an exit while the quorum needs it.
     pub(crate) keeps_online_founders: bool = false => false => true;
+    /// Whether the founding file gives only a fallback ticket to a voter without a recorded copy of it.
+    pub(crate) requires_founding_copy: bool = false => false => true;
     /// The voters of each row of the vote grid that relay votes at a time, or `None` if all do.
     pub vote_aggregator_count: Option<usize> = None => Some(3);
 

@@ -1,6 +1,7 @@
 //! Settings of the network layer, and the timeouts that follow from the time unit.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use zinvault_ledger::ids::NetworkId;
@@ -27,6 +28,8 @@ pub struct NetworkConfig {
     pub max_connection_count: usize,
     /// The gossip that this node receives and relays.
     pub topics: Vec<Topic>,
+    /// A peer whose gossip exceeds this rate after a burst of 64 MiB is banned. `None` is 32 MiB a second.
+    pub max_gossip_bytes_per_second: Option<NonZeroU32>,
     /// The unit of every timeout.
     pub time_unit: Duration,
     pub faults: Option<FaultConfig>,

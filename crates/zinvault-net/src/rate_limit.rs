@@ -1,5 +1,6 @@
 //! A token bucket.
 
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 const MESSAGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
@@ -21,6 +22,12 @@ impl TokenBucket {
     /// Builds the limit on one peer's gossip or direct messages, to be charged by [`Self::consume_message`].
     pub fn for_messages() -> Self {
         Self::new(MESSAGE_BYTES_PER_SECOND, 2.0 * MESSAGE_BYTES_PER_SECOND)
+    }
+
+    /// Like [`Self::for_messages`], with the rate `bytes_per_second` if one is given.
+    pub fn for_gossip(bytes_per_second: Option<NonZeroU32>) -> Self {
+        let rate_per_second = bytes_per_second.map_or(MESSAGE_BYTES_PER_SECOND, |rate| rate.get().into());
+        Self { rate_per_second, ..Self::for_messages() }
     }
 
     /// Builds the limit on all gossip frames. It is four times that on messages, so that a flood of those still exceeds

@@ -30,6 +30,7 @@ fn make_config() -> NetworkConfig {
         founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: Vec::new(),
         max_connection_count: 64,
+        max_gossip_bytes_per_second: None,
         topics: Topic::ALL.into(),
         time_unit: Duration::from_secs(1),
         faults: None,
@@ -227,7 +228,9 @@ async fn only_accepted_gossip_is_relayed_and_rejected_gossip_leads_to_a_ban() {
 
 /// Starts a server and two clients that are connected only to it.
 async fn start_server_with_clients() -> [TestNode; 3] {
-    let nodes = [0, 1, 2].map(|index| start_node(index, make_config()));
+    // A busy machine cannot send the default rate.
+    let config = NetworkConfig { max_gossip_bytes_per_second: std::num::NonZeroU32::new(1 << 20), ..make_config() };
+    let nodes = [0, 1, 2].map(|index| start_node(index, config.clone()));
     for client in &nodes[1..] {
         client.set_addresses(&[&nodes[0]]);
         wait_for_connectivity(client, &nodes[0], true).await;

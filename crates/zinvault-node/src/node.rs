@@ -125,6 +125,7 @@ pub(crate) fn build_network_config(config: &NodeConfig, genesis: &Genesis, netwo
         founder_addresses: genesis.founders.iter().map(|founder| founder.profile.p2p_address.clone()).collect(),
         // Handshakes and the connections that await eviction can triple this count.
         max_connection_count: zinvault_config::fit_to_file_limit(config.p2p.max_connections.get(), 8),
+        max_gossip_bytes_per_second: None,
         topics: Topic::ALL
             .into_iter()
             .filter(|&topic| topic != Topic::Votes || config.role == Role::Operator)

@@ -27,6 +27,14 @@ fn grinding_gains_no_weight_and_stops_no_receipt() {
     assert!(report.violations == 0 && report.extra_figures["attacker_max_weight_share"] < 0.22, "{report:#?}");
 }
 
+#[test]
+#[should_panic(expected = "known issue: grinding wins more than its share of the blocks")]
+fn grinding_fifth_of_the_weight_wins_under_a_quarter_of_the_blocks() {
+    let report = run_on_ten_nodes(Scenario::Grinding, 4, ScenarioOptions::default());
+    let share = report.extra_figures["mean_attacker_block_share"];
+    assert!(share < 0.25, "known issue: grinding wins more than its share of the blocks: {share}");
+}
+
 /// The standard error of a share falls to 0.005 only after 15,000 blocks.
 #[test]
 #[ignore = "takes minutes: cargo test --release -p zinvault-sim --test attacks -- --ignored"]

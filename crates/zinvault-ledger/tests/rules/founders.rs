@@ -59,3 +59,29 @@ fn exit_of_a_founder_waits_while_the_quorum_needs_its_weight() {
     };
     assert_eq!([3, 4].map(keeps_quorum), [false, true]);
 }
+
+#[test]
+fn founder_without_a_copy_has_only_the_fallback_ticket() {
+    let has_ordinary_ticket = |version| {
+        let (mut chain, founder_id) = (start_with_dead_founder(version), derive_operator_id(0));
+        chain.run_until(|state| !has_copies(state, founder_id));
+        [founder_id, derive_operator_id(1)].map(|operator_id| {
+            let ticket = chain.state.seal_founding_ticket(&operator_id, chain.state.latest_challenge()).unwrap();
+            !chain.state.is_fallback_ticket(&operator_id, &ticket)
+        })
+    };
+    assert_eq!([3, 4].map(has_ordinary_ticket), [[true, true], [false, true]]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a long partition lifts a coalition over a third of the weight")]
+fn coalition_of_two_in_seven_stays_under_a_third_while_two_others_are_partitioned() {
+    let mut chain = start_chain_with(Parameters { epoch_ms: 8_000, ..build_parameters() }, 7);
+    let (coalition_ids, partitioned_ids) = ([0, 1].map(derive_operator_id), [3, 6].map(derive_operator_id));
+    chain.offline_ids.extend(partitioned_ids);
+    chain.run_block(vec![sign_heartbeat_requests(&chain, derive_operator_id(2), &partitioned_ids)]);
+    run_for_intervals(&mut chain, 120);
+    let coalition_weight: u64 = coalition_ids.iter().map(|id| get_weight(&chain.state, *id)).sum();
+    let is_under_a_third = 3 * coalition_weight < chain.state.voters().compute_total_weight();
+    assert!(is_under_a_third, "known issue: a long partition lifts a coalition over a third of the weight");
+}

@@ -43,6 +43,14 @@ fn chain_outlives_the_founding_file_and_then_every_client_file() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the founding file wins blocks after its term")]
+fn no_block_is_won_while_no_paid_file_is_stored() {
+    let mut chain = start_chain_with(Parameters { retention_ms: 60_000, ..build_parameters() }, 4);
+    chain.run_until(|state| state.timestamp_ms() >= GENESIS_TIMESTAMP_MS + 60_000);
+    assert_eq!(count_voters_with_tickets(&chain.state), 0, "known issue: the founding file wins blocks after its term");
+}
+
+#[test]
 fn founding_file_gives_no_tickets_from_the_block_that_saves_a_client_file() {
     let mut chain = start_chain_with(build_parameters(), 3);
     let (volume_id, [holder_id, ..]) = record_upload(&mut chain, 3_000);

@@ -202,8 +202,8 @@ impl Service {
         self.shared.has_foreign_peers.store(false, Ordering::Relaxed);
         link.send_control(&self.build_hello());
         if self.swarm.is_connected(&link.peer_id) {
-            let create_peer = || ConnectedPeer { key: link.peer, gossip_rate_limit: TokenBucket::for_messages() };
-            self.peers.entry(link.peer_id).or_insert_with(create_peer);
+            let gossip_rate_limit = TokenBucket::for_gossip(self.config.max_gossip_bytes_per_second);
+            self.peers.entry(link.peer_id).or_insert(ConnectedPeer { key: link.peer, gossip_rate_limit });
         }
         self.shared.address_book.lock().record_connection(&link.peer);
         self.release_waiters(&link.peer, Some(&link));

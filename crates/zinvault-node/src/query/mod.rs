@@ -17,7 +17,7 @@ mod recovery;
 mod routes;
 mod saved_lengths;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 

@@ -26,7 +26,7 @@ use crate::transfer::serve_volumes_unchecked;
 
 /// One holder of an empty volume.
 pub struct SealerFixture {
-    pub(super) chain: TestChain,
+    pub(crate) chain: TestChain,
     pub volume_id: VolumeId,
     pub(super) sealer: Arc<Sealer>,
     _resources: (Node, TcpListener, TempDir),
@@ -55,6 +55,11 @@ impl SealerFixture {
         let node = Node::start(NodeConfig::read_file(&directory.path().join("node.toml")).unwrap()).unwrap();
         let sealer = Sealer::new(node.context(), operator_id, create_holder(node.context(), operator_id)).unwrap();
         Self { chain, volume_id, sealer, _resources: (node, listener, directory) }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_context(&self) -> &Arc<crate::NodeContext> {
+        &self.sealer.context
     }
 
     /// Returns the deal batch of `content` without staging it, so that a job has to fetch it as in a repair.

@@ -22,6 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 fn start_network(seed_byte: u8) -> Network {
     let config = NetworkConfig {
+        max_gossip_bytes_per_second: None,
         topics: Vec::new(),
         network_id: Hash::ZERO,
         listen_address: ([127, 0, 0, 1], 0).into(),

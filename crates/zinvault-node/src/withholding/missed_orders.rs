@@ -123,7 +123,10 @@ impl MissedOrders {
         let mut trusted = TrustedVoters::from_genesis(*state.network_id(), state.voters().as_ref().into());
         trusted.next_voter_set_hash =
             view.finalized.signed_header.as_ref().map(|it| it.header.next_voter_set_hash).unwrap_or_default();
-        trusted.verify_finality(anchor).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
+        let verify_from_proven =
+            |error| view.peer_progress.proven_voters.as_ref().ok_or(error)?.verify_finality(anchor);
+        let result = trusted.verify_finality(anchor).or_else(verify_from_proven);
+        result.map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
         let statuses = proof.verify(&anchor.header.state_root, scopes);
         let statuses = statuses.map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
         let mut guard = self.sequences.lock();
@@ -164,7 +167,7 @@ async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeou
             !matches!(view.unsynced_reason, Some(UnsyncedReason::WaitingForPeers | UnsyncedReason::CatchingUp { .. }))
         };
         let is_syncing = tokio::time::timeout(timeout, context.chain.subscribe().wait_for(is_settled)).await.is_err();
-        return if is_syncing && !context.network.list_peers().is_empty() {
+        return if is_syncing && !view.peer_progress.has_all_peer_blocks && !context.network.list_peers().is_empty() {
             SurveyOutcome::Unverifiable
         } else {
             SurveyOutcome::NoAnswer
@@ -204,13 +207,55 @@ async fn fetch_orders(
             Ok(OrderPage::End { is_synced: false }) => return SurveyOutcome::Unsynced,
             Ok(OrderPage::Orders(page)) => {
                 first_index += page.scopes.len() as u64;
-                let (context, view) = (context.clone(), view.clone());
+                // Peers may have proven later voters since the start of the survey.
+                let (context, view) = (context.clone(), context.chain.get_view());
                 if run_blocking(move || context.missed_orders.add_orders(&view, &page)).await.is_err() {
                     return SurveyOutcome::Unverifiable;
                 }
             }
             Err(PeerError::NoResponse(_)) if retries.next().is_some() => sleep(RETRY_DELAY).await,
             Err(_) => return SurveyOutcome::NoAnswer,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::header::Header;
+    use zinvault_ledger::parameters::Parameters;
+    use zinvault_ledger::voters::VoterSet;
+
+    use super::*;
+    use crate::SealerFixture;
+    use crate::query::tests::proofs::certify_header;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn holder_that_catches_up_verifies_orders_from_the_voters_that_a_peer_has_proven() {
+        let fixture = SealerFixture::start(Parameters::dev(), 1);
+        let built = fixture.chain.build_block(fixture.chain.run_lottery(), Vec::new());
+        let state = &built.applied.state;
+        let mut voters = VoterSet { set_id: 50, ..VoterSet::clone(state.voters()) };
+        voters.voters.truncate(1);
+        let header = Header { voter_set_hash: voters.compute_hash(), ..built.block.header().clone() };
+        let anchor = Arc::unwrap_or_clone(certify_header(&fixture.chain, &header, &voters));
+        let orders = ProvenOrders { anchor, scopes: Vec::new(), proof: state.prove_orders(&[]).unwrap() };
+
+        let mut view = ChainView::clone(&fixture.get_context().chain.get_view());
+        assert!(MissedOrders::default().add_orders(&view, &orders).is_err());
+        view.peer_progress.proven_voters = Some(TrustedVoters::from_genesis(*state.network_id(), (&voters).into()));
+        MissedOrders::default().add_orders(&view, &orders).unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn unsynced_holder_of_version_3_refuses_reads_only_while_a_peer_has_more_blocks() {
+        let fixture = SealerFixture::start(Parameters::dev().to_version(3), 1);
+        let context = fixture.get_context();
+        fixture.start_co_holders(&context.replicas).await;
+        for has_all_peer_blocks in [false, true] {
+            let mut view = ChainView::clone(&context.chain.get_view());
+            view.peer_progress.has_all_peer_blocks = has_all_peer_blocks;
+            let outcome = ask_operators(context, &Arc::new(view), Duration::from_millis(1)).await;
+            assert_eq!(outcome == SurveyOutcome::Unverifiable, !has_all_peer_blocks);
         }
     }
 }

@@ -27,6 +27,7 @@ pub fn start_voter(
         founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: Vec::new(),
         max_connection_count: 16,
+        max_gossip_bytes_per_second: None,
         topics: Vec::new(),
         time_unit: Duration::from_millis(state.parameters().time_unit_ms()),
         faults,

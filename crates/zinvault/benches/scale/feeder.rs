@@ -79,6 +79,7 @@ pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Net
         founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: vec![config.p2p.listen.to_string()],
         max_connection_count: 8,
+        max_gossip_bytes_per_second: None,
         topics: Topic::ALL.into(),
         time_unit: BLOCK_INTERVAL,
         faults: config.devnet.clone(),

@@ -77,3 +77,17 @@ fn witness_proofs_of_a_lost_mark_start_no_second_abstention() {
     network.wait_for_views(0..1, |view| !view.is_abstaining);
     assert_progress_after_disk_loss(network);
 }
+
+#[test]
+fn unsynced_node_reports_that_its_only_peer_has_no_further_block() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 4);
+    network.stop_nodes(ALL_NODES);
+    network.nodes[..2].iter_mut().for_each(|node| node.store = MemoryStore::default());
+    network.start_nodes([0]);
+    assert!(!network.get_view(0).peer_progress.has_all_peer_blocks);
+    network.start_nodes([1]);
+    network.run_for(60_000);
+    let view = network.get_view(0);
+    assert!(!view.is_synced() && view.peer_progress.has_all_peer_blocks);
+}

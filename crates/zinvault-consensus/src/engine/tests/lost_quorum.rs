@@ -242,7 +242,8 @@ fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
     network.nodes[OBSERVER].store = MemoryStore::default();
     network.start_nodes([OBSERVER]);
     network.run_for(120_000);
-    assert!(!network.get_view(OBSERVER).is_synced());
+    let view = network.get_view(OBSERVER);
+    assert!(!view.is_synced() && !view.peer_progress.has_all_peer_blocks);
 
     let config = &mut network.nodes[OBSERVER].config;
     config.restarts.push(restart);

@@ -151,6 +151,15 @@ fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline() {
     assert!(probe.has_caught_up());
 }
 
+#[test]
+#[should_panic(expected = "known issue: a snapshot is verified only after its last part")]
+fn download_ends_at_the_first_invalid_part() {
+    let mut probe = Probe::start_unsynced();
+    probe.connect_peer(FAULTY_PEER);
+    let part_count = probe.serve_snapshot(FAULTY_PEER, probe.engine.timing.download_timeout_ms / 5);
+    assert!(part_count < PART_COUNT, "known issue: a snapshot is verified only after its last part");
+}
+
 /// Returns the length that is claimed by the first peer from which the node requests a part.
 fn find_accepted_length(claimed_lengths: &[u64]) -> u64 {
     let mut probe = Probe::start_unsynced();

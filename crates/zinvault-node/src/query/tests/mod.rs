@@ -1,5 +1,5 @@
 //! Answers to queries, checked with the verifiers that clients use.
 
 mod files;
-mod proofs;
+pub(crate) mod proofs;
 mod recovery;

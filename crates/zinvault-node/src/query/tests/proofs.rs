@@ -16,7 +16,7 @@ use zinvault_wire::{ChainProofRequest, ErrorCode};
 
 use crate::query::proofs::{Prover, TrustPath};
 
-fn certify_header(chain: &TestChain, header: &Header, voters: &VoterSet) -> Arc<FinalityProof> {
+pub(crate) fn certify_header(chain: &TestChain, header: &Header, voters: &VoterSet) -> Arc<FinalityProof> {
     let target = BlockRef::from(header);
     let digest = compute_vote_digest(chain.state.network_id(), &header.voter_set_hash, 1, VoteKind::Precommit, &target);
     let signatures = voters.voters.iter().map(|voter| chain.get_keyring(&voter.signing_key).sign(&digest));
