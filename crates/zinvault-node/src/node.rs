@@ -88,6 +88,7 @@ impl Node {
             network_service.await;
             Ok(())
         });
+        crate::query::start_cleanup(context);
         restored_chain.start(context)?;
         let router = services::start_services(context)?;
         let client_delay_ms = context.config.devnet.as_ref().and_then(|faults| faults.client_delay_ms);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use zinvault_fs::append_log::Integrity;
 use zinvault_fs::parse_padded_number;
 use zinvault_ledger::history::{HistoryProof, OutcomePosition};
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{Height, VolumeId};
 
 use crate::log_file::{LoadedLog, encode_record, replace_log};
 use crate::{IoContext, StoreResult, durable};
@@ -83,6 +83,14 @@ impl HistoryStore {
         };
         let result = volume_ids.iter().try_for_each(sync_log).and_then(|()| durable::sync_directory(&self.directory));
         result.inspect_err(|_| self.unsynced_volume_ids.lock().extend(volume_ids))
+    }
+
+    /// Durably removes a volume's events at `heights`.
+    pub fn remove_proofs(&self, volume_id: VolumeId, heights: &BTreeSet<Height>) -> StoreResult<()> {
+        let (path, _lock) = (self.build_path(volume_id), self.unsynced_volume_ids.lock());
+        let (mut history, _) = read_log(&path)?;
+        history.retain(|position, _| !heights.contains(&position.height));
+        replace_log(&path, history.values()).map(drop)
     }
 
     /// Deletes a volume's log.

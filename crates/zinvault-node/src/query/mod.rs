@@ -14,6 +14,7 @@ mod peer_protocol;
 mod proof_recovery;
 mod proofs;
 mod recovery;
+mod rejected_blocks;
 mod routes;
 mod saved_lengths;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use zinvault_wire::{ErrorCode, WireError};
 
 pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
+pub(crate) use self::rejected_blocks::start_cleanup;
 use crate::catalog::{Catalog, IndexedState};
 use crate::{NodeContext, run_blocking};
 

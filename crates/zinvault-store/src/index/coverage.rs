@@ -29,6 +29,14 @@ impl Coverage {
         self.0.splice(touching, [DealRange { volume_id, start, end }]);
     }
 
+    /// Removes each volume's deals from `get_deal_count` on.
+    pub(super) fn truncate_volumes(&mut self, get_deal_count: impl Fn(VolumeId) -> u32) {
+        self.0.retain_mut(|range| {
+            range.end = range.end.min(get_deal_count(range.volume_id));
+            range.start < range.end
+        });
+    }
+
     /// Lists the parts of `0..deal_count` that are not covered.
     pub(super) fn list_gaps(&self, volume_id: VolumeId, deal_count: u32) -> Vec<Range<u32>> {
         let first = self.0.partition_point(|range| range.volume_id < volume_id);

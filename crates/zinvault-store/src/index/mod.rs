@@ -126,6 +126,13 @@ impl FileIndex {
         self.manifest.lock().height = height;
     }
 
+    /// Lowers the cursor to `height`, and counts each volume's deals from `get_deal_count` on as missing. Their entries stay.
+    pub fn rewind_to(&self, height: Height, get_deal_count: impl Fn(VolumeId) -> u32) {
+        let mut manifest = self.manifest.lock();
+        manifest.height = manifest.height.min(height);
+        self.contents.write().coverage.truncate_volumes(get_deal_count);
+    }
+
     /// Lists the deal indices below `deal_count` that the index lacks. It does not read the disk.
     pub fn list_gaps(&self, volume_id: VolumeId, deal_count: u32) -> Vec<Range<u32>> {
         self.contents.read().coverage.list_gaps(volume_id, deal_count)

@@ -138,6 +138,16 @@ impl VolumeSlot {
         Ok(())
     }
 
+    /// Replaces the log with that of the snapshot after `change`, and publishes that snapshot.
+    pub fn rewrite_with(&self, change: impl FnOnce(&mut StoredVolume)) -> StoreResult<()> {
+        let mut log = self.log.lock();
+        let mut volume = StoredVolume::clone(&self.get_snapshot());
+        change(&mut volume);
+        rewrite_log(&mut log, &volume)?;
+        *self.snapshot.write() = Arc::new(volume);
+        Ok(())
+    }
+
     /// Cuts off what abandoned writers appended to a pack. The caller holds the log's lock, and no writer is open.
     pub fn release_pack_tail(&self, pack_number: PackNumber) -> StoreResult<()> {
         let pack = self.get_snapshot().files.get_pack(pack_number);

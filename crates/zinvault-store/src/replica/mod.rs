@@ -33,7 +33,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zinvault_ledger::chunk_proof::ReplicaVersion;
-use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 
 use self::cache::VolumeCache;
@@ -180,6 +180,12 @@ impl ReplicaStore {
             self.unsynced_volumes.lock().insert(volume_id);
         }
         Ok(())
+    }
+
+    /// Durably removes a volume's proofs whose `outcome_height` is one of `heights`.
+    pub fn remove_saved_proofs(&self, volume_id: VolumeId, heights: &BTreeSet<Height>) -> StoreResult<()> {
+        self.find_slot(volume_id)?
+            .map_or(Ok(()), |slot| slot.rewrite_with(|volume| volume.remove_saved_proofs(heights)))
     }
 
     /// Gives up on the missing proofs of a volume, so that the next later proof serves their files.

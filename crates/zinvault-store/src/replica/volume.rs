@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::Vector;
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::deal::VolumePrefix;
+use zinvault_ledger::ids::Height;
 use zinvault_ledger::saved::SavedProof;
 
 use super::deals::find_partition_point;
@@ -84,6 +85,20 @@ impl StoredVolume {
             _ => self.saved_proofs.len(),
         };
         (self.count_saved_proofs_below(min_chunk_count)..end_index).map(|index| &*self.saved_proofs[index])
+    }
+
+    /// Lists all proofs in ascending order, also those behind a gap.
+    pub fn list_stored_proofs(&self) -> impl DoubleEndedIterator<Item = &Arc<SavedProof>> {
+        self.saved_proofs.iter()
+    }
+
+    /// Removes the proofs at `heights`. All positions between the first of them and the last remaining proof become a gap.
+    pub(super) fn remove_saved_proofs(&mut self, heights: &BTreeSet<Height>) {
+        let is_kept = |proof: &Arc<SavedProof>| !heights.contains(&proof.outcome_height);
+        let last_intact = self.saved_proofs.iter().take_while(|proof| is_kept(proof)).last();
+        let start = last_intact.map_or(0, |proof| proof.saved.saved_chunk_count).min(self.proven_chunk_count());
+        self.saved_proofs.retain(is_kept);
+        self.proof_gap = Some((start, self.saved_chunk_count())).filter(|(start, end)| start < end);
     }
 
     /// Returns the position up to which no proof is missing.
