@@ -41,3 +41,5 @@ That version let the weight of a founder on probation lapse at once, and partiti
 returned founder without copies keep its weight for good, although no audit could ever notice its death. Both now count
 as failing, like a suspended founder.
 The same sweep then had no halt, but the coalition still reached 37.0% in its worst seed.
+
+`coalition_of_two_in_seven_stays_under_a_third_while_two_others_are_partitioned` shows what remains, and is expected to fail.

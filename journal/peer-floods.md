@@ -10,3 +10,5 @@ A second pool of handshake slots serves only addresses that the ledger gives an 
 
 The same review noted that a peer can send a joining node junk up to the accepted length of a snapshot. That length is bounded, and the peer is then banned.
 Refusing junk earlier needs a state root over parts that can be verified one at a time, which the state's encoding does not have.
+A new encoding with each Merkle branch before its entries was designed, and not built. It would cover the three maps but not the rest of the state, and a peer could still
+waste the same time by sending valid parts and withholding the last. `download_ends_at_the_first_invalid_part` is expected to fail.

@@ -30,7 +30,9 @@ fn grinding_gains_no_weight_and_stops_no_receipt() {
 #[test]
 #[should_panic(expected = "known issue: grinding wins more than its share of the blocks")]
 fn grinding_fifth_of_the_weight_wins_under_a_quarter_of_the_blocks() {
-    let report = run_on_ten_nodes(Scenario::Grinding, 4, ScenarioOptions::default());
+    let (nodes, blocks, max_delay_ms, uploads_per_minute) = (Some(10), Some(12), Some(200), Some(100));
+    let options = ScenarioOptions { nodes, blocks, max_delay_ms, uploads_per_minute, ..ScenarioOptions::default() };
+    let report = run_seeds(Scenario::Grinding, 0..4, &options, |_| ());
     let share = report.extra_figures["mean_attacker_block_share"];
     assert!(share < 0.25, "known issue: grinding wins more than its share of the blocks: {share}");
 }

@@ -1,0 +1,9 @@
+# A block could be won with the founding file and no copy
+
+Known from the [design of the last ticket](last-tickets.md). A voter without a refresh job had an ordinary ticket from the genesis document, even if it stored nothing.
+From protocol version 4 that needs a recorded copy of a founding volume, which is audited like any other. Without one, the ticket is due 30 s later.
+
+Test: `founder_without_a_copy_has_only_the_fallback_ticket`. Cost: the lottery is slower by the share of such voters.
+
+The late ticket cannot go, nor can the founding file's tickets end with its term. A deal and a repair each need a block first, so a chain without one readable, paid copy
+would never get another. `no_block_is_won_while_no_paid_file_is_stored` is expected to fail.
