@@ -15,4 +15,4 @@ Ten simulated operators got a burst of ten seconds. The cells are the shares of 
 Tests: `burst_on_slow_sealers_releases_nothing` in `zinvault-sim`, and `slow_progress_postpones_a_release_only_if_most_sealers_are_late` in `zinvault-ledger`.
 
 Cost: three of a volume's five sealers, or one during a real overload, can hold a deal for 75 s instead of 15 s. That limit is needed against
-saboteurs, so a burst that takes longer to seal is still released.
+saboteurs, so a burst that takes longer to seal is still released. `deal_of_overloaded_holders_is_not_released` is expected to fail.

@@ -8,4 +8,6 @@ A model tester of storage and repair suspected both faults from the code. They c
 
 Tests: `query::tests::recovery` in `zinvault-node`. They check the selection; no cluster test covers the second fault.
 
-A repair and a receipt's recovery still need all entries. That matters only if the volume's three holders and both standbys are lost.
+A repair had the second fault too, if the volume's three holders and both standbys were lost. It now salvages the group's prefix. The test is
+`files_that_parity_covers_are_copied_and_recorded_after_the_loss_of_a_late_upload`, with a short copy in place of the decoder.
+A receipt's recovery still needs all entries, since the ledger keeps only the last `Saved` outcome.

@@ -102,7 +102,7 @@ pub enum Event {
     /// A failed repair has durably stored all of the volume that a source can read.
     VersionSalvaged {
         record: Box<SalvageRecord>,
-        prefix_proof: Option<Box<PrefixProof>>,
+        prefix_proof: Option<PrefixProof>,
     },
     SealingFinished {
         volume_id: VolumeId,

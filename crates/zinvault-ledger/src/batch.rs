@@ -136,9 +136,7 @@ impl Batch {
             Self::Seals(signed) => validate_seal_batch(&signed.body),
             Self::Operator(signed) => match &signed.body.action {
                 OperatorAction::DemandAudit(demand) => validate_demand(demand),
-                OperatorAction::RecordSalvage { record, prefix_proof } => {
-                    record.validate_format(prefix_proof.as_deref())
-                }
+                OperatorAction::RecordSalvage { record, prefix_proof } => record.validate_format(prefix_proof.as_ref()),
                 OperatorAction::AnswerWithheldAudit(answer) => {
                     check_length("signers", answer.signers.len(), 0, MAX_CONFIRMATIONS)
                 }

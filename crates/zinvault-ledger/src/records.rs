@@ -287,7 +287,7 @@ pub enum OperatorAction {
     RecordSalvage {
         record: Box<crate::salvage::SalvageRecord>,
         /// Only for a copy of less than the saved prefix.
-        prefix_proof: Option<Box<crate::salvage::PrefixProof>>,
+        prefix_proof: Option<crate::salvage::PrefixProof>,
     },
     /// Answers an obligation without publishing withheld chunks.
     AnswerWithheldAudit(Box<crate::withholding::ConfirmedAnswer>),

@@ -36,7 +36,15 @@ pub struct SalvageRecord {
 
 /// Shows that a prefix was once saved, for a copy whose sources have lost the later deal entries.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PrefixProof {
+pub enum PrefixProof {
+    /// It is that of [`State::find_parity_prefix`].
+    ParityGroup,
+    Outcome(Box<OutcomeProof>),
+}
+
+/// A `Saved` outcome with its proof against the state.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeProof {
     pub saved_proof: SavedProof,
     /// The header of the block with the outcome.
     pub header: Header,
@@ -47,17 +55,25 @@ pub struct PrefixProof {
 impl PrefixProof {
     /// Returns whether the chain of `state` has saved `prefix` of the volume `volume_id`.
     pub(crate) fn verify(&self, state: &State, volume_id: VolumeId, prefix: &VolumePrefix) -> bool {
-        let (SavedProof { saved, outcome_index, path, .. }, header) = (&self.saved_proof, &self.header);
+        let Self::Outcome(proof) = self else { return state.find_parity_prefix(volume_id) == Some(*prefix) };
+        let OutcomeProof { saved_proof: SavedProof { saved, outcome_index, path, .. }, header, history_path } =
+            &**proof;
         let Some((heights, peak)) = state.find_history_peak(header.height) else { return false };
         let (block_index, block_count) = (header.height - heights.start, heights.end - heights.start);
         let (outcome_index, outcome_count) = ((*outcome_index).into(), header.outcome_count.into());
         (saved.volume_id, saved.prefix) == (volume_id, *prefix)
             && verify_path(&header.outcomes_root, saved.compute_leaf(), outcome_index, outcome_count, path)
-            && verify_path(&peak, header.compute_hash(), block_index, block_count, &self.history_path)
+            && verify_path(&peak, header.compute_hash(), block_index, block_count, history_path)
     }
 }
 
 impl State {
+    /// Finds the prefix of the volume that its parity group can decode. A late upload is not part of it.
+    pub fn find_parity_prefix(&self, volume_id: VolumeId) -> Option<VolumePrefix> {
+        let members = self.find_group_members(self.get_volume(volume_id)?.parity.coverage?.group_id)?;
+        members.iter().find(|member| member.volume_id == volume_id).map(|member| member.prefix)
+    }
+
     /// Finds the heights and the root of the largest complete subtree of [`State::history`] that contains `height`.
     pub fn find_history_peak(&self, height: Height) -> Option<(Range<Height>, Hash)> {
         let mut peaks =
@@ -70,7 +86,7 @@ impl SalvageRecord {
     /// A copy without gaps must be one of an earlier prefix, which `prefix_proof` is for.
     pub(crate) fn validate_format(&self, prefix_proof: Option<&PrefixProof>) -> Result<(), FormatError> {
         check_length("gaps", self.gaps.len(), prefix_proof.is_none().into(), MAX_GAP_COUNT)?;
-        if let Some(proof) = prefix_proof {
+        if let Some(PrefixProof::Outcome(proof)) = prefix_proof {
             check_length("path", proof.saved_proof.path.len(), 0, u32::BITS as usize)?;
             check_length("history_path", proof.history_path.len(), 0, Height::BITS as usize)?;
         }

@@ -48,7 +48,7 @@ impl Transition<'_> {
                 self.apply_standby_report(operator_id, volume_id, standby_id, signing_height)?
             }
             OperatorAction::RecordSalvage { ref record, ref prefix_proof } => {
-                self.apply_salvage_record(operator_id, record, prefix_proof.as_deref(), signing_height)?
+                self.apply_salvage_record(operator_id, record, prefix_proof.as_ref(), signing_height)?
             }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {

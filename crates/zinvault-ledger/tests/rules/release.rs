@@ -194,15 +194,14 @@ fn stalling_mixed_volumes_gains_a_coalition_no_whole_volumes() {
 }
 
 /// Returns the time units until the release of a deal of which `slow_count` holders seal one chunk in each block.
-fn measure_release_units(slow_count: usize) -> u64 {
+fn measure_release_units(slow_count: usize) -> Option<u64> {
     let parameters = Parameters { standby_count: 0, ..start_fast_chain().state.parameters().clone() };
     let mut chain = start_chain_with(parameters, 7);
     let (volume_id, holder_ids) = record_upload(&mut chain, 200 << 10);
-    let (start_ms, mut chunk_count) = (chain.state.ledger_time_ms(), 0);
+    let start_ms = chain.state.ledger_time_ms();
     chain.non_sealer_ids.extend(&holder_ids[..slow_count]);
-    loop {
+    for chunk_count in 1..=200 {
         let (volume, mut batches) = (get_volume(&chain, volume_id).clone(), Vec::new());
-        chunk_count += 1;
         for holder_id in &holder_ids[..slow_count] {
             let mut chunks = chain.holdings.extend_copy(holder_id, &volume, Default::default());
             chunks.truncate(chunk_count);
@@ -210,15 +209,21 @@ fn measure_release_units(slow_count: usize) -> u64 {
             batches.push(chain.sign_seals(*holder_id, vec![record]));
         }
         if has_release(&[chain.run_block(batches)]) {
-            return (chain.state.ledger_time_ms() - start_ms) / chain.state.parameters().time_unit_ms;
+            return Some((chain.state.ledger_time_ms() - start_ms) / chain.state.parameters().time_unit_ms);
         }
-        assert!(chunk_count < 200, "the deal was not released");
     }
+    None
+}
+
+#[test]
+#[should_panic(expected = "known issue: a long overload releases deals")]
+fn deal_of_overloaded_holders_is_not_released() {
+    assert_eq!(measure_release_units(3), None, "known issue: a long overload releases deals");
 }
 
 #[test]
 fn slow_progress_postpones_a_release_only_if_most_sealers_are_late() {
-    let unit_counts = [1, 2].map(measure_release_units);
+    let unit_counts = [1, 2].map(|slow_count| measure_release_units(slow_count).unwrap());
     assert!(unit_counts[0] < 6 && (7..12).contains(&unit_counts[1]), "released after {unit_counts:?} time units");
 }
 

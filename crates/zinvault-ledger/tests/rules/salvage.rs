@@ -9,7 +9,7 @@ use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{BadChunkReport, OperatorAction, OperatorRecord, Signable};
-use zinvault_ledger::salvage::{PrefixProof, SalvageRecord};
+use zinvault_ledger::salvage::{OutcomeProof, PrefixProof, SalvageRecord};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::{BuiltBlock, build_saved_proofs};
@@ -238,11 +238,13 @@ fn copy_of_an_earlier_saved_prefix_is_recorded() {
     let children = &blocks[heights.start as usize..heights.end as usize];
     let tree = MerkleTree::from_iter(children.iter().map(|built| built.block.header().parent_hash));
     let proof =
-        PrefixProof { history_path: tree.build_path(header.height - heights.start).unwrap(), saved_proof, header };
+        OutcomeProof { history_path: tree.build_path(header.height - heights.start).unwrap(), saved_proof, header };
 
-    let sign_record = |record: &SalvageRecord, proof: &PrefixProof| {
-        let action =
-            OperatorAction::RecordSalvage { record: record.clone().into(), prefix_proof: Some(proof.clone().into()) };
+    let sign_record = |record: &SalvageRecord, proof: &OutcomeProof| {
+        let action = OperatorAction::RecordSalvage {
+            record: record.clone().into(),
+            prefix_proof: Some(PrefixProof::Outcome(proof.clone().into())),
+        };
         chain.sign_operator_action(repairer_id, action)
     };
     let (mut false_record, mut false_outcome) = (record.clone(), proof.clone());

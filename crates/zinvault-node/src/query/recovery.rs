@@ -104,9 +104,7 @@ pub(super) fn select_saved_deals<'a>(
 ) -> Vec<(&'a IndexEntry, &'a Volume, VolumePrefix)> {
     let find_prefix = |candidate: &'a IndexEntry| {
         let volume = state.get_volume(candidate.volume_id)?;
-        let members = volume.parity.coverage.and_then(|coverage| state.find_group_members(coverage.group_id));
-        let member = members.into_iter().flatten().find(|member| member.volume_id == volume.id);
-        let mut prefixes = member.map(|member| member.prefix).into_iter().chain([volume.saved_prefix]);
+        let mut prefixes = state.find_parity_prefix(volume.id).into_iter().chain([volume.saved_prefix]);
         Some((candidate, volume, prefixes.find(|prefix| candidate.deal_index < prefix.deal_count)?))
     };
     candidates.iter().rev().filter_map(find_prefix).take(MAX_TRIED_VOLUMES).collect()

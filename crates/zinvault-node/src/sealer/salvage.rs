@@ -11,7 +11,7 @@ use zinvault_holder::sealing::{SealingTask, WorkClass};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_ledger::salvage::{MAX_GAP_COUNT, PrefixProof, SalvageRecord};
+use zinvault_ledger::salvage::{MAX_GAP_COUNT, OutcomeProof, PrefixProof, SalvageRecord};
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
@@ -45,11 +45,6 @@ pub(super) fn is_source_damaged(error: &anyhow::Error) -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error("cannot plan the copy")]
 pub(super) struct PlanningFailure;
-
-/// Returns whether `error` says that sources answer, but that none has all deal entries.
-pub(super) fn are_entries_missing(error: &anyhow::Error) -> bool {
-    error.is::<PlanningFailure>() && error.downcast_ref().is_some_and(TransferError::is_incomplete_copy)
-}
 
 /// Describes the newest version that ends with `prefix`. Gaps beyond the limit of a record merge.
 pub(super) fn build_salvage_record(stored: &StoredVolume, prefix: VolumePrefix) -> Option<SalvageRecord> {
@@ -85,29 +80,53 @@ fn build_prefix_proof(
     let path = context.chain_store.build_history_path(height, heights.end).ok().flatten();
     Ok(path.map(|mut history_path| {
         history_path.truncate((heights.end - heights.start).ilog2() as usize);
-        PrefixProof { saved_proof, header, history_path }
+        PrefixProof::Outcome(OutcomeProof { saved_proof, header, history_path }.into())
     }))
 }
 
 impl SealingJob {
-    /// Copies the longest start of the volume that a source has. Only a receipt proof shows that its entries are true.
-    pub(super) async fn salvage_proven_prefix(&self, volume: &Volume, source: &VolumeSource) {
-        let proofs = self.cancellation.run_until_cancelled(source.list_last_stored_proofs()).await;
-        for proof in proofs.into_iter().flatten().filter(|it| it.outcome_height <= self.view.finalized.block.height) {
+    /// Copies the longest start of the volume that a source has or that parity decodes, after the planning `error`.
+    ///
+    /// Only a receipt proof shows that a source's entries are true.
+    pub(super) async fn salvage_longest_prefix(&self, volume: &Volume, source: &VolumeSource, error: &anyhow::Error) {
+        let parity_prefix = self.view.tip.state.find_parity_prefix(volume.id);
+        let parity_prefix = parity_prefix.filter(|prefix| prefix.deal_count < volume.saved_prefix.deal_count);
+        let mut proofs = Vec::new();
+        if error.downcast_ref().is_some_and(TransferError::is_incomplete_copy) {
+            proofs = self.cancellation.run_until_cancelled(source.list_last_stored_proofs()).await.unwrap_or_default();
+        }
+        proofs.retain(|proof| {
+            proof.outcome_height <= self.view.finalized.block.height
+                && parity_prefix.is_none_or(|prefix| prefix.deal_count < proof.saved.prefix.deal_count)
+        });
+        for proof in proofs {
             let (context, view) = (self.sealer.context.clone(), self.view.clone());
             let (volume_id, target) = (volume.id, proof.saved.prefix);
             let build_proof = move || build_prefix_proof(&context, &view.tip.state, volume_id, proof);
-            let Ok(prefix_proof) = run_blocking(build_proof).await else { continue };
-            let task = SealingTask { target, ticket_positions: 0..0, ..self.task.clone() };
-            let result = (Self { task, ..self.clone() }).extend_copy(volume, source).await;
-            self.report_salvage(target, prefix_proof).await;
-            match result {
-                Err(error) if !is_source_damaged(&error) => {
-                    tracing::debug!(volume_id, "cannot copy a proven prefix: {error:#}");
-                }
-                _ => return,
+            if let Ok(prefix_proof) = run_blocking(build_proof).await
+                && self.salvage_prefix(volume, source, target, prefix_proof).await
+            {
+                return;
             }
         }
+        if let Some(target) = parity_prefix {
+            self.salvage_prefix(volume, source, target, Some(PrefixProof::ParityGroup)).await;
+        }
+    }
+
+    /// Returns whether all of `target` that a source can read has been copied.
+    async fn salvage_prefix(
+        &self,
+        volume: &Volume,
+        source: &VolumeSource,
+        target: VolumePrefix,
+        prefix_proof: Option<PrefixProof>,
+    ) -> bool {
+        let task = SealingTask { target, ticket_positions: 0..0, ..self.task.clone() };
+        let result = (Self { task, ..self.clone() }).extend_copy(volume, source).await;
+        self.report_salvage(target, prefix_proof).await;
+        let error = result.err().filter(|error| !is_source_damaged(error));
+        error.inspect(|error| tracing::debug!(volume.id, "cannot copy a proven prefix: {error:#}")).is_none()
     }
 
     /// Lets the holder record the stored copy of `prefix`, if it has gaps or a `prefix_proof`.
@@ -115,8 +134,7 @@ impl SealingJob {
         let (replicas, volume_id) = (self.sealer.context.replicas.clone(), self.task.volume_id);
         let record = run_blocking(move || build_salvage_record(&*replicas.get_volume(volume_id).ok()??, prefix)).await;
         if let Some(record) = record.filter(|record| prefix_proof.is_some() || !record.gaps.is_empty()) {
-            let (record, prefix_proof) = (record.into(), prefix_proof.map(Box::new));
-            self.sealer.holder.send_event(Event::VersionSalvaged { record, prefix_proof });
+            self.sealer.holder.send_event(Event::VersionSalvaged { record: record.into(), prefix_proof });
         }
     }
 

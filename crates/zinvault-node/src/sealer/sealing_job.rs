@@ -23,7 +23,7 @@ use super::Sealer;
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
-use super::salvage::{PlanningFailure, are_entries_missing, is_source_damaged};
+use super::salvage::{PlanningFailure, is_source_damaged};
 use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
 use crate::run_blocking;
@@ -66,8 +66,12 @@ impl SealingJob {
             source = source.with_parity(&self.sealer.context, &self.view.tip.state, volume, true);
         }
         let result = self.extend_copy(volume, &source).await;
-        if self.is_retry && self.task.kind.is_repair() && result.as_ref().is_err_and(are_entries_missing) {
-            self.salvage_proven_prefix(volume, &source).await;
+        if self.is_retry
+            && self.task.kind.is_repair()
+            && let Err(error) = &result
+            && error.is::<PlanningFailure>()
+        {
+            self.salvage_longest_prefix(volume, &source, error).await;
         }
         result
     }
