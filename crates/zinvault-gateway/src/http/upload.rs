@@ -98,13 +98,18 @@ async fn accept_upload(
     let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
     let catalog = services.uploads.get_catalog(&account_id);
     let (guard, unexpected_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
+    // A guard does not supersede an earlier request, which would replace the file once its body has arrived.
+    if guard.is_some() && parameters.name.as_ref().is_some_and(|name| catalog.has_pending_write(name.as_bytes())) {
+        return Err(build_name_taken_error());
+    }
     // The write begins with the request, so a slow body does not let it replace a later request's.
     let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.take(), get_content_type(headers)) });
     let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
     if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
         return Err(build_name_taken_error());
     }
-    let (listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
+    let (mut listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
+    listing.is_exclusive = parameters.replaces.is_some();
     Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?, listing_receiver))
 }
 

@@ -49,6 +49,8 @@ pub(crate) type ListingReceiver = oneshot::Receiver<Result<bool, WireError>>;
 
 /// The write of one upload.
 pub(crate) struct Listing {
+    /// Set to refuse the upload while other content is pending for its name.
+    pub is_exclusive: bool,
     catalog: Arc<Catalog>,
     write: PendingWrite,
     /// The write that `write` has replaced.
@@ -69,7 +71,15 @@ impl Listing {
     pub fn new(catalog: Arc<Catalog>, write: PendingWrite, commitment: Commitment) -> (Self, ListingReceiver) {
         let (result_sender, result_receiver) = oneshot::channel();
         (
-            Self { catalog, write, abandoned_write: None, commitment, repetition: Repetition::Write, result_sender },
+            Self {
+                is_exclusive: false,
+                catalog,
+                write,
+                abandoned_write: None,
+                commitment,
+                repetition: Repetition::Write,
+                result_sender,
+            },
             result_receiver,
         )
     }
@@ -139,8 +149,7 @@ impl Listing {
     ) -> Result<Option<PendingName>, WireError> {
         let Some(path) = self.get_path().map(Vec::from) else { return Ok(None) };
         let request = NameRequest { account_id: self.catalog.account_id(), path, file_id };
-        let is_exclusive = self.is_durable_with_guard() && self.repetition == Repetition::Write;
-        names.insert_name(compute_name_id(metadata), request, is_exclusive).map(Some)
+        names.insert_name(compute_name_id(metadata), request, self.is_exclusive).map(Some)
     }
 
     pub(super) fn is_durable_with_guard(&self) -> bool {

@@ -44,6 +44,12 @@ def check_slow_upload_does_not_replace_a_later_one(fixture):
     assert fixture.create_client().get_object(Bucket="uploads", Key="key")["Body"].read() == b"later upload"
 
 
+def check_slow_upload_refuses_a_later_one_with_replaces(fixture):
+    url, headers = f"{fixture.gateway['url']}/v1/files?name=claims/key&wait_ms=180000", build_token_header(fixture)
+    finish_request = start_slow_request("POST", url, b"earlier claim", headers)
+    assert (send_request(f"{url}&replaces=none", "POST", b"later claim", headers)[0], finish_request()) == (409, 201)
+
+
 def check_metadata_update_keeps_the_content_of_a_pending_put(fixture):
     client, target = fixture.create_client("updates"), {"Bucket": "updates", "Key": "key"}
     client.put_object(**target, Body=b"old content")

@@ -19,6 +19,11 @@ impl PendingWrite {
 }
 
 impl Catalog {
+    /// Returns whether an unconditional write of the process to `path` may still take effect.
+    pub fn has_pending_write(&self, path: &[u8]) -> bool {
+        !self.series.lock().get_series(path).is_empty()
+    }
+
     /// Waits until the process's current writes to `path` have ended, except the preemptible ones if `may_preempt`.
     pub async fn wait_for_writes(&self, path: &[u8], may_preempt: bool) -> EarlierWrites {
         let all_series = self.series.lock().close_series(path);
