@@ -1,9 +1,9 @@
-# The owner of a withheld file cannot read it from parity
+# The owner of a withheld file could not read it from parity
 
-Open. Found by a model that read the code. If all holders and standbys of a withheld file are lost, its owner gets `503` until the repair
-has decoded it. No data is lost.
+Found by a model that read the code. If all holders and standbys of a withheld file were lost, its owner got `503` until the repair
+had decoded it. No data was lost.
 
-The request to recover a segment carries no signature, so nodes treat its sender as the public. It needs a signed form, like the request for a
-segment. That was drafted, but not built or tested.
+The request to recover a segment carried no signature, so nodes treated its sender as the public. A client that is refused now repeats it
+with the owner's signature (`/rpc/v1/owner-recover-segment`), as it does for a holder's segment. That costs one more round trip for each segment.
 
-Test, expected to fail: `owner_reads_a_withheld_file_from_parity`.
+Test: `owner_reads_a_withheld_file_from_parity`.

@@ -1,6 +1,7 @@
 //! A client's own check of a file's sealed copies: random chunks, verified against each holder's recorded root.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -139,7 +140,7 @@ impl Client {
         let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
         for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
             let request = ChunkProofRequest { volume_id, version: holder.version, positions: positions.to_vec() };
-            let response = node.send_read_request(self, &request, reader);
+            let response = node.send_read_request(self, &request, reader, Duration::ZERO);
             let proofs: Vec<ChunkProof> = self.limit_unhedged_call(response).await?;
             if !proofs.iter().map(|proof| &proof.position).eq(positions) {
                 return Err(AuditVerdict::InvalidProof {

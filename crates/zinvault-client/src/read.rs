@@ -184,7 +184,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
         let early_referrers = &Mutex::new(Vec::new());
         let call_node = |node: Arc<Node>| async move {
             let request = SegmentRequest { file_id, segment_index };
-            let response = match node.send_read_request(&self.client, &request, self.reader.as_deref()).await {
+            let response = node.send_read_request(&self.client, &request, self.reader.as_deref(), Duration::ZERO);
+            let response = match response.await {
                 Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::Withheld => {
                     return Ok(SegmentAnswer::Withheld);
                 }
@@ -286,7 +287,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
 
     async fn recover_segment(&self, node: &Node, segment_index: u64) -> Option<VerifiedSegment> {
         let request = RecoverSegmentRequest(SegmentRequest { file_id: self.file_id, segment_index });
-        let response = Box::pin(node.send_long_poll(&request, self.client.network().time_unit())).await;
+        let (reader, wait) = (self.reader.as_deref(), self.client.network().time_unit());
+        let response = Box::pin(node.send_read_request(&self.client, &request, reader, wait)).await;
         let segment =
             response.inspect_err(|error| tracing::debug!(url = node.url, %error, "cannot recover a segment")).ok()?;
         let segment = verify_segment(&self.file_id, segment_index, segment).ok()?;

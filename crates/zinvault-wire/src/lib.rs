@@ -88,6 +88,7 @@ define_routes! {
     "/rpc/v1/admission": AdmissionRequest => (), 1;
     "/rpc/v1/orders": OrdersRequest => (StateAnchor, zinvault_ledger::state::OrderProof), 32;
     "/rpc/v1/owner-segment": SignedOwnerRequest<SegmentRequest> => SegmentResponse, 2;
+    "/rpc/v1/owner-recover-segment": SignedOwnerRequest<RecoverSegmentRequest> => Segment, 2;
     "/rpc/v1/owner-chunk-proofs": SignedOwnerRequest<ChunkProofRequest> => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

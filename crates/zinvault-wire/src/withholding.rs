@@ -10,7 +10,7 @@ use zinvault_ledger::records::{Signable, Signed};
 use zinvault_ledger::state::OrderProof;
 use zinvault_ledger::withholding::OrderScope;
 
-use crate::{ChunkProofRequest, SegmentRequest};
+use crate::{ChunkProofRequest, RecoverSegmentRequest, SegmentRequest};
 
 /// Computes how long a node may serve reads after it last knew all final orders. An order's author waits that long.
 pub fn compute_order_lease(time_unit: Duration) -> Duration {
@@ -49,6 +49,10 @@ pub type SignedOwnerRequest<R> = Signed<OwnerRequest<R>>;
 
 impl Signable for OwnerRequest<SegmentRequest> {
     const DOMAIN: &'static str = "owner-segment";
+}
+
+impl Signable for OwnerRequest<RecoverSegmentRequest> {
+    const DOMAIN: &'static str = "owner-recover-segment";
 }
 
 impl Signable for OwnerRequest<ChunkProofRequest> {

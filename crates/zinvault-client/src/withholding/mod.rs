@@ -4,6 +4,7 @@ mod orders;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -71,20 +72,23 @@ fn build_refusal(message: impl ToString) -> ClientError {
 
 impl Node {
     /// Sends `request`, and again with the signature of `reader` if the node answers that the file is withheld.
+    ///
+    /// The node may hold each request for `wait`.
     pub(crate) async fn send_read_request<R: Request + Clone>(
         &self,
         client: &Client,
         request: &R,
         reader: Option<&AccountKey>,
+        wait: Duration,
     ) -> Result<R::Response, CallError>
     where
         OwnerRequest<R>: Signable,
         SignedOwnerRequest<R>: Request<Response = R::Response>,
     {
-        match (self.send_request(request).await, reader.zip(self.operator_id)) {
+        match (self.send_long_poll(request, wait).await, reader.zip(self.operator_id)) {
             (Err(CallError::Refused(refusal)), Some((reader, operator_id))) if refusal.code == ErrorCode::Withheld => {
                 let request = OwnerRequest { account_id: reader.id, operator_id, request: request.clone() };
-                Box::pin(self.send_request(&request.sign(&client.network().id(), &reader.keyring))).await
+                Box::pin(self.send_long_poll(&request.sign(&client.network().id(), &reader.keyring), wait)).await
             }
             (result, _) => result,
         }

@@ -13,7 +13,7 @@ use zinvault_seal::merkle::{Accumulator, MerkleTree};
 use zinvault_store::index::IndexEntry;
 use zinvault_wire::{
     DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest, Segment,
-    SegmentRequest, WireError,
+    SegmentRequest, SignedOwnerRequest, WireError,
 };
 
 use super::QueryService;
@@ -110,12 +110,21 @@ pub(super) fn select_saved_deals<'a>(
     candidates.iter().rev().filter_map(find_prefix).take(MAX_TRIED_VOLUMES).collect()
 }
 
+pub(super) async fn handle_owner_segment(
+    service: Arc<QueryService>,
+    signed: SignedOwnerRequest<RecoverSegmentRequest>,
+) -> Result<Segment, WireError> {
+    let reader = Reader::authenticate_owner(&service.context, &signed)?;
+    handle_segment(service, signed.body.request, reader).await
+}
+
 pub(super) async fn handle_segment(
     service: Arc<QueryService>,
     request: RecoverSegmentRequest,
+    reader: Reader,
 ) -> Result<Segment, WireError> {
     let (QueryService { context, recovery, .. }, SegmentRequest { file_id, segment_index }) = (&*service, request.0);
-    let access = Access::wait_until_current(context, Reader::Public).await?;
+    let access = Access::wait_until_current(context, reader).await?;
     let _permit = recovery.permits.acquire().await;
     let look_up =
         move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);

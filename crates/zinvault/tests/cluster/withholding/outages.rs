@@ -104,7 +104,6 @@ fn holder_without_peers_withholds_the_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the owner cannot read a withheld file from parity")]
 fn owner_reads_a_withheld_file_from_parity() {
     let devnet =
         Devnet::start("--operators 10 --set volume_bytes=200000 --set parity_group_size=1 --set standby_count=0");
@@ -116,5 +115,8 @@ fn owner_reads_a_withheld_file_from_parity() {
     issue_order(&devnet, "withhold", 0, &file_id);
     devnet.kill_nodes(&holders);
     let request = devnet.build_get(&format!("/v1/files/{file_id}")).bearer_auth(&devnet.cluster.clients[0].token);
-    assert_eq!(request.send().unwrap().status(), 200, "known issue: the owner cannot read a withheld file from parity");
+    let response = request.send().unwrap();
+    assert_eq!(response.status(), 200);
+    assert!(response.bytes().unwrap() == content);
+    assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
 }
