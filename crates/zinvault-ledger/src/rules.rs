@@ -100,6 +100,10 @@ define_rules! {
     pub(crate) ignores_failed_replacements: bool = false => true;
     /// Each of a volume's stalled replacements divides what its other repairs take in their operators' windows by this.
     pub(crate) stalled_window_divisor: u64 = 1 => 2;
+    /// Whether operators decode stripes for a replacement. Nodes of earlier versions lack that protocol.
+    pub shares_decoding: bool = false => false => true;
+    /// Whether a late repair gets its scan audit without waiting for attesters.
+    pub(crate) scans_late_repairs: bool = false => false => true;
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 

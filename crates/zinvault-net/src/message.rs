@@ -30,11 +30,13 @@ pub enum Protocol {
     Relay,
     /// New withholding orders, and audits of withheld chunks. Peers have it from protocol version 4 on.
     Withholding,
+    /// Stripes that are decoded from parity for a replacement. Peers have it from protocol version 4 on.
+    Decoding,
 }
 
 impl Protocol {
     /// All protocols. The index in this list is the number on the wire.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Sync,
         Self::Ingest,
         Self::IngestRange,
@@ -44,6 +46,7 @@ impl Protocol {
         Self::Attestation,
         Self::Relay,
         Self::Withholding,
+        Self::Decoding,
     ];
 }
 

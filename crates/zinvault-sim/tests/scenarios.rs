@@ -137,30 +137,21 @@ fn mass_failure_is_repaired_in_time_although_two_more_partitions_hit_the_last_re
     assert!(report.violations == 0 && report.extra_figures["aimed_partitions"] == 2.0, "{report:#?}");
 }
 
-/// A report describes at most eight violations, so four seeds run at a time.
 fn assert_sabotage_is_repaired(seeds: Range<u64>) {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
-    let mut late_count = 0;
-    for seeds in Vec::from_iter(seeds).chunks(4).map(|chunk| chunk[0]..chunk[0] + chunk.len() as u64) {
-        let report = run_seeds(Scenario::MassFailureSabotage, seeds, &options, |_| ());
-        println!("{report:#?}");
-        let count = report.violation_descriptions.iter().filter(|it| it.contains("refused_repair_s is")).count();
-        assert!(report.violations == count as u64 && report.extra_figures["demands"] > 500.0);
-        late_count += count;
-    }
-    assert_eq!(late_count, 0, "known issue: volumes that only saboteurs hold take over 15 minutes");
+    let report = run_seeds(Scenario::MassFailureSabotage, seeds, &options, |_| ());
+    let figures = &report.extra_figures;
+    assert!(report.violations == 0 && figures["demands"] > 500.0 && figures["refused_volumes"] > 10.0, "{report:#?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: volumes that only saboteurs hold")]
 fn mass_failure_is_repaired_in_time_although_a_quarter_sabotages() {
     assert_sabotage_is_repaired(0..2);
 }
 
 #[test]
 #[ignore = "long run"]
-#[should_panic(expected = "known issue: volumes that only saboteurs hold")]
 fn mass_failure_is_repaired_in_time_under_sabotage_in_twenty_seeds() {
     assert_sabotage_is_repaired(0..20);
 }

@@ -3,9 +3,11 @@
 //! A *round* is the time on top of one tip and challenge. Each round plans its tasks anew (`plan`), runs them in order
 //! of urgency (`scheduler`), seals one `refresh` window, and signs `records` for the durable results.
 
+mod decoding;
 mod plan;
 mod records;
 mod refresh;
+mod repair_progress;
 mod scheduler;
 mod stall_monitor;
 mod work_class;
@@ -17,6 +19,7 @@ use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::SealRecord;
 
+pub use self::decoding::list_decoding_peers;
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
 };

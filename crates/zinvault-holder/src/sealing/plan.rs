@@ -103,16 +103,6 @@ fn plan_standby_task(volume: &Volume, operator_id: &OperatorId) -> SealingTask {
     SealingTask { volume_id: volume.id, kind, target: volume.prefix, ticket_positions: 0..0 }
 }
 
-/// Returns whether the operator is a replacement, and as many others as `volume` needs have recorded longer copies.
-pub(super) fn is_redundant_repair(volume: &Volume, operator_id: &OperatorId) -> bool {
-    volume.find_replica(operator_id).filter(|replica| !replica.is_holder()).is_some_and(|replica| {
-        let working_repairers = volume.repairers().iter().filter(|other| other.fault.is_none());
-        let chunk_counts = working_repairers.map(|other| other.version.sealed_chunk_count);
-        chunk_counts.filter(|count| *count > replica.version.sealed_chunk_count).count()
-            >= volume.count_outgoing_holders()
-    })
-}
-
 /// Lists the operators that may have `volume`: those on the ledger, and optionally its interim candidates.
 pub fn list_sources(state: &State, volume: &Volume, includes_interim_copies: bool) -> Vec<OperatorId> {
     let mut operator_ids = volume.list_source_ids();

@@ -107,7 +107,7 @@ impl Volume {
         Some(RepairRequest { need, last_assigned_height, volume_id: self.id, due_ms })
     }
 
-    fn find_first_suspension_ms(&self) -> Option<u64> {
+    pub(crate) fn find_first_suspension_ms(&self) -> Option<u64> {
         let find_start_ms = |holder: &Replica| match holder.status {
             ReplicaStatus::Suspended { since_ms, .. } => Some(since_ms),
             _ => None,

@@ -14,6 +14,8 @@ const REQUIRED_ATTESTER_COUNT: usize = REPLICA_COUNT - 1;
 const MAX_WAITING_ATTESTATIONS: usize = 64;
 /// The time units for which a rebuilt copy waits for attesters before it gets a scan audit.
 const SCAN_DELAY_UNITS: u64 = 3;
+/// It does not wait once a holder has been suspended for this multiple of `deadline_ms`.
+const LATE_REPAIR_FACTOR: u64 = 2;
 
 /// Returns the ledger time at which `replica` gets a scan audit, if only missing attesters keep it from counting.
 ///
@@ -29,7 +31,10 @@ pub(crate) fn find_scan_time_ms(volume: &Volume, replica: &Replica, parameters: 
     }
     let is_attester = |holder: &&Replica| holder.is_in_good_standing() && holder.operator_id != replica.operator_id;
     let has_attesters = volume.holders().iter().filter(is_attester).count() >= REQUIRED_ATTESTER_COUNT;
-    Some(unsettled.recorded_ms + if has_attesters { SCAN_DELAY_UNITS * parameters.time_unit_ms } else { 0 })
+    let is_late = parameters.rules().scans_late_repairs
+        && (volume.find_first_suspension_ms())
+            .is_some_and(|start_ms| start_ms + LATE_REPAIR_FACTOR * parameters.deadline_ms <= unsettled.recorded_ms);
+    Some(unsettled.recorded_ms + if has_attesters && !is_late { SCAN_DELAY_UNITS * parameters.time_unit_ms } else { 0 })
 }
 
 fn list_unattested_ids(volume: &Volume) -> Vec<Hash> {

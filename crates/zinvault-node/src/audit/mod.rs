@@ -20,13 +20,14 @@ pub(crate) use self::attestation::announce_version;
 pub(crate) use self::spot_check::build_proofs;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
-use crate::transfer::{serve_chunks, serve_volumes};
+use crate::transfer::{serve_chunks, serve_stripes, serve_volumes};
 use crate::withholding::{Access, locate_withheld_deals};
 
 /// Starts the scrubber and the servers that answer other holders.
 pub(crate) fn start(context: &Arc<NodeContext>, holder: &Arc<HolderHandle>) -> Arc<Auditor> {
     let answer = |context: &NodeContext, access: &Access, request| build_proofs(&context.replicas, access, request);
     context.spawn_service("volume server", serve_volumes(context.clone()));
+    context.spawn_service("stripe server", serve_stripes(context.clone()));
     let proof_server = serve_chunks(context.clone(), Protocol::Audit, |it: &ChunkProofRequest| it.volume_id, answer);
     context.spawn_service("proof server", proof_server);
     context.spawn_service("attestation server", attestation::serve_co_holders(context.clone(), holder.clone()));

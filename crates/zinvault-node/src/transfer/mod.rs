@@ -14,7 +14,7 @@ mod source;
 pub(crate) mod tests;
 
 pub use messages::Refusal;
-pub(crate) use parity::Encoder;
+pub(crate) use parity::{Encoder, serve_stripes};
 pub use request::PeerError;
 pub(crate) use request::send_request;
 pub use segments::{FetchedSegment, SegmentRange, SegmentStream};

@@ -61,6 +61,10 @@ impl TransferError {
     }
 }
 
+pub(super) fn compute_request_timeout(state: &State) -> Duration {
+    TRANSFER_TIMEOUT + Duration::from_millis(8 * state.parameters().delay_bound_ms)
+}
+
 /// What answers queries.
 #[derive(Clone)]
 enum Origin {
@@ -96,8 +100,7 @@ impl VolumeSource {
     /// Fetches from those of `holder_ids` that are registered in `state`, except this node.
     pub fn new(network: &Network, state: &State, volume_id: VolumeId, holder_ids: &[OperatorId]) -> Self {
         let keys = holder_ids.iter().filter_map(|holder_id| Some(state.get_operator(holder_id)?.keys.transport_key));
-        let timeout = TRANSFER_TIMEOUT + Duration::from_millis(8 * state.parameters().delay_bound_ms);
-        Self::from_keys(network, volume_id, keys, timeout)
+        Self::from_keys(network, volume_id, keys, compute_request_timeout(state))
     }
 
     pub(crate) fn from_keys(

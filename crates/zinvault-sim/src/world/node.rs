@@ -66,6 +66,8 @@ pub struct Node {
     pub serves_repairs: bool,
     /// The repairs that fetch from this node, by fetching node and volume, each with the time at which it lapses.
     pub(super) served_fetches: BTreeMap<(NodeIndex, VolumeId), u64>,
+    /// The same for the jobs for which the node decodes stripes.
+    pub(super) served_decodings: BTreeMap<(NodeIndex, VolumeId), u64>,
     clock_offset_ms: i64,
     pub(super) process: Option<Process>,
 }
@@ -91,6 +93,7 @@ impl Node {
             stored_percent: 100,
             serves_repairs: true,
             served_fetches: BTreeMap::new(),
+            served_decodings: BTreeMap::new(),
             clock_offset_ms: 0,
             process: None,
         }

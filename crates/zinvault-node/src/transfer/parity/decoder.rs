@@ -7,23 +7,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::CHUNK_BYTES;
-use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, Region, SHARD_COUNT};
+use zinvault_ledger::parity::{ENTRY_BYTES, OUTBOARD_BYTES_PER_CHUNK, Region};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::{OutboardReader, Subtree, count_segments, get_outboard_length};
 use zinvault_seal::{Hash, merkle};
 
-use super::code::decode_stripe;
-use super::input::GroupInput;
-use super::{CONCURRENT_STRIPES, STRIPE_BYTES};
+use super::STRIPE_BYTES;
+use super::decoder_pool::DecoderPool;
+use super::peer_protocol::DecodingPeer;
+use super::stripe_decoder::StripeDecoder;
 use crate::transfer::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query};
 use crate::{NodeContext, run_blocking};
 
@@ -35,41 +35,28 @@ const UPPER_LEVELS_DIVISOR: u64 = 32;
 type CachedStripe = ((Region, Range<u64>), Arc<OnceCell<Vec<u8>>>);
 
 pub(crate) struct Decoder {
-    members: Vec<GroupMember>,
-    target_index: usize,
-    /// The other members and then the shards, each with its index in the code.
-    inputs: Vec<(usize, GroupInput)>,
+    local: Arc<StripeDecoder>,
     /// Whether whole stripes of content are decoded, for a caller that reads the volume in order.
     reads_ahead: bool,
+    /// Supplies the content if other operators share the work.
+    pool: Option<DecoderPool>,
     entries: OnceCell<Vec<DealEntry>>,
     /// The most recently used is last.
     stripes: Mutex<VecDeque<CachedStripe>>,
-    stripe_permits: Semaphore,
 }
 
 impl Decoder {
-    pub(super) fn new(
-        members: Vec<GroupMember>,
-        target_index: usize,
-        inputs: Vec<(usize, GroupInput)>,
-        reads_ahead: bool,
-    ) -> Self {
-        let (entries, stripes, stripe_permits) =
-            (OnceCell::new(), Mutex::default(), Semaphore::new(CONCURRENT_STRIPES));
-        Self { members, target_index, inputs, reads_ahead, entries, stripes, stripe_permits }
+    pub(super) fn new(local: StripeDecoder, reads_ahead: bool, peers: Vec<DecodingPeer>) -> Self {
+        let local = Arc::new(local);
+        let pool = (!peers.is_empty()).then(|| DecoderPool::new(local.clone(), peers));
+        Self { local, reads_ahead, pool, entries: OnceCell::new(), stripes: Mutex::default() }
     }
 
     /// Returns `None` if no group covers `volume`.
     pub fn from_state(context: &NodeContext, state: &State, volume: &Volume, reads_ahead: bool) -> Option<Self> {
-        let group_id = volume.parity.coverage?.group_id;
-        let members = state.find_group_members(group_id)?;
-        let target_index = members.iter().position(|member| member.volume_id == volume.id)?;
-        let shards = (group_id..).take(SHARD_COUNT).map(|volume_id| (volume_id, None));
-        let volumes = members.iter().map(|member| (member.volume_id, Some(member.prefix))).chain(shards).enumerate();
-        let inputs = volumes.filter(|(index, _)| *index != target_index).filter_map(|(index, (volume_id, prefix))| {
-            Some((index, GroupInput::from_state(context, state, volume_id, prefix).ok()?))
-        });
-        Some(Self::new(members.to_vec(), target_index, inputs.collect(), reads_ahead))
+        let local = StripeDecoder::from_state(context, state, volume)?;
+        let peers = reads_ahead.then(|| DecodingPeer::list_for_volume(context, state, volume)).flatten();
+        Some(Self::new(local, reads_ahead, peers.unwrap_or_default()))
     }
 
     /// Returns the encoded value that `query` yields. The future is boxed because it runs other sources' requests.
@@ -103,7 +90,7 @@ impl Decoder {
     }
 
     async fn load_entries(&self) -> anyhow::Result<&Vec<DealEntry>> {
-        let prefix = self.members[self.target_index].prefix;
+        let prefix = self.local.get_target().prefix;
         let decode_entries = || async move {
             let bytes = self.read_range(Region::Entries, 0..u64::from(prefix.deal_count) * ENTRY_BYTES).await?;
             let parse_entries = move || {
@@ -132,24 +119,36 @@ impl Decoder {
         let (segment, offset) = (Subtree::for_segment(entry.size, segment_index)?, entry.first_chunk * CHUNK_BYTES);
         let (Range { start, end }, outboard_length) = (segment.byte_range(), get_outboard_length(entry.size));
         let upper_offset = outboard_length.saturating_sub(outboard_length / UPPER_LEVELS_DIVISOR + CHUNK_BYTES);
-        let (content, upper_levels) = futures::try_join!(
-            self.read_range(Region::Content, offset + start..offset + end),
-            self.read_outboard(entry, upper_offset..outboard_length),
-        )?;
+        let range = offset + start..offset + end;
+        let read_content = async {
+            match &self.pool {
+                Some(pool) => pool.read_range(range.clone()).await,
+                None => self.read_range(Region::Content, range.clone()).await,
+            }
+        };
+        let (mut content, upper_levels) =
+            futures::try_join!(read_content, self.read_outboard(entry, upper_offset..outboard_length))?;
         let path = segment.build_path(|offset: u64| upper_levels.as_slice().read_node(offset - upper_offset))?;
+        if let Some(pool) = &self.pool {
+            let (file_id, unverified, path) = (entry.file_id, content.clone(), path.clone());
+            if run_blocking(move || segment.verify(&file_id, &unverified, &path)).await.is_err() {
+                content = self.read_range(Region::Content, range.clone()).await?;
+                pool.exclude_wrong_peers(range.start, &content);
+            }
+        }
         Ok((content, path))
     }
 
     async fn read_range(&self, region: Region, mut range: Range<u64>) -> anyhow::Result<Vec<u8>> {
         let alignment = if self.reads_ahead && region == Region::Content { STRIPE_BYTES } else { CHUNK_BYTES };
-        let length = region.compute_length(&self.members[self.target_index..=self.target_index]);
+        let length = self.local.compute_length(region);
         ensure!(range.end <= length, "range {range:?} is outside the {length} bytes of {region:?}");
         let mut bytes = Vec::new();
         while !range.is_empty() {
             let start = range.start - range.start % alignment;
             let end = range.end.next_multiple_of(alignment).min(start + STRIPE_BYTES).min(length);
             let cell = self.get_stripe_cell((region, start..end));
-            let stripe = cell.get_or_try_init(|| self.fetch_and_decode(region, start..end)).await?;
+            let stripe = cell.get_or_try_init(|| self.local.fetch_and_decode(region, start..end)).await?;
             bytes.extend_from_slice(&stripe[(range.start - start) as usize..(range.end.min(end) - start) as usize]);
             range.start = end;
         }
@@ -165,32 +164,5 @@ impl Decoder {
         }
         stripes.push_back((key, Arc::clone(&cell)));
         cell
-    }
-
-    /// Reads all inputs at once and uses the first that arrive, so a second lost volume causes no delay.
-    async fn fetch_and_decode(&self, region: Region, range: Range<u64>) -> anyhow::Result<Vec<u8>> {
-        let _permit = self.stripe_permits.acquire().await?;
-        let (member_count, target_index) = (self.members.len(), self.target_index);
-        let (offset, mut reads) = (region.compute_offset(&self.members), FuturesUnordered::new());
-        for (index, input) in &self.inputs {
-            let read = match *index < member_count {
-                true => input.read_range(region, range.clone()),
-                false => input.read_range(Region::Content, offset + range.start..offset + range.end),
-            };
-            reads.push(async move { read.await.map(|bytes| (*index, bytes)) });
-        }
-        let (mut stripes, mut last_error) = (Vec::new(), None);
-        while stripes.len() < member_count {
-            match reads.next().await {
-                Some(Ok(stripe)) => stripes.push(stripe),
-                Some(Err(error)) => last_error = Some(error),
-                None => bail!(
-                    "{} volumes of the group are readable, expected {member_count}: {last_error:?}",
-                    stripes.len()
-                ),
-            }
-        }
-        drop(reads);
-        run_blocking(move || decode_stripe(member_count, target_index, &stripes)).await
     }
 }

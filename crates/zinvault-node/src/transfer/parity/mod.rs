@@ -4,13 +4,17 @@
 
 mod code;
 mod decoder;
+mod decoder_pool;
 mod encoder;
 mod input;
+mod peer_protocol;
+mod stripe_decoder;
 #[cfg(test)]
 mod tests;
 
 pub(super) use self::decoder::Decoder;
 pub(crate) use self::encoder::Encoder;
+pub(crate) use self::peer_protocol::serve_stripes;
 
 /// The most bytes of each volume that are fetched at a time. A stripe also fetches the rest of the segments at its ends.
 const STRIPE_BYTES: u64 = 4 << 20;

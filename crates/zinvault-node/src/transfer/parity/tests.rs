@@ -1,14 +1,24 @@
 //! Encodes three volumes over loopback, and decodes each of them without a second volume.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
 use futures::TryStreamExt;
-use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, compute_shard_size};
+use zinvault_ledger::codec;
+use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, Region, compute_shard_size};
+use zinvault_net::{Network, Protocol};
 use zinvault_seal::content::{count_segments, get_outboard_length, hash_content};
 use zinvault_store::replica::test_utils::{SealedFile, seal_files};
 
 use super::input::GroupInput;
+use super::peer_protocol::{DecodingPeer, StripeRequest};
+use super::stripe_decoder::StripeDecoder;
 use super::{Decoder, Encoder, code};
 use crate::transfer::tests::TestHolder;
-use crate::transfer::{SegmentRange, TransferError, VolumeSource};
+use crate::transfer::{Refusal, SegmentRange, TransferError, VolumeSource, serve_protocol};
+
+type StripeEdit = fn(Vec<u8>) -> Result<Vec<u8>, Refusal>;
 
 struct TestGroup {
     reader: TestHolder,
@@ -20,6 +30,10 @@ struct TestGroup {
 impl TestGroup {
     async fn start(edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
         let sizes: [&[usize]; 3] = [&[0, 1, 1_025, (5 << 20) + 7, 16_385], &[1 << 20, (1 << 20) + 1, 300_000], &[9]];
+        Self::start_with_sizes(sizes, edit_shard).await
+    }
+
+    async fn start_with_sizes(sizes: [&[usize]; 3], edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
         let holders =
             Vec::from_iter((1..).zip(sizes).map(|(seed, sizes)| TestHolder::start(seed, &seal_files(sizes, 0))));
         let members = holders.iter().map(|it| GroupMember { volume_id: 0, prefix: get_prefix(it) }).collect();
@@ -47,12 +61,36 @@ impl TestGroup {
         VolumeSource::from_keys(&self.reader.network, 0, keys, std::time::Duration::from_secs(20))
     }
 
+    fn create_stripe_decoder(&self, lost_indices: &[usize]) -> StripeDecoder {
+        let indices = (0..self.holders.len()).filter(|index| !lost_indices.contains(index));
+        let inputs = indices.map(|index| (index, self.create_input(index))).collect();
+        StripeDecoder::new(self.members.clone(), lost_indices[0], inputs)
+    }
+
+    /// Makes `network` answer with the stripes of member 0 after `edit_stripe`. Also returns its request count.
+    fn start_decoding_peer(&self, network: &Network, edit_stripe: StripeEdit) -> (DecodingPeer, Arc<AtomicUsize>) {
+        let (decoder, request_count) = (self.create_stripe_decoder(&[0]), Arc::new(AtomicUsize::new(0)));
+        let (server, counter) = (network.clone(), request_count.clone());
+        tokio::spawn(async move {
+            let (decoder, counter) = (&decoder, &counter);
+            let answer = |_, request: StripeRequest| async move {
+                counter.fetch_add(1, Ordering::Relaxed);
+                let range = decoder.find_stripe_range(request.stripe_index).unwrap();
+                codec::encode(&edit_stripe(decoder.fetch_and_decode(Region::Content, range).await.unwrap()))
+            };
+            serve_protocol(&server, Protocol::Decoding, 64, answer).await
+        });
+        let (key, timeout) = (network.local_key(), Duration::from_secs(60));
+        (DecodingPeer { network: self.reader.network.clone(), key, volume_id: 0, timeout }, request_count)
+    }
+
     /// Decodes all files of one member without the volumes at `lost_indices`, and compares them with its copy.
     async fn decode_member(&self, lost_indices: &[usize], reads_ahead: bool) -> Result<(), TransferError> {
-        let indices = (0..self.holders.len()).filter(|index| !lost_indices.contains(index));
-        let (inputs, target_index) =
-            (indices.map(|index| (index, self.create_input(index))).collect(), lost_indices[0]);
-        let decoder = Decoder::new(self.members.clone(), target_index, inputs, reads_ahead);
+        let decoder = Decoder::new(self.create_stripe_decoder(lost_indices), reads_ahead, Vec::new());
+        self.compare_member(lost_indices[0], decoder).await
+    }
+
+    async fn compare_member(&self, target_index: usize, decoder: Decoder) -> Result<(), TransferError> {
         let source = self.create_source(&[]).with_decoder(Some(decoder));
         let entries = source.fetch_deal_entries(Default::default(), self.members[target_index].prefix).await?;
         let mut segments = source.fetch_segments((0..).zip(entries).map(|(deal_index, entry)| SegmentRange {
@@ -86,6 +124,18 @@ async fn a_member_decodes_without_any_second_volume_but_not_without_a_third() {
 async fn a_wrong_shard_yields_an_error() {
     let group = TestGroup::start(|shard| shard[5_000] ^= 1).await;
     group.decode_member(&[1], true).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peers_share_the_decoding_and_cannot_corrupt_or_fail_it() {
+    let group = TestGroup::start_with_sizes([&[(3 << 20) + 7; 8], &[300_000], &[9]], |_| ()).await;
+    let edits: [StripeEdit; 4] =
+        [Ok, |bytes| Ok(vec![7; bytes.len()]), |bytes| Ok(bytes[1..].to_vec()), |_| Err(Refusal::NotStored)];
+    for (holder, edit_stripe) in group.holders[1..].iter().zip(edits) {
+        let (peer, request_count) = group.start_decoding_peer(&holder.network, edit_stripe);
+        group.compare_member(0, Decoder::new(group.create_stripe_decoder(&[0]), true, vec![peer])).await.unwrap();
+        assert!(request_count.load(Ordering::Relaxed) > 0);
+    }
 }
 
 #[test]

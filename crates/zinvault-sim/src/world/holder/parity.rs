@@ -10,7 +10,7 @@ use crate::world::{NodeIndex, World};
 
 /// The rate at which a node fetches the volumes of a group: what 1 Gbit/s leaves beside 48 MiB/s of other repairs,
 /// less a fifth for the segments that cross a stripe's ends.
-pub(super) const GROUP_FETCH_BYTES_PER_MS: u64 = 60_000;
+const GROUP_FETCH_BYTES_PER_MS: u64 = 60_000;
 
 impl World {
     /// Returns whether node `index` gets the files of `prefix` if it asks `peer`, which may be itself.
@@ -43,10 +43,38 @@ impl World {
         volume.parity.shard.as_ref().is_some_and(|shard| shard_ids.contains(&shard.entry.file_id))
     }
 
-    /// Counts the volumes that node `index` reads to decode the volume, if enough of its group is reachable.
-    pub(super) fn count_decoding_inputs(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
+    /// Counts the volumes that node `index` fetches to decode the volume, if enough of its group is reachable.
+    fn count_decoding_inputs(&self, index: NodeIndex, volume_id: VolumeId) -> Option<u64> {
         let (state, volume) = (&self.final_state, self.final_state.get_volume(volume_id)?);
-        let input_count = state.find_group_members(volume.parity.coverage?.group_id)?.len() as u64 + 1;
-        state.can_decode(volume, |other| self.can_fetch_volume(index, other)).then_some(input_count)
+        let (group_id, operator_id) = (volume.parity.coverage?.group_id, self.nodes[index].operator_id?);
+        let is_local = |other: &&Volume| {
+            other.holder_ids().contains(&operator_id) && self.can_fetch_from(index, index, &other.saved_prefix)
+        };
+        let local_count = state.list_group_volumes(group_id).filter(is_local).count();
+        let input_count = (state.find_group_members(group_id)?.len() + 1).saturating_sub(local_count).max(1);
+        state.can_decode(volume, |other| self.can_fetch_volume(index, other)).then_some(input_count as u64)
+    }
+
+    /// Returns the bytes per millisecond that node `index` and `peers` decode of the volume until `end_ms`. Each of them
+    /// divides its link evenly among the jobs that it serves.
+    pub(super) fn reserve_decoding_rate(
+        &mut self,
+        (index, volume_id): (NodeIndex, VolumeId),
+        peers: &[NodeIndex],
+        end_ms: u64,
+    ) -> Option<u64> {
+        // The node decodes the deal entries and the outboards itself.
+        self.count_decoding_inputs(index, volume_id)?;
+        let mut bytes_per_ms = 0;
+        for &decoder in peers.iter().chain([&index]) {
+            if (decoder == index || self.nodes[decoder].serves_repairs && self.can_exchange(index, decoder))
+                && let Some(input_count) = self.count_decoding_inputs(decoder, volume_id)
+            {
+                let served_decodings = &mut self.nodes[decoder].served_decodings;
+                served_decodings.insert((index, volume_id), end_ms);
+                bytes_per_ms += GROUP_FETCH_BYTES_PER_MS / input_count / served_decodings.len() as u64;
+            }
+        }
+        Some(bytes_per_ms)
     }
 }

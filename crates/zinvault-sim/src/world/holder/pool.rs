@@ -5,7 +5,6 @@ use zinvault_holder::sealing::{TaskKind, WorkClass, get_commit_interval_ms};
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 
 use super::HolderInput;
-use super::parity::GROUP_FETCH_BYTES_PER_MS;
 use super::sealing::{SYNC_DURATION_MS, VersionTemplate};
 use crate::world::{NodeIndex, World};
 
@@ -18,16 +17,15 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 /// Where a job can get files that its node has not staged.
 pub(super) struct FetchPlan {
     pub peers: Vec<NodeIndex>,
-    /// Whether the volume is decoded from its parity group if none of them serves it.
-    pub may_decode: bool,
+    /// Set if the volume is decoded from its parity group when none of them serves it.
+    pub decoding_peers: Option<Vec<NodeIndex>>,
 }
 
 /// How a job's files arrive.
 #[derive(Clone, Copy)]
 enum Supply {
     Local,
-    Peer { bytes_per_ms: u64 },
-    Decoding { input_count: u64 },
+    Remote { bytes_per_ms: u64 },
 }
 
 struct Job {
@@ -57,14 +55,12 @@ pub(super) struct SealingPool {
 }
 
 /// Divides `total_bytes_per_ms` by the queues' turns. As on a node, a job that waits for its files leaves the rest of its
-/// share to the others. The jobs that decode share one link.
+/// share to the others.
 fn divide_sealing_rate(jobs: &mut [Job], now_ms: u64, mut total_bytes_per_ms: u64) {
-    let decoding_count = jobs.iter().filter(|job| matches!(job.supply, Supply::Decoding { .. })).count() as u64;
     let get_limit = |job: &Job| match job.supply {
         _ if now_ms < job.rate_start_ms => 0,
         Supply::Local => u64::MAX,
-        Supply::Peer { bytes_per_ms } => bytes_per_ms,
-        Supply::Decoding { input_count } => GROUP_FETCH_BYTES_PER_MS / input_count / decoding_count,
+        Supply::Remote { bytes_per_ms } => bytes_per_ms,
     };
     let mut unlimited_jobs = Vec::from_iter(jobs);
     loop {
@@ -176,17 +172,21 @@ impl World {
         for &source in &plan.peers {
             self.nodes[source].served_fetches.retain(|other_key, end_ms| *other_key != key && *end_ms >= now_ms);
         }
+        for &decoder in plan.decoding_peers.iter().flatten().chain([&index]) {
+            self.nodes[decoder].served_decodings.retain(|other_key, end_ms| *other_key != key && *end_ms >= now_ms);
+        }
+        let end_ms = now_ms + get_commit_interval_ms(&self.final_state, job.kind);
         if job.result.is_some() {
             return Some(Supply::Local);
         }
         let sources = plan.peers.iter().copied().filter(|&peer| self.can_fetch_from(index, peer, &job.template.target));
         let Some(source) = sources.min_by_key(|&peer| self.nodes[peer].served_fetches.len()) else {
-            let input_count = plan.may_decode.then(|| self.count_decoding_inputs(index, job.template.volume_id))??;
-            return Some(Supply::Decoding { input_count });
+            let bytes_per_ms = self.reserve_decoding_rate(key, plan.decoding_peers.as_ref()?, end_ms)?;
+            return Some(Supply::Remote { bytes_per_ms });
         };
         let served_fetches = &mut self.nodes[source].served_fetches;
-        served_fetches.insert(key, now_ms + get_commit_interval_ms(&self.final_state, job.kind));
-        Some(Supply::Peer { bytes_per_ms: UPLINK_BYTES_PER_MS / served_fetches.len() as u64 })
+        served_fetches.insert(key, end_ms);
+        Some(Supply::Remote { bytes_per_ms: UPLINK_BYTES_PER_MS / served_fetches.len() as u64 })
     }
 
     /// Commits the job's progress if that is due, and reports its end.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
 use zinvault_holder::Event;
-use zinvault_holder::sealing::{SealedVersion, SealingTask, TaskKind, UploadTicket, WorkClass, list_sources};
+use zinvault_holder::sealing::{
+    SealedVersion, SealingTask, TaskKind, UploadTicket, WorkClass, list_decoding_peers, list_sources,
+};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::deal::VolumePrefix;
@@ -97,8 +99,12 @@ impl World {
             list_sources(state, volume, is_retry)
         };
         let peers = source_ids.iter().map(|id| self.get_operator_index(id)).filter(|&peer| peer != index).collect();
-        let fetch_plan = (!is_staged && !self.has_staged_shard(index, volume))
-            .then_some(FetchPlan { peers, may_decode: is_retry || volume.needs_decoding() });
+        let decoding_peers = (is_retry || volume.needs_decoding()).then(|| {
+            let peer_ids = list_decoding_peers(state, volume, &self.nodes[index].operator_id.unwrap_or_default());
+            peer_ids.iter().map(|id| self.get_operator_index(id)).collect()
+        });
+        let fetch_plan =
+            (!is_staged && !self.has_staged_shard(index, volume)).then_some(FetchPlan { peers, decoding_peers });
         self.add_pool_job(index, template, task.kind, class, first_chunk, fetch_plan);
     }
 
