@@ -171,7 +171,7 @@ impl Client {
             Some(_) if self.has_readable_segment(deal.entry.file_id).await => Some(Availability::Available),
             Some(_) => Some(Availability::Unreachable),
         };
-        let standbys = volume.iter().flat_map(|volume| volume.list_good_standbys(deal.entry.end_chunk()));
+        let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));
         Ok(FileStatus {
             standbys: standbys.map(|standby| ReplicaStatus { operator_id: standby.operator_id }).collect(),
             protection: volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()),

@@ -9,7 +9,7 @@ use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::parameters::Parameters;
 use crate::state::State;
-use crate::volume::{ProgressMark, Volume};
+use crate::volume::{ProgressMark, Replica, Volume};
 
 /// Whether a standby's copy counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -123,6 +123,26 @@ impl Volume {
         self.list_good_standbys(self.saved_prefix.chunk_count)
     }
 
+    /// Counts the chunks of `standby` that have been checked, as a standby's or as a replacement's.
+    ///
+    /// A record from before protocol version 4 has had only spot checks, and counts.
+    pub(crate) fn count_checked_chunks(&self, standby: &Standby) -> u64 {
+        let is_own = |replica: &&Replica| replica.operator_id == standby.operator_id;
+        let standby_count = self.standby_replicas.iter().find(is_own).map_or(u64::MAX, Replica::attested_chunk_count);
+        let repaired_count = self.replicas.iter().find(is_own).map_or(0, Replica::attested_chunk_count);
+        standby_count.max(repaired_count).min(standby.version.sealed_chunk_count)
+    }
+
+    /// Lists the active standbys whose first `chunk_count` chunks have been checked. The others are only sources.
+    pub fn list_checked_standbys(&self, chunk_count: u64) -> impl Iterator<Item = &Standby> {
+        self.list_good_standbys(chunk_count).filter(move |standby| self.count_checked_chunks(standby) >= chunk_count)
+    }
+
+    /// Lists the active standbys whose copies of all saved files have been checked.
+    pub fn list_protecting_standbys(&self) -> impl Iterator<Item = &Standby> {
+        self.list_checked_standbys(self.saved_prefix.chunk_count)
+    }
+
     /// Lists the active standbys on which no upload and no repair depends.
     pub(crate) fn list_evictable_standbys(&self) -> impl Iterator<Item = OperatorId> {
         let is_settled = !self.is_open() && !self.has_waiting_receipts() && self.count_outgoing_holders() == 0;
@@ -165,7 +185,7 @@ impl Volume {
         } else if self.parity.coverage.is_some_and(|it| !it.has_lapsed && it.deal_count == deal_count) {
             Some(Protection::Parity)
         } else {
-            Some(self.list_current_standbys().next().map_or(Protection::None, |_| Protection::Standbys))
+            Some(self.list_protecting_standbys().next().map_or(Protection::None, |_| Protection::Standbys))
         }
     }
 
@@ -177,11 +197,7 @@ impl Volume {
             return u64::MAX;
         }
         let counts = |it: &&Standby| it.status == StandbyStatus::Active && !self.holder_ids().contains(&it.operator_id);
-        let count_checked_chunks = |standby: &Standby| {
-            let replica = self.standby_replicas.iter().find(|replica| replica.operator_id == standby.operator_id);
-            replica.map_or(standby.version.sealed_chunk_count, |replica| replica.attested_chunk_count())
-        };
-        self.standbys.copies.iter().filter(counts).map(count_checked_chunks).max().unwrap_or(0)
+        self.standbys.copies.iter().filter(counts).map(|it| self.count_checked_chunks(it)).max().unwrap_or(0)
     }
 
     /// Counts the standbys that the volume should have. Every node has the founding file.

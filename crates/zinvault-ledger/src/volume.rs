@@ -101,7 +101,7 @@ pub struct Volume {
     /// How often a late standby was given time to catch up instead of being replaced.
     #[borsh(skip)]
     pub standby_grace_count: u8,
-    /// While the volume takes deals: the records of each standby, for the holders to attest.
+    /// The records of each standby, for the holders to attest.
     #[borsh(skip)]
     pub standby_replicas: Vec<Replica>,
 }

@@ -79,7 +79,7 @@ impl VolumeIndex {
             keys
         });
         update_set(&mut self.evictable_standbys, change, |volume| {
-            let is_last = |id| volume.list_current_standbys().map(|standby| standby.operator_id).eq([id]);
+            let is_last = |id| volume.list_protecting_standbys().map(|standby| standby.operator_id).eq([id]);
             Vec::from_iter(volume.list_evictable_standbys().map(|id| (id, is_last(id), volume.id)))
         });
         update_sums(&mut self.evictable_bytes, change, |volume| {

@@ -48,7 +48,7 @@ impl Transition<'_> {
     /// Returns whether a group has all its `volumes`, a holder for each shard and no three with the same holders, and
     /// can still decode one more member.
     fn is_group_sound(&self, volumes: &[&Volume], member_count: usize) -> bool {
-        let is_lost = |it: &&&Volume| it.count_good_copies() == 0 && it.list_current_standbys().next().is_none();
+        let is_lost = |it: &&&Volume| it.count_good_copies() == 0 && it.list_protecting_standbys().next().is_none();
         let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
         shards.len() == SHARD_COUNT
             && shards.iter().all(|shard| shard.holders().iter().any(Replica::is_in_good_standing))

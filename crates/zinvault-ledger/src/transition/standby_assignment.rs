@@ -89,6 +89,7 @@ impl Transition<'_> {
             paid_until_ms: self.now_ms(),
             reports: Vec::new(),
         });
+        self.update_standby_replicas(&mut volume);
         self.state.put_volume(volume);
         Some(operator_id)
     }

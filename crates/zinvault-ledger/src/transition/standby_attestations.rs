@@ -1,4 +1,4 @@
-//! The holders' attestations of standbys. No deal is saved before two holders have checked a standby's copy of it.
+//! The holders' attestations of standbys. No standby's copy counts before two holders have checked it.
 
 use super::Transition;
 use crate::attestation::RecordedVersion;
@@ -6,16 +6,21 @@ use crate::ids::REPLICA_COUNT;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
 impl Transition<'_> {
-    /// Makes `standby_replicas` follow the standbys' records for as long as the volume takes deals.
+    /// Makes `standby_replicas` follow the standbys' records. Closed volumes leave out the complete copies of
+    /// earlier protocol versions.
     pub(super) fn update_standby_replicas(&self, volume: &mut Volume) {
         let mut previous = std::mem::take(&mut volume.standby_replicas);
-        if !self.state.rules().attests_standbys || !(volume.is_open() || volume.has_waiting_receipts()) {
+        if !self.state.rules().attests_standbys {
             return;
         }
         for standby in &volume.standbys.copies {
             let (operator_id, assigned_height) = (standby.operator_id, standby.assigned_height);
             let is_same = |it: &mut Replica| (it.operator_id, it.assigned_height) == (operator_id, assigned_height);
             let known = previous.extract_if(.., is_same).next();
+            let is_complete = standby.version.sealed_chunk_count >= volume.prefix.chunk_count;
+            if known.is_none() && is_complete && !volume.is_open() && !volume.has_waiting_receipts() {
+                continue;
+            }
             let mut replica = known.unwrap_or(Replica::new(operator_id, ReplicaStatus::Repairing, assigned_height));
             if replica.version != standby.version {
                 let record = RecordedVersion { version: standby.version, height: self.height() };

@@ -48,6 +48,7 @@ impl Transition<'_> {
         let min_chunk_count = volume.saved_prefix.chunk_count.max(old.sealed_chunk_count + 1);
         ensure!(record.sealed_chunk_count >= min_chunk_count && signing_height >= assigned_height, BatchError::Stale);
         ensure!(volume.has_prefix(&record.prefix), BatchError::UnknownPrefix { volume_id });
+        self.update_standby_replicas(&mut volume);
         let standby = &mut volume.standbys.copies[index];
         (standby.version, standby.catch_up_deadline_ms) = (record.to_version(), None);
         if old.sealed_chunk_count == 0 {
@@ -158,11 +159,15 @@ impl Transition<'_> {
         }
     }
 
-    /// Counts the chunks that may be saved now. A standby that alone has held them back for the timeout lapses.
+    /// Counts the chunks that may be saved now. A standby whose record has held them back for the timeout lapses.
+    ///
+    /// One that lacks only attestations stays without counting, or two holders could replace standbys without limit.
     pub(crate) fn count_savable_chunks(&mut self, volume: &mut Volume) -> u64 {
         let (covered_count, saved_count) = (volume.count_covered_chunks(), volume.saved_prefix.chunk_count);
         let is_due = |timeout: &mut ProgressMark| timeout.height <= self.height() && timeout.time_ms <= self.now_ms();
+        let mut min_checked_count = saved_count;
         if let Some(timeout) = volume.standbys.timeout.take_if(is_due) {
+            min_checked_count = saved_count.max(timeout.chunk_count);
             let standbys = volume.standbys.copies.iter_mut();
             for standby in standbys.filter(|it| it.covers(saved_count) && !it.covers(timeout.chunk_count)) {
                 self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
@@ -175,8 +180,8 @@ impl Transition<'_> {
                 }
             }
         }
-        let savable_count =
-            volume.list_current_standbys().map(|it| it.version.sealed_chunk_count).fold(covered_count, u64::min);
+        let awaited_standbys = volume.list_checked_standbys(min_checked_count);
+        let savable_count = awaited_standbys.map(|it| volume.count_checked_chunks(it)).fold(covered_count, u64::min);
         // One timeout applies to all waiting deals, so that acknowledging them one at a time gains nothing.
         let append_ends = volume.appends.iter().map(|append| append.prefix.chunk_count);
         let waiting_end = append_ends.filter(|end| (savable_count + 1..=covered_count).contains(end)).max();
@@ -202,7 +207,7 @@ impl Transition<'_> {
         let required_count = volume.count_required_standbys(self.parameters);
         let holder_ids = volume.holder_ids();
         self.remove_standbys(volume, |standby| required_count == 0 || holder_ids.contains(&standby.operator_id));
-        let is_replaced = volume.list_current_standbys().count() >= required_count;
+        let is_replaced = volume.list_protecting_standbys().count() >= required_count;
         let mut inactive = Vec::from_iter(volume.standbys.copies.iter().filter(|standby| !standby.covers(0)));
         inactive.sort_by_key(|standby| std::cmp::Reverse(standby.version.sealed_chunk_count));
         let surplus = inactive.iter().skip(if is_replaced { 0 } else { MAX_INACTIVE_COUNT });
@@ -228,9 +233,10 @@ impl Transition<'_> {
 
     /// Pays a current standby what a holder earns in the same time, from the three holders' escrows.
     fn pay_standby(&mut self, volume: &mut Volume, index: usize) {
+        let is_checked = volume.count_checked_chunks(&volume.standbys.copies[index]) > 0;
         let standby = &mut volume.standbys.copies[index];
         let duration_ms = self.now_ms() - std::mem::replace(&mut standby.paid_until_ms, self.now_ms());
-        if !standby.covers(volume.saved_prefix.chunk_count.max(1)) {
+        if !is_checked || !standby.covers(volume.saved_prefix.chunk_count.max(1)) {
             return;
         }
         let (operator_id, mut payment) = (standby.operator_id, 0);

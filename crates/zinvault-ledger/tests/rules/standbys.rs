@@ -1,6 +1,7 @@
 //! Standbys: what a receipt waits for, and what silent standbys and false reports achieve.
 
 use zinvault_ledger::Hash;
+use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::error::BatchError;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
@@ -18,6 +19,11 @@ fn list_standby_ids(chain: &TestChain, volume_id: VolumeId) -> Vec<OperatorId> {
 
 fn run_until_protected(chain: &mut TestChain, volume_id: VolumeId) {
     chain.run_until(|state| state.get_volume(volume_id).unwrap().list_current_standbys().count() == 2);
+}
+
+fn sign_false_record(chain: &TestChain, standby_id: OperatorId) -> VerifiedBatch {
+    let record = SealRecord { replica_root: Hash([1; 32]), ..chain.build_standby_records(&standby_id)[0] };
+    chain.sign_seals(standby_id, vec![record])
 }
 
 #[test]
@@ -171,11 +177,7 @@ fn file_is_not_saved_on_the_word_of_its_standbys() {
         let (volume_id, _) = record_upload(&mut chain, 5 << 10);
         let standby_ids = list_standby_ids(&chain, volume_id);
         chain.offline_ids.extend(&standby_ids);
-        let sign_false_record = |id: &OperatorId| {
-            let record = SealRecord { replica_root: Hash([1; 32]), ..chain.build_standby_records(id)[0] };
-            chain.sign_seals(*id, vec![record])
-        };
-        let batches = standby_ids.iter().map(sign_false_record).collect();
+        let batches = standby_ids.iter().map(|id| sign_false_record(&chain, *id)).collect();
         chain.run_block(batches);
         chain.run_until(State::is_idle);
         chain.state.get_volume(volume_id).is_some_and(|volume| volume.saved_prefix.deal_count > 0)
@@ -198,4 +200,44 @@ fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
     }
     let earnings = get_operator(&chain, standby_id).storage_earnings;
     assert!(earnings > earlier_earnings, "known issue: a short outage costs a standby its accrued pay");
+}
+
+#[test]
+fn second_standby_does_not_count_for_a_receipt_before_its_check() {
+    let save_file = |version| {
+        let mut chain = start_chain_with(build_parameters().to_version(version), 7);
+        let (volume_id, _) = record_upload(&mut chain, 5 << 10);
+        let (liar_id, deal_height) = (list_standby_ids(&chain, volume_id)[0], chain.state.height());
+        chain.offline_ids.insert(liar_id);
+        chain.run_block(vec![sign_false_record(&chain, liar_id)]);
+        chain.run_until(|state| state.get_volume(volume_id).unwrap().saved_prefix.deal_count == 1);
+        (chain.state.height() - deal_height, get_volume(&chain, volume_id).list_protecting_standbys().count())
+    };
+    assert_eq!([3, 4].map(save_file), [(1, 2), (4, 1)]);
+}
+
+#[test]
+fn new_standbys_of_a_closed_volume_protect_and_replace_nothing_before_their_checks() {
+    let replace_standbys = |version| {
+        let mut chain = start_chain_with(build_parameters().to_version(version), 9);
+        let (volume_id, holder_ids) = save_upload(&mut chain, 64 << 10);
+        assert!(!get_volume(&chain, volume_id).is_open());
+        let old_ids = list_standby_ids(&chain, volume_id);
+        let sign_reports = |&standby_id: &OperatorId| {
+            let action = OperatorAction::ReportStandby { volume_id, standby_id };
+            [0, 1].map(|index| chain.sign_operator_action(holder_ids[index], action.clone()))
+        };
+        chain.produce_block(old_ids.iter().flat_map(sign_reports).collect());
+        while get_volume(&chain, volume_id).list_good_standbys(0).count() < 2 {
+            assert!(chain.produce_block(Vec::new()).state.height() < 1_000);
+        }
+        let liars = get_volume(&chain, volume_id).list_good_standbys(0);
+        let batches = liars.map(|liar| sign_false_record(&chain, liar.operator_id)).collect();
+        chain.produce_block(batches);
+        run_for_intervals(&mut chain, 3);
+        let volume = get_volume(&chain, volume_id);
+        assert_eq!(volume.list_current_standbys().count(), 2);
+        (volume.find_protection().unwrap(), old_ids.iter().all(|id| volume.list_source_ids().contains(id)))
+    };
+    assert_eq!([3, 4].map(replace_standbys), [(Protection::Standbys, false), (Protection::None, true)]);
 }
