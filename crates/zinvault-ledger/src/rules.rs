@@ -109,8 +109,10 @@ define_rules! {
 
     /// How often in one volume a standby that has missed a timeout may catch up instead of being replaced.
     pub(crate) max_standby_graces: u8 = 0 => 0 => 2;
-    /// Whether a deal waits until two holders have attested a standby's copy of it.
+    /// Whether a standby's copy counts only once two holders have attested it.
     pub attests_standbys: bool = false => false => true;
+    /// Whether a new volume gets a third standby if the archive's storage factor allows it.
+    pub(crate) has_extra_standbys: bool = false => false => true;
     /// Whether a standby may report the loss of its copy.
     pub accepts_standby_losses: bool = false => false => true;
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].

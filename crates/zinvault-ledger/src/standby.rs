@@ -203,7 +203,12 @@ impl Volume {
     /// Counts the standbys that the volume should have. Every node has the founding file.
     pub(crate) fn count_required_standbys(&self, parameters: &Parameters) -> usize {
         let is_exempt = self.is_founding() || self.is_shard() || self.is_protected_by_parity();
-        if is_exempt || parameters.protocol_version() == 1 { 0 } else { parameters.standby_count as usize }
+        let extra_count = usize::from(self.has_extra_standby && self.parity.coverage.is_none());
+        if is_exempt || parameters.protocol_version() == 1 {
+            0
+        } else {
+            parameters.standby_count as usize + extra_count
+        }
     }
 
     /// Lists the active standbys, and the lapsed ones that still have time to catch up.

@@ -101,6 +101,9 @@ pub struct Volume {
     /// How often a late standby was given time to catch up instead of being replaced.
     #[borsh(skip)]
     pub standby_grace_count: u8,
+    /// Whether the volume has one standby beyond `standby_count` until its first parity group covers it.
+    #[borsh(skip)]
+    pub has_extra_standby: bool,
     /// The records of each standby, for the holders to attest.
     #[borsh(skip)]
     pub standby_replicas: Vec<Replica>,
@@ -132,6 +135,7 @@ impl Volume {
             time_disputes: BTreeMap::new(),
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
+            has_extra_standby: false,
             standby_replicas: Vec::new(),
         }
     }

@@ -38,6 +38,8 @@ pub(crate) struct VolumeIndex {
     incomplete_standbys: ReplicaSet,
     standby_requests: OrdSet<StandbyRequest>,
     protection_counts: ProtectionCounts,
+    /// The sum of [`Volume::compute_storage_margin`].
+    pub(super) storage_margin: i128,
     /// The demands that are not overdue.
     pub(crate) demands: OrdSet<(Demander, ObligationId)>,
     pub(crate) open: OrdSet<VolumeId>,
@@ -85,6 +87,8 @@ impl VolumeIndex {
         update_sums(&mut self.evictable_bytes, change, |volume| {
             Vec::from_iter(volume.list_evictable_standbys().map(|id| (id, volume.prefix.chunk_count * CHUNK_BYTES)))
         });
+        let compute_margin = |volume: Option<&Volume>| volume.map_or(0, |it| it.compute_storage_margin(parameters));
+        self.storage_margin += compute_margin(new) - compute_margin(old);
         if let Some(protection) = old.and_then(Volume::find_protection) {
             *self.protection_counts.get_count_mut(protection) -= 1;
         }

@@ -9,6 +9,7 @@ mod merkle_map;
 mod operator_timers;
 mod recent_ids;
 pub(crate) mod repair_queue;
+mod storage_factor;
 mod transfers;
 mod usage;
 mod withholdings;

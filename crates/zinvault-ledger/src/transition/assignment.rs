@@ -96,7 +96,9 @@ impl Transition<'_> {
         while let Some(holder_ids) = self.choose_holders(&candidates) {
             let volume_id = self.state.next_volume_id();
             self.state.globals.volume_count += 1;
-            self.state.put_volume(Volume::new(volume_id, holder_ids, self.height(), self.now_ms()));
+            let mut volume = Volume::new(volume_id, holder_ids, self.height(), self.now_ms());
+            volume.has_extra_standby = self.state.allows_extra_standby(&volume);
+            self.state.put_volume(volume);
             if self.state.rules().has_upload_order {
                 self.state.globals.volume_queue.push_volume(volume_id);
             }

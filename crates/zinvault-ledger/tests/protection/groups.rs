@@ -113,3 +113,24 @@ fn merges_move_no_escrow_from_long_members_to_short_ones() {
     let (min_escrow, max_escrow) = (escrows.iter().min().unwrap(), escrows.iter().max().unwrap());
     assert!(escrows.len() >= 10 && max_escrow * 100 < min_escrow * 103, "the escrows for one chunk are {escrows:?}");
 }
+
+#[test]
+fn new_volumes_get_a_third_standby_for_as_long_as_storage_stays_under_3_6_times() {
+    let list_standby_counts = |version| {
+        let parameters = Parameters { parity_wait_ms: HOUR_MS, ..build_parameters() }.to_version(version);
+        let mut network = ModelNetwork::new(build_genesis(parameters, 12, 1), 320);
+        network.chain.state = protect_closed_volumes(network.state());
+        network.encoding_ms = HOUR_MS;
+        network.run_for(MINUTE_MS);
+        let save_volume = |_| {
+            let (volume_id, _) = save_file(&mut network, GIB);
+            let standby_count = get_volume(&network, volume_id).list_protecting_standbys().count();
+            assert!(standby_count == 2 || compute_storage_factor(network.state()) <= 3.6);
+            standby_count
+        };
+        Vec::from_iter((0..40).map(save_volume))
+    };
+    let [old_counts, new_counts] = [3, 4].map(list_standby_counts);
+    assert_eq!(old_counts, [2; 40]);
+    assert!(new_counts.contains(&3) && new_counts.ends_with(&[2]), "the standby counts are {new_counts:?}");
+}
