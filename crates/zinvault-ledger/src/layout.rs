@@ -187,7 +187,9 @@ define_layouts! {
         }
         lacks {
             disruption_refill_ms: 0,
+            long_term_estimate: Default::default(),
         }
+        version4 adds { long_term_estimate }
     }
 
     Usage {
@@ -329,6 +331,7 @@ define_unchanged! {
     crate::salvage::SalvagedCopy,
     BTreeMap<Height, u64>,
     crate::standby::VolumeStandbys,
+    crate::storage_estimate::LongTermEstimate,
     crate::storage_estimate::StorageEstimate,
     crate::operator::SlotFreeze,
     crate::operator::HeartbeatRequest,

@@ -13,7 +13,7 @@ use crate::ids::{AccountId, Credits, Height, OperatorId, Tick, VolumeId};
 use crate::parameters::Parameters;
 use crate::random::RandomStream;
 use crate::state::State;
-use crate::storage_estimate::StorageEstimate;
+use crate::storage_estimate::{LongTermEstimate, StorageEstimate};
 
 /// The most capacity or sealing rate that one operator may declare. It keeps sums over operators within 64 bits.
 const MAX_DECLARED_BYTES: u64 = 1 << 48;
@@ -212,6 +212,8 @@ pub struct Operator {
     pub passed_audit_count: u64,
     pub failed_audit_count: u64,
     pub storage_estimate: StorageEstimate,
+    #[borsh(skip)]
+    pub long_term_estimate: LongTermEstimate,
     pub last_heartbeat_request: Option<HeartbeatRequest>,
     /// The ledger time at which the operator's budget for demands is full again.
     pub demand_refill_ms: u64,
@@ -269,6 +271,7 @@ impl Operator {
             passed_audit_count: 0,
             failed_audit_count: 0,
             storage_estimate: StorageEstimate::default(),
+            long_term_estimate: LongTermEstimate::default(),
             last_heartbeat_request: None,
             demand_refill_ms: 0,
             demand_close_height: 0,
@@ -284,7 +287,12 @@ impl Operator {
 
     /// Counts the sealing work on record, as far as the bond and the audits support it.
     pub fn count_work_bytes(&self) -> u64 {
-        self.storage_estimate.discount_amount(self.usage.sealed_bytes.min(self.active_capacity_bytes))
+        self.discount_amount(self.usage.sealed_bytes.min(self.active_capacity_bytes))
+    }
+
+    /// Reduces a payment or a weight by the greater discount of the two storage estimates.
+    pub(crate) fn discount_amount(&self, amount: u64) -> u64 {
+        self.storage_estimate.discount_amount(amount).min(self.long_term_estimate.discount_amount(amount))
     }
 
     /// Returns whether the ledger waits for the operator's `OperatorAction::Resume`.

@@ -104,6 +104,8 @@ define_rules! {
     pub shares_decoding: bool = false => false => true;
     /// Whether a late repair gets its scan audit without waiting for attesters.
     pub(crate) scans_late_repairs: bool = false => false => true;
+    /// Whether answered audits enter a [`crate::storage_estimate::LongTermEstimate`].
+    pub(crate) has_long_term_estimates: bool = false => false => true;
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 

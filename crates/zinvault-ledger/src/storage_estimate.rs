@@ -17,6 +17,9 @@ const AUDIT_HIT_COUNT: u64 = 128;
 const EXTRA_HITS_PER_RANGE: u64 = 2;
 /// The time constant of the moving average, in audits.
 const AVERAGED_AUDIT_COUNT: u64 = 8;
+/// The limit and the time constant of [`LongTermEstimate`]. The limit is seven standard deviations below the mean.
+const MIN_LONG_TERM_PPM: u64 = 970_000;
+const LONG_TERM_AUDIT_COUNT: u64 = 256;
 /// A range counts for at most this multiple of its length, which bounds the gain from a lucky or ground key.
 const MAX_RANGE_ESTIMATE_FACTOR: u64 = 16;
 
@@ -89,6 +92,43 @@ impl StorageEstimate {
         if !self.is_deficient() {
             return amount;
         }
-        multiply_divide(amount, (2 * self.stored_ppm).saturating_sub(PARTS_PER_MILLION), PARTS_PER_MILLION)
+        compute_discounted_amount(amount, self.stored_ppm)
+    }
+}
+
+fn compute_discounted_amount(amount: u64, stored_ppm: u64) -> u64 {
+    multiply_divide(amount, (2 * stored_ppm).saturating_sub(PARTS_PER_MILLION), PARTS_PER_MILLION)
+}
+
+/// A slower average, which shows a smaller missing part. It leaves out unanswered ranges, so an outage does not lower it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct LongTermEstimate {
+    /// In millionths of a ppm, since one range can weigh less than a ppm.
+    stored_ppt: u64,
+}
+
+impl Default for LongTermEstimate {
+    fn default() -> Self {
+        Self { stored_ppt: PARTS_PER_MILLION * PARTS_PER_MILLION }
+    }
+}
+
+impl LongTermEstimate {
+    /// Returns the part of its claimed chunks that the operator has.
+    pub fn get_stored_ppm(&self) -> u64 {
+        self.stored_ppt / PARTS_PER_MILLION
+    }
+
+    /// Averages in one answered range of an audit of `audited_chunk_count` chunks.
+    pub fn record_range(&mut self, range_length: u64, audited_chunk_count: u64, range_ppm: u64) {
+        let counted_length = range_length.min(audited_chunk_count);
+        let weigh_value = |ppt| multiply_divide(ppt, counted_length, audited_chunk_count * LONG_TERM_AUDIT_COUNT);
+        self.stored_ppt = self.stored_ppt - weigh_value(self.stored_ppt) + weigh_value(range_ppm * PARTS_PER_MILLION);
+    }
+
+    /// Like [`StorageEstimate::discount_amount`].
+    pub fn discount_amount(&self, amount: u64) -> u64 {
+        let stored_ppm = self.get_stored_ppm();
+        if stored_ppm < MIN_LONG_TERM_PPM { compute_discounted_amount(amount, stored_ppm) } else { amount }
     }
 }

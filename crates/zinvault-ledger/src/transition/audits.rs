@@ -219,7 +219,12 @@ impl Transition<'_> {
         let Some(scan) = obligation.scan.as_ref().filter(|scan| scan.is_scheduled && replica.is_holder()) else {
             return;
         };
-        let estimate = &mut self.get_operator_mut(&replica.operator_id).storage_estimate;
+        let long_term_ppm = range_ppm.filter(|_| self.state.rules().has_long_term_estimates);
+        let operator = self.get_operator_mut(&replica.operator_id);
+        let estimate = &mut operator.storage_estimate;
+        if let Some(range_ppm) = long_term_ppm {
+            operator.long_term_estimate.record_range(scan.chunk_count(), estimate.audited_chunk_count, range_ppm);
+        }
         let range_ppm = range_ppm.unwrap_or(0);
         if obligation.is_overdue {
             estimate.amend_range(scan.chunk_count(), range_ppm);

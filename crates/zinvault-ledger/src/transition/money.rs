@@ -100,7 +100,7 @@ impl Transition<'_> {
     /// Like [`Self::take_accrued_escrow`], but the part that a low storage estimate forfeits goes to the pool.
     pub(crate) fn take_storage_payment(&mut self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
         let accrued = self.take_accrued_escrow(replica, expires_at_ms);
-        let payment = self.get_operator(&replica.operator_id).storage_estimate.discount_amount(accrued);
+        let payment = self.get_operator(&replica.operator_id).discount_amount(accrued);
         self.state.globals.producer_pool += accrued - payment;
         payment
     }

@@ -300,3 +300,23 @@ fn last_holder_keeps_its_root_and_is_repaired_after_the_migration() {
     chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
     assert_eq!(get_volume(&chain, volume_id).saved_prefix.deal_count, 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue: three colluding holders attest each other's false copies")]
+fn three_holders_get_no_receipt_for_copies_that_they_never_sealed() {
+    let mut chain = start_chain();
+    let (volume_id, holder_ids) = record_upload(&mut chain, 1 << 10);
+    let records = holder_ids.map(|id| (id, fake_seal(&mut chain, volume_id, id)));
+    let mut batches = chain.sign_attested_standby_records();
+    for (holder_id, record) in records {
+        batches.push(chain.sign_seals(holder_id, vec![record]));
+        let attester_ids = holder_ids.into_iter().filter(|id| *id != holder_id);
+        batches.extend(attester_ids.map(|id| sign_attestation(&chain, id, holder_id, record)));
+    }
+    let mut blocks = vec![chain.produce_block(batches)];
+    blocks.extend(run_for_intervals(&mut chain, 5));
+    assert!(
+        !is_root_in_a_receipt(&blocks, records[0].1.replica_root),
+        "known issue: three colluding holders attest each other's false copies"
+    );
+}

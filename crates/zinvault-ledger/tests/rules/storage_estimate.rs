@@ -6,7 +6,9 @@ use rand_distr::{Beta, Distribution};
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
-use zinvault_ledger::storage_estimate::{StorageEstimate, compute_required_hit_count, estimate_range_ppm};
+use zinvault_ledger::storage_estimate::{
+    LongTermEstimate, StorageEstimate, compute_required_hit_count, estimate_range_ppm,
+};
 use zinvault_ledger::test_utils::*;
 
 use crate::support::*;
@@ -20,15 +22,20 @@ fn list_audit_shapes() -> [Vec<u64>; 3] {
     [vec![2_000], [vec![1 << 20; 7], vec![600_000, 800_000]].concat(), vec![300; 200]]
 }
 
-/// Runs one audit of a holder that keeps `stored_percent` of each range, on the exact distribution of its hashes.
+/// Draws the estimate for a range of `length` chunks, from the exact distribution of its hashes.
+fn draw_range_ppm(length: u64, audited_chunk_count: u64, stored_percent: u64, rng: &mut StdRng) -> u64 {
+    let (hit_count, stored_count) =
+        (compute_required_hit_count(length, audited_chunk_count), length * stored_percent / 100);
+    let highest_hash = Beta::new(hit_count as f64, (stored_count - hit_count + 1) as f64).unwrap().sample(rng);
+    estimate_range_ppm(length, hit_count, (highest_hash * u64::MAX as f64) as u64)
+}
+
+/// Runs one audit of a holder that keeps `stored_percent` of each range.
 fn simulate_audit(estimate: &mut StorageEstimate, range_lengths: &[u64], stored_percent: u64, rng: &mut StdRng) {
     let audited_chunk_count = range_lengths.iter().sum();
     estimate.start_audit(audited_chunk_count);
     for &length in range_lengths {
-        let (hit_count, stored_count) =
-            (compute_required_hit_count(length, audited_chunk_count), length * stored_percent / 100);
-        let highest_hash = Beta::new(hit_count as f64, (stored_count - hit_count + 1) as f64).unwrap().sample(rng);
-        estimate.record_range(length, estimate_range_ppm(length, hit_count, (highest_hash * u64::MAX as f64) as u64));
+        estimate.record_range(length, draw_range_ppm(length, audited_chunk_count, stored_percent, rng));
         assert!(stored_percent < 100 || !estimate.is_deficient(), "an honest holder has {estimate:?}");
     }
 }
@@ -78,6 +85,40 @@ fn holders_that_keep_four_fifths_are_found_within_a_day() {
     }
 }
 
+/// Finds the first of `audit_count` audits after which the long-term estimate lowers the holder's pay.
+fn find_long_term_discount(
+    lengths: &[u64],
+    stored_percent: u64,
+    audit_count: usize,
+    rng: &mut StdRng,
+) -> Option<usize> {
+    let (mut estimate, chunk_count) = (LongTermEstimate::default(), lengths.iter().sum());
+    (0..audit_count).find(|_| {
+        for &length in lengths {
+            estimate.record_range(length, chunk_count, draw_range_ppm(length, chunk_count, stored_percent, rng));
+        }
+        estimate.discount_amount(1_000) < 1_000
+    })
+}
+
+#[test]
+fn long_term_estimate_finds_a_missing_twentieth_and_spares_honest_holders() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    for (lengths, year_count) in list_audit_shapes().into_iter().zip([60, 20, 1]) {
+        assert_eq!(find_long_term_discount(&lengths, 100, year_count * 365 * AUDITS_PER_DAY, rng), None);
+        for (stored_percent, day_count) in [(90, 7), (95, 21)].repeat(20) {
+            assert!(find_long_term_discount(&lengths, stored_percent, day_count * AUDITS_PER_DAY, rng).is_some());
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a holder keeps its pay with 99% of its chunks")]
+fn holder_that_drops_a_hundredth_loses_pay_within_a_year() {
+    let audit_index = find_long_term_discount(&[2_000], 99, 365 * AUDITS_PER_DAY, &mut StdRng::seed_from_u64(4));
+    assert!(audit_index.is_some(), "known issue: a holder keeps its pay with 99% of its chunks");
+}
+
 fn build_audit_parameters() -> Parameters {
     Parameters {
         volume_bytes: 1 << 20,
@@ -122,6 +163,22 @@ fn compare_with_honest_holder(parameters: Parameters) -> [u64; 2] {
 fn holder_of_four_fifths_loses_pay_and_weight_only_in_version_2() {
     assert_matches!(compare_with_honest_holder(build_audit_parameters().to_version1()), [95..=105, 100]);
     assert_matches!(compare_with_honest_holder(build_audit_parameters()), [45..=74, 45..=74]);
+}
+
+#[test]
+fn holder_of_nine_tenths_loses_weight_in_every_audit_after_a_week() {
+    let count_discounted_audits = |version| {
+        let parameters = Parameters { retention_ms: 10_000_000, ..build_audit_parameters() };
+        let mut chain = start_chain_with(parameters.to_version(version), 3);
+        let (_, [cheater_id, honest_id, _]) = save_upload(&mut chain, (FILE_CHUNK_COUNT << 10) as usize);
+        run_partial_audits(&mut chain, cheater_id, 90, 7 * AUDITS_PER_DAY as u64);
+        let is_discounted = |_: &u32| {
+            run_partial_audits(&mut chain, cheater_id, 90, 1);
+            get_operator(&chain, cheater_id).count_work_bytes() < get_operator(&chain, honest_id).count_work_bytes()
+        };
+        (0..10).filter(is_discounted).count()
+    };
+    assert_matches!([3, 4].map(count_discounted_audits), [..10, 10]);
 }
 
 #[test]

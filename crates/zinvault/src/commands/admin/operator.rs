@@ -233,6 +233,7 @@ fn print_status(operator: &Operator, output: Output) -> Result<()> {
         ("passed_audit_count", json!(operator.passed_audit_count)),
         ("failed_audit_count", json!(operator.failed_audit_count)),
         ("stored_ppm", json!(operator.storage_estimate.stored_ppm)),
+        ("long_term_stored_ppm", json!(operator.long_term_estimate.get_stored_ppm())),
     ];
     // Values stay in JSON form, which escapes control characters in the addresses that the operator chose.
     let text = fields.each_ref().map(|(name, value)| format!("{name:23}{value}")).join("\n");
