@@ -94,6 +94,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a mass failure can lose files")]
+    fn no_loss_of_a_fifth_of_the_operators_loses_a_file() {
+        let estimate = draw_failure_sets(&build_archive(Parameters::production(), 40, 2_000), 8, 0);
+        assert_eq!(estimate.lossless_fraction, 1.0, "known issue: a mass failure can lose files");
+    }
+
+    #[test]
     #[ignore = "long run"]
     fn the_default_shape_meets_its_targets_at_full_size() {
         for parity_group_size in [16, 0, 8, 12, 24, 32] {

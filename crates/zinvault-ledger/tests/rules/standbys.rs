@@ -229,7 +229,7 @@ fn new_standbys_of_a_closed_volume_protect_and_replace_nothing_before_their_chec
         };
         chain.produce_block(old_ids.iter().flat_map(sign_reports).collect());
         while get_volume(&chain, volume_id).list_good_standbys(0).count() < 2 {
-            assert!(chain.produce_block(Vec::new()).state.height() < 1_000);
+            assert!(chain.produce_block(Vec::new()).applied.state.height() < 1_000);
         }
         let liars = get_volume(&chain, volume_id).list_good_standbys(0);
         let batches = liars.map(|liar| sign_false_record(&chain, liar.operator_id)).collect();

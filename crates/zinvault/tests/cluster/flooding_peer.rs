@@ -139,10 +139,7 @@ fn list_floods() -> Vec<(Channel, BodyBuilder)> {
 
 /// Fetches one of the target node's network counters.
 fn get_counter(devnet: &Devnet, name: &str) -> u64 {
-    let url = format!("{}/metrics", devnet.cluster.nodes[TARGET_NODE].process.url);
-    let (metrics, prefix) =
-        (devnet.http.get(url).send().unwrap().text().unwrap(), format!("zinvault_p2p_{name}_total "));
-    metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()
+    devnet.get_counter(TARGET_NODE, &format!("p2p_{name}")).unwrap()
 }
 
 /// Starts a peer that is no operator, and has it dial the target node.

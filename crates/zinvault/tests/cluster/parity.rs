@@ -42,3 +42,20 @@ fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     assert_repaired(&devnet, &files, &dead_nodes, failure_time);
     assert_eq!(poll_until(devnet.get_intervals(6), fetch_receipt), Some("saved".into()), "after the repair");
 }
+
+#[test]
+fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
+    let mut devnet =
+        Devnet::start("--operators 10 --set volume_bytes=200000 --set parity_group_size=1 --set standby_count=0");
+    let file = save_files(&devnet, 1, 17 << 20).remove(0);
+    wait_until("the parity is final", devnet.get_intervals(120), || {
+        devnet.get_file_status(&file.file_id)["protection"] == "parity"
+    });
+    devnet.kill_nodes(&file.holders);
+    std::fs::remove_dir_all(&devnet.cluster.nodes[file.holders[0]].replica_dir).unwrap();
+    devnet.restart_nodes(&file.holders[..1]);
+    wait_until("the holder has sealed the file again", devnet.get_intervals(90), || {
+        devnet.get_counter(file.holders[0], "sealed_bytes") >= Some(file.content.len() as u64)
+    });
+    assert!((0..10).any(|index| devnet.get_counter(index, "decoded_stripes") > Some(0)));
+}

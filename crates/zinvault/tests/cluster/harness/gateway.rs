@@ -77,6 +77,13 @@ impl Devnet {
         response.error_for_status().map_or(Vec::new(), |response| self.list_holders(&response.json().unwrap()))
     }
 
+    /// Fetches a counter of a node's metrics. Returns `None` if the node is down or lacks it.
+    pub fn get_counter(&self, node_index: usize, name: &str) -> Option<u64> {
+        let url = format!("{}/metrics", self.cluster.nodes[node_index].process.url);
+        let (metrics, prefix) = (self.http.get(url).send().ok()?.text().ok()?, format!("zinvault_{name}_total "));
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+
     pub fn get_file_status(&self, file_id: &str) -> Value {
         self.build_get(&format!("/v1/files/{file_id}/status")).send().unwrap().json().unwrap()
     }
