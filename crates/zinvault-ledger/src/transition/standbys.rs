@@ -180,8 +180,9 @@ impl Transition<'_> {
                 }
             }
         }
-        let awaited_standbys = volume.list_checked_standbys(min_checked_count);
-        let savable_count = awaited_standbys.map(|it| volume.count_checked_chunks(it)).fold(covered_count, u64::min);
+        let recorded_counts = volume.list_current_standbys().map(|it| it.version.sealed_chunk_count);
+        let checked_counts = volume.list_checked_standbys(min_checked_count).map(|it| volume.count_checked_chunks(it));
+        let savable_count = recorded_counts.chain(checked_counts).fold(covered_count, u64::min);
         // One timeout applies to all waiting deals, so that acknowledging them one at a time gains nothing.
         let append_ends = volume.appends.iter().map(|append| append.prefix.chunk_count);
         let waiting_end = append_ends.filter(|end| (savable_count + 1..=covered_count).contains(end)).max();

@@ -251,7 +251,7 @@ fn five_operators_form_no_group() {
 #[should_panic(expected = "known issue: six colluding signers record wrong shards")]
 fn wrong_shards_protect_nothing_even_if_all_signers_agree() {
     let (mut chain, member_ids, _) = start_group(build_parity_parameters());
-    run_signers(&mut chain, |_, _| Some(derive_shard_digests(&Hash::ZERO)), |state| state.forming_groups().is_empty());
+    run_signers(&mut chain, |_, [first, second]| Some([second, first]), |state| state.forming_groups().is_empty());
     run_for_intervals(&mut chain, 20);
     assert!(!are_protected(&chain.state, &member_ids), "known issue: six colluding signers record wrong shards");
 }

@@ -18,7 +18,7 @@ fn list_standby_ids(chain: &TestChain, volume_id: VolumeId) -> Vec<OperatorId> {
 }
 
 fn run_until_protected(chain: &mut TestChain, volume_id: VolumeId) {
-    chain.run_until(|state| state.get_volume(volume_id).unwrap().list_current_standbys().count() == 2);
+    chain.run_until(|state| state.get_volume(volume_id).unwrap().list_protecting_standbys().count() == 2);
 }
 
 fn sign_false_record(chain: &TestChain, standby_id: OperatorId) -> VerifiedBatch {
