@@ -115,6 +115,8 @@ define_rules! {
     pub attests_standbys: bool = false => false => true;
     /// Whether a new volume gets a third standby if the archive's storage factor allows it.
     pub(crate) has_extra_standbys: bool = false => false => true;
+    /// Whether the end of a full disk also concerns the operator's standby copies of closed volumes.
+    pub(crate) restores_standbys_after_full_disks: bool = false => false => true;
     /// Whether a standby may report the loss of its copy.
     pub accepts_standby_losses: bool = false => false => true;
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].

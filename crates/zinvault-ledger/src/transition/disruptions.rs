@@ -56,6 +56,9 @@ impl Transition<'_> {
         } else {
             self.mark_operator_volumes_dirty(&operator_id);
         }
+        if !is_full && self.state.rules().restores_standbys_after_full_disks {
+            self.dirty_volume_ids.extend(self.state.list_standby_volumes(&operator_id).map(|volume| volume.id));
+        }
         self.record_status_change(&operator_id).is_disk_full = is_full;
         self.end_weight_retention(&operator_id);
         if is_full {

@@ -241,3 +241,19 @@ fn new_standbys_of_a_closed_volume_protect_and_replace_nothing_before_their_chec
     };
     assert_eq!([3, 4].map(replace_standbys), [(Protection::Standbys, false), (Protection::None, true)]);
 }
+
+#[test]
+fn standbys_of_a_volume_that_closed_during_their_full_disks_return() {
+    let count_standbys = |version| {
+        let mut chain = start_chain_with(build_parameters().to_version(version), 5);
+        let (volume_id, [holder_id, ..]) = save_upload(&mut chain, 5 << 10);
+        let standby_ids = list_standby_ids(&chain, volume_id);
+        for (operator_ids, is_full) in [(&standby_ids, true), (&vec![holder_id], true), (&standby_ids, false)] {
+            chain.run_block(Vec::new());
+            let sign_report = |id: &OperatorId| chain.sign_operator_action(*id, OperatorAction::SetDiskFull(is_full));
+            chain.run_block(operator_ids.iter().map(sign_report).collect());
+        }
+        get_volume(&chain, volume_id).list_protecting_standbys().count()
+    };
+    assert_eq!([3, 4].map(count_standbys), [0, 2]);
+}
