@@ -31,9 +31,7 @@ fn standby_acknowledges_only_a_durable_copy() {
     assert!(list_batches(&actions).is_empty());
 
     let has_deals = Arc::new(|_: &_| true);
-    // The holders of the test chain attest only this root.
-    let replica_root = viewed.chain.build_standby_records(&standby_id)[0].replica_root;
-    let version = SealedVersion { volume_id, replica_root, chunk_count: 40, has_deals, ticket: None };
+    let version = SealedVersion { volume_id, replica_root: Hash([1; 32]), chunk_count: 40, has_deals, ticket: None };
     let batches = list_batches(&standby.give_events([Event::VersionSealed(version)]));
     assert_eq!(batches.len(), 1);
     viewed.run_block(batches);

@@ -159,15 +159,13 @@ impl Transition<'_> {
         }
     }
 
-    /// Counts the chunks that may be saved now. A standby whose record has held them back for the timeout lapses.
+    /// Counts the chunks that may be saved now. A standby that alone has held them back for the timeout lapses.
     ///
-    /// One that lacks only attestations stays without counting, or two holders could replace standbys without limit.
+    /// One standby must be attested. The others need only a record, since a false one gains nothing over the timeout.
     pub(crate) fn count_savable_chunks(&mut self, volume: &mut Volume) -> u64 {
         let (covered_count, saved_count) = (volume.count_covered_chunks(), volume.saved_prefix.chunk_count);
         let is_due = |timeout: &mut ProgressMark| timeout.height <= self.height() && timeout.time_ms <= self.now_ms();
-        let mut min_checked_count = saved_count;
         if let Some(timeout) = volume.standbys.timeout.take_if(is_due) {
-            min_checked_count = saved_count.max(timeout.chunk_count);
             let standbys = volume.standbys.copies.iter_mut();
             for standby in standbys.filter(|it| it.covers(saved_count) && !it.covers(timeout.chunk_count)) {
                 self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
@@ -180,9 +178,8 @@ impl Transition<'_> {
                 }
             }
         }
-        let recorded_counts = volume.list_current_standbys().map(|it| it.version.sealed_chunk_count);
-        let checked_counts = volume.list_checked_standbys(min_checked_count).map(|it| volume.count_checked_chunks(it));
-        let savable_count = recorded_counts.chain(checked_counts).fold(covered_count, u64::min);
+        let savable_count =
+            volume.list_current_standbys().map(|it| it.version.sealed_chunk_count).fold(covered_count, u64::min);
         // One timeout applies to all waiting deals, so that acknowledging them one at a time gains nothing.
         let append_ends = volume.appends.iter().map(|append| append.prefix.chunk_count);
         let waiting_end = append_ends.filter(|end| (savable_count + 1..=covered_count).contains(end)).max();

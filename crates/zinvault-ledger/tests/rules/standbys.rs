@@ -203,17 +203,17 @@ fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
 }
 
 #[test]
-fn second_standby_does_not_count_for_a_receipt_before_its_check() {
+fn second_standby_does_not_count_before_its_check() {
     let save_file = |version| {
         let mut chain = start_chain_with(build_parameters().to_version(version), 7);
         let (volume_id, _) = record_upload(&mut chain, 5 << 10);
-        let (liar_id, deal_height) = (list_standby_ids(&chain, volume_id)[0], chain.state.height());
+        let liar_id = list_standby_ids(&chain, volume_id)[0];
         chain.offline_ids.insert(liar_id);
         chain.run_block(vec![sign_false_record(&chain, liar_id)]);
         chain.run_until(|state| state.get_volume(volume_id).unwrap().saved_prefix.deal_count == 1);
-        (chain.state.height() - deal_height, get_volume(&chain, volume_id).list_protecting_standbys().count())
+        get_volume(&chain, volume_id).list_protecting_standbys().count()
     };
-    assert_eq!([3, 4].map(save_file), [(1, 2), (4, 1)]);
+    assert_eq!([3, 4].map(save_file), [2, 1]);
 }
 
 #[test]

@@ -52,7 +52,10 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
         devnet.get_file_status(&file.file_id)["protection"] == "parity"
     });
     devnet.kill_nodes(&file.holders);
-    std::fs::remove_dir_all(&devnet.cluster.nodes[file.holders[0]].replica_dir).unwrap();
+    let holder = &devnet.cluster.nodes[file.holders[0]];
+    for directory in [&holder.replica_dir, &holder.data_dir.join("volumes")] {
+        std::fs::remove_dir_all(directory).unwrap();
+    }
     devnet.restart_nodes(&file.holders[..1]);
     wait_until("the holder has sealed the file again", devnet.get_intervals(90), || {
         devnet.get_counter(file.holders[0], "sealed_bytes") >= Some(file.content.len() as u64)
