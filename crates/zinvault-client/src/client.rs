@@ -14,6 +14,7 @@ use crate::config::ClientConfig;
 use crate::lookup::Lookup;
 use crate::transport::HedgeDelay;
 use crate::upload::{Sender, Tracker};
+use crate::withholding::refresh_known_orders;
 use crate::{ClientError, Network, SetupError};
 
 const DELAY_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -46,17 +47,20 @@ impl Client {
         let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone())), JoinSet::new());
         light_client.spawn_tasks(&mut tasks);
         tasks.spawn(tracker.clone().follow_events());
-        Ok(Arc::new_cyclic(|client| Self {
-            catalogs: Catalogs::new(client.clone(), data_directory),
-            state: StateReader::spawn(&light_client),
-            proofs: ProofCache::new(light_client.clone()),
-            lookup: Lookup::spawn(&light_client),
-            sender: Sender::new(light_client.clone()),
-            tracker,
-            segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
-            next_warning_time: Mutex::new(Instant::now()),
-            light_client,
-            _tasks: tasks,
+        Ok(Arc::new_cyclic(|client| {
+            tasks.spawn(refresh_known_orders(client.clone(), light_client.network.time_unit()));
+            Self {
+                catalogs: Catalogs::new(client.clone(), data_directory),
+                state: StateReader::spawn(&light_client),
+                proofs: ProofCache::new(light_client.clone()),
+                lookup: Lookup::spawn(&light_client),
+                sender: Sender::new(light_client.clone()),
+                tracker,
+                segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
+                next_warning_time: Mutex::new(Instant::now()),
+                light_client,
+                _tasks: tasks,
+            }
         }))
     }
 

@@ -393,6 +393,8 @@ pub enum AccountAction {
         manifest: FileId,
         absorbed_end: LogPosition,
     },
+    /// Changes only the nonce, which invalidates every pending record with that nonce.
+    ConsumeNonce,
 }
 
 /// An [`AccountAction`].

@@ -64,6 +64,8 @@ define_rules! {
     pub(crate) rotates_draining_keys: bool = false => false => true;
     /// Whether an account's first deposit also brings it the deposits that named its id as a key.
     pub(crate) recovers_deposits_to_ids: bool = false => false => true;
+    /// Whether a signer can invalidate its pending records, with `ConsumeNonce` or by repeating its last order.
+    pub cancels_pending_records: bool = false => false => true;
 
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].

@@ -12,6 +12,7 @@ use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
+use zinvault_ledger::rules::Rules;
 
 use crate::chain::MAX_STATE_LAG_BLOCKS;
 use crate::config::ClientConfig;
@@ -22,6 +23,8 @@ use crate::{ChainPosition, Client, ClientError, SetupError};
 
 /// A record goes to this many operators, so that one cannot suppress it. As many must refuse it for it to fail.
 const SUBMISSION_COUNT: usize = 2;
+/// The number of blocks within which a valid record in the pools is expected to be applied.
+const POOL_DRAIN_BLOCKS: u64 = 3;
 
 /// An account's id with its current secret key.
 #[derive(Debug)]
@@ -148,16 +151,25 @@ impl Client {
     ) -> Result<AccountStatus, ClientError> {
         let record =
             AccountRecord { account_id: account.id, nonce, action }.sign(&self.network().id(), &account.keyring);
+        let fetch_result = || async { Ok(Some(self.get_account(account.id).await?).filter(|it| it.nonce > nonce)) };
+        let status = self.submit_until_final(Batch::Account(record), fetch_result).await?;
+        self.wait_until_state_is_visible().await;
+        Ok(status)
+    }
+
+    /// Submits `batch`, again after each block, until `fetch_result` finds a value in the final state.
+    pub(crate) async fn submit_until_final<T, F: Future<Output = Result<Option<T>, ClientError>>>(
+        &self,
+        batch: Batch,
+        fetch_result: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
         // A record is also refused once a block that is not yet final has applied it, so a refusal must outlast those.
         let mut refusal_deadline_height = None;
         loop {
             let position = (&self.light_client.get_status().await?).into();
-            let submission = match self.get_account(account.id).await {
-                Ok(status) if status.nonce > nonce => {
-                    self.wait_until_state_is_visible().await;
-                    return Ok(status);
-                }
-                Ok(_) => self.submit_batch(Batch::Account(record.clone())).await,
+            let submission = match fetch_result().await {
+                Ok(Some(result)) => return Ok(result),
+                Ok(None) => self.submit_batch(batch.clone()).await,
                 Err(error) => Err(error),
             };
             let ChainPosition { finalized_height, .. } = position;
@@ -175,10 +187,30 @@ impl Client {
         }
     }
 
+    /// Ensures that no pending record of `account` with `nonce`, such as a killed process's, takes effect afterwards.
+    ///
+    /// That record may be applied first, so the caller must read the state again.
+    pub async fn consume_nonce(&self, account: &AccountKey, nonce: u64) -> Result<(), ClientError> {
+        if Rules::for_version(self.light_client.fetch_state_version().await?).cancels_pending_records {
+            self.submit_account_action(account, nonce, AccountAction::ConsumeNonce).await.map(drop)
+        } else {
+            self.wait_for_pending_records().await
+        }
+    }
+
+    /// Waits until the state shows the records that are in pools now, unless several producers in a row omit them.
+    pub(crate) async fn wait_for_pending_records(&self) -> Result<(), ClientError> {
+        self.wait_until_block_is_visible(self.fetch_tip_height().await? + POOL_DRAIN_BLOCKS).await;
+        Ok(())
+    }
+
+    async fn fetch_tip_height(&self) -> Result<Height, ClientError> {
+        Ok(self.light_client.fetch_status(self.light_client.get_status().await?).await.tip_height)
+    }
+
     /// Waits until every read of the state shows the effects of the blocks that any node has now.
     pub async fn wait_until_tip_is_visible(&self) -> Result<(), ClientError> {
-        let tip_height = self.light_client.fetch_status(self.light_client.get_status().await?).await.tip_height;
-        self.wait_until_block_is_visible(tip_height).await;
+        self.wait_until_block_is_visible(self.fetch_tip_height().await?).await;
         Ok(())
     }
 

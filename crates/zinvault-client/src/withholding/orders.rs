@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{AccountId, FileId, Height};
 use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{OrderScope, OrderStatus};
 
@@ -18,6 +18,8 @@ use crate::wire::{ErrorCode, OrdersRequest, StateRequest};
 pub(crate) struct OrderReader {
     source: Arc<OrderSource>,
     batcher: Batcher<OrderScope, OrderStatus>,
+    /// For files with withheld deals, an account whose deal was public at the last check.
+    public_owner_ids: Mutex<BTreeMap<FileId, AccountId>>,
 }
 
 struct OrderSource {
@@ -41,16 +43,42 @@ impl OrderReader {
             let (source, scopes) = (shared_source.clone(), list_distinct_keys(&batch));
             async move { send_results(batch, &scopes, source.fetch_statuses(&scopes).await) }
         });
-        Self { source, batcher }
+        Self { source, batcher, public_owner_ids: Mutex::default() }
     }
 
     pub async fn read_status(&self, scope: OrderScope) -> Result<OrderStatus, ClientError> {
         self.batcher.run_query(scope).await
     }
 
-    /// Returns the last proven status of `scope`, if its file has ever been seen withheld.
-    pub fn get_known_status(&self, scope: &OrderScope) -> Option<OrderStatus> {
-        self.source.known_statuses.lock().get(scope).map(|(_, status)| status.clone())
+    /// Returns whether the file last had withheld deals, and no known deal to which no known order applies.
+    pub fn is_known_withheld(&self, file_id: FileId) -> bool {
+        let owner_id = self.public_owner_ids.lock().get(&file_id).copied();
+        let known_statuses = self.source.known_statuses.lock();
+        let get_status = |account_id| known_statuses.get(&OrderScope { file_id, account_id }).map(|(_, status)| status);
+        let has_active_order = |account_id| get_status(account_id).and_then(OrderStatus::find_active_order).is_some();
+        get_status(None).is_some_and(|status| status.has_withheld_deals)
+            && (owner_id.is_none() || has_active_order(None) || has_active_order(owner_id))
+    }
+
+    /// Records that `owner_id` has a deal for the file that is not withheld.
+    pub fn set_public_owner(&self, file_id: FileId, owner_id: AccountId) {
+        self.public_owner_ids.lock().insert(file_id, owner_id);
+    }
+
+    /// Removes the account that [`Self::set_public_owner`] recorded, unless it satisfies `predicate`.
+    pub fn retain_public_owner(&self, file_id: FileId, predicate: impl Fn(&AccountId) -> bool) {
+        let mut owner_ids = self.public_owner_ids.lock();
+        if !owner_ids.get(&file_id).is_some_and(predicate) {
+            owner_ids.remove(&file_id);
+        }
+    }
+
+    /// Lists the files that had withheld deals in their last proven status.
+    pub fn list_files_with_withheld_deals(&self) -> Vec<FileId> {
+        let known_statuses = self.source.known_statuses.lock();
+        let entries =
+            known_statuses.iter().filter(|(scope, (_, it))| scope.account_id.is_none() && it.has_withheld_deals);
+        entries.map(|(scope, _)| scope.file_id).collect()
     }
 
     /// Returns false if the ledger had no order at all as of the checkpoint, which may be one time unit old.

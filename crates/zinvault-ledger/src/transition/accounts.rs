@@ -75,6 +75,7 @@ impl Transition<'_> {
                 self.authorize_owner(account_id, operator_id)?;
                 self.start_draining(&operator_id);
             }
+            AccountAction::ConsumeNonce => {}
         }
         Ok(())
     }

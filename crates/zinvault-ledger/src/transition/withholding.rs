@@ -6,7 +6,7 @@ use crate::error::{BatchError, FormatError, ProofError, ensure};
 use crate::records::KeyedSignature;
 use crate::withholding::{
     DealLocations, LocatedDeal, Order, OrderKind, RecordedOrder, WithholdingBatch, WithholdingRecord,
-    compute_next_sequence,
+    compute_next_sequence, strip_repetition,
 };
 
 /// Bounds the length of a proof. A scope's earlier orders remain only in their blocks.
@@ -48,15 +48,21 @@ impl Transition<'_> {
         let mut orders = self.state.list_orders(order.scope()).to_vec();
         let (found, expected) = (order.sequence, compute_next_sequence(&orders));
         ensure!(found == expected, BatchError::WrongNonce { found, expected });
-        ensure!(order.kind != orders.last().map_or(OrderKind::Reinstate, |last| last.order.kind), BatchError::Stale);
+        orders.truncate(strip_repetition(&orders).len());
+        let last_kind = orders.last().map(|last| last.order.kind);
+        let (height, timestamp_ms) = (self.height(), self.state.timestamp_ms());
+        orders.push(RecordedOrder { order: order.clone(), height, timestamp_ms });
+        if last_kind == Some(order.kind) && self.parameters.rules().cancels_pending_records {
+            self.state.globals.withholdings.orders.insert(order.scope().compute_key(), orders);
+            return Ok(());
+        }
+        ensure!(order.kind != last_kind.unwrap_or(OrderKind::Reinstate), BatchError::Stale);
         if let (OrderKind::Withhold, Some(account_id)) = (order.kind, order.account_id) {
             let fee = self.parameters.compute_withholding_fee();
             self.debit_account(&account_id, fee, BalanceCause::WithholdingFee)?;
             self.state.globals.producer_pool += fee;
         }
 
-        let (height, timestamp_ms) = (self.height(), self.state.timestamp_ms());
-        orders.push(RecordedOrder { order: order.clone(), height, timestamp_ms });
         orders.drain(..orders.len().saturating_sub(MAX_KEPT_ORDERS));
         let withholdings = &mut self.state.globals.withholdings;
         withholdings.orders.insert(order.scope().compute_key(), orders);

@@ -24,7 +24,11 @@ impl Batch {
 
     /// Returns whether a release of version 3 can decode the batch.
     fn has_version3_encoding(&self) -> bool {
-        !matches!(self, Self::Operator(signed) if !is_among_variants(&signed.body.action, 12))
+        match self {
+            Self::Operator(signed) => is_among_variants(&signed.body.action, 12),
+            Self::Account(signed) => is_among_variants(&signed.body.action, 11),
+            _ => true,
+        }
     }
 
     /// Returns whether a release of version 2 can decode the batch. Later variants follow the counted ones.

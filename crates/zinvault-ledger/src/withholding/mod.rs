@@ -50,7 +50,7 @@ pub(crate) struct LocatedDeal {
 /// What the state says about one [`OrderScope`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct OrderStatus {
-    /// The most recent orders of the scope, oldest first.
+    /// The most recent orders of the scope, oldest first. See [`strip_repetition`].
     pub orders: Vec<RecordedOrder>,
     /// Whether any author withholds the file.
     pub has_withheld_deals: bool,
@@ -59,13 +59,23 @@ pub struct OrderStatus {
 impl OrderStatus {
     /// Returns the order that withholds the scope's deals now.
     pub fn find_active_order(&self) -> Option<&RecordedOrder> {
-        self.orders.last().filter(|last| last.order.kind == OrderKind::Withhold)
+        strip_repetition(&self.orders).last().filter(|last| last.order.kind == OrderKind::Withhold)
     }
 }
 
 /// Computes the `sequence` of the order that follows `orders`.
 pub fn compute_next_sequence(orders: &[RecordedOrder]) -> u64 {
     orders.last().map_or(0, |last| last.order.sequence + 1)
+}
+
+/// Omits the last of `orders` if it has the kind of the one before it, and therefore has only consumed a `sequence`.
+///
+/// The state keeps no earlier repetitions.
+pub fn strip_repetition(orders: &[RecordedOrder]) -> &[RecordedOrder] {
+    match orders {
+        [.., previous, last] if previous.order.kind == last.order.kind => &orders[..orders.len() - 1],
+        _ => orders,
+    }
 }
 
 impl Parameters {

@@ -179,7 +179,6 @@ fn account_withholds_only_its_own_deals_and_the_treasury_all() {
     let balance = get_balance(&fixture.chain, derive_account_id(0));
     let first_order = fixture.record_order(Withhold, Some(0));
     assert_eq!(fixture.list_withheld_flags(), [true, false]);
-    assert_eq!(fixture.check_batch(&fixture.sign_order(Withhold, Some(0))), Err(BatchError::Stale));
     assert_eq!(fixture.check_batch(&fixture.sign_order(Reinstate, Some(1))), Err(BatchError::Stale));
     let check_forgery = |account_index, keyring| {
         let record = WithholdingRecord::Order(fixture.build_order(Withhold, account_index));
@@ -218,6 +217,32 @@ fn account_withholds_only_its_own_deals_and_the_treasury_all() {
         assert!(Order { reason, ..fixture.build_order(Withhold, None) }.validate_format().is_err());
     }
     assert!(matches!(first_order.batch(), Batch::Withholding(_)) && !first_order.batch().is_in_version(2));
+}
+
+#[test]
+fn repeated_order_only_invalidates_pending_orders() {
+    let mut fixture = Fixture::new();
+    for (kind, pending_kind) in [(Withhold, Reinstate), (Reinstate, Withhold)] {
+        let scope = fixture.build_order(kind, Some(0)).scope();
+        fixture.record_order(kind, Some(0));
+        let describe_state = |fixture: &Fixture| {
+            let orders = strip_repetition(fixture.chain.state.list_orders(scope)).to_vec();
+            (orders, fixture.list_withheld_flags(), get_balance(&fixture.chain, derive_account_id(0)))
+        };
+        let expected = describe_state(&fixture);
+        for _ in 0..3 {
+            let pending = fixture.sign_order(pending_kind, Some(0));
+            fixture.record_order(kind, Some(0));
+            assert_matches!(fixture.check_batch(&pending), Err(BatchError::WrongNonce { .. }));
+            assert_eq!(describe_state(&fixture), expected);
+        }
+    }
+
+    let mut fixture = Fixture::start_at(3);
+    fixture.record_order(Withhold, Some(0));
+    assert_eq!(fixture.check_batch(&fixture.sign_order(Withhold, Some(0))), Err(BatchError::Stale));
+    let record = fixture.chain.sign_account_action(derive_account_id(0), AccountAction::ConsumeNonce);
+    assert_eq!([1, 2, 3, 4].map(|version| record.batch().is_in_version(version)), [false, false, false, true]);
 }
 
 #[test]

@@ -172,7 +172,10 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
         AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),
         AccountAction::WithdrawApproval { operator_id, .. } => ("approval_withdrawal", Some(operator_id)),
         AccountAction::ExitOperator { operator_id } => ("operator_exit", Some(operator_id)),
-        AccountAction::Withdraw { .. } | AccountAction::DemandAudit(_) | AccountAction::RegisterOperator { .. } => {
+        AccountAction::Withdraw { .. }
+        | AccountAction::DemandAudit(_)
+        | AccountAction::RegisterOperator { .. }
+        | AccountAction::ConsumeNonce => {
             return None;
         }
     };

@@ -4,8 +4,9 @@ use std::process::{Child, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use zinvault_client::config::ClientConfig;
 
-use crate::harness::{Devnet, build_command, parse_success, run_command};
+use crate::harness::{Devnet, build_command, compute_file_id, generate_content, parse_success, run_command};
 
 #[test]
 fn commands_that_overlap_a_pause_of_finality_all_take_effect() {
@@ -50,5 +51,58 @@ fn commands_that_overlap_a_pause_of_finality_all_take_effect() {
     assert_eq!(
         json!([proposals, operator["sealing_rate"], operator["capacity_bytes"], Vec::from_iter(errors)]),
         json!([[], 7_000_000, 900_000_000, []])
+    );
+}
+
+#[test]
+fn killed_commands_do_not_override_later_ones_that_match_the_final_state() {
+    let (devnet, content) = (Devnet::start("--operators 4 --set idle_intervals=1"), generate_content(1, 2000));
+    devnet.save_file(&content);
+    let (file_id, node) = (compute_file_id(&content), &devnet.cluster.nodes[0]);
+    let (owner_config, operator_id) = (node.config.with_file_name("owner.toml"), node.operator_id.unwrap().to_string());
+    let configs = [&devnet.cluster.clients[0].config, &owner_config, &devnet.cluster.clients[1].config];
+    let start_commands = |lines: [String; 3]| {
+        Vec::from_iter(lines.iter().zip(configs).map(|(line, config)| {
+            let mut command = build_command(&[]);
+            command.args(line.split(' ')).arg("--config").arg(config).current_dir(devnet.get_path(""));
+            command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        }))
+    };
+    let wait_for_success = |child: Child| drop(parse_success(child.wait_with_output().unwrap()));
+    let key_path = ClientConfig::read_file(configs[2]).unwrap().key_file.unwrap();
+    let intended_lines = [
+        format!("withhold {file_id} --reason sealed"),
+        format!("operator update {operator_id} --sealing-rate 7MB"),
+        format!("key rotate {}", key_path.display()),
+    ];
+    run_command(&[&"key", &"generate", &devnet.get_path("other.key")]);
+    start_commands(intended_lines.clone()).into_iter().for_each(wait_for_success);
+
+    [2, 3].into_iter().for_each(|index| devnet.signal_node(index, Signal::STOP));
+    let killed_commands = start_commands([
+        format!("reinstate {file_id}"),
+        format!("operator update {operator_id} --sealing-rate 6MB"),
+        "key rotate other.key".into(),
+    ]);
+    std::thread::sleep(devnet.get_intervals(10));
+    for mut child in killed_commands {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    let mut later_commands = start_commands(intended_lines);
+    std::thread::sleep(devnet.get_intervals(5));
+    [2, 3].into_iter().for_each(|index| devnet.signal_node(index, Signal::CONT));
+    // If the killed rotation is applied first, the configured key cannot revert it, and the command must fail.
+    let is_key_confirmed = later_commands.pop().unwrap().wait_with_output().unwrap().status.success();
+    later_commands.into_iter().for_each(wait_for_success);
+
+    // The receipt shows that the records of the stall are final.
+    devnet.save_file(&generate_content(2, 2000));
+    let read_status = devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status().as_u16();
+    let operator = run_command(&[&"operator", &"status", &operator_id, &"--config", &owner_config]).remove(0);
+    let withdrawal = build_command(&[&"withdraw", &"1", &"--reference=key", &"--config", configs[2]]).output();
+    assert_eq!(
+        json!([read_status, operator["sealing_rate"], withdrawal.unwrap().status.success()]),
+        json!([451, 7_000_000, is_key_confirmed])
     );
 }

@@ -39,7 +39,7 @@ pub fn submit_built_action(
     run_async(config.run_with_client(async |client, config| {
         configure_client(client);
         let key = AccountKey::from_config(config)?;
-        let (mut already_applied, mut unlisted) = (true, None);
+        let (mut already_applied, mut has_used_nonce, mut unlisted) = (true, false, None);
         loop {
             let entry = fetch_account(client, &key).await?;
             let action = build_action(client).await?;
@@ -59,6 +59,13 @@ pub fn submit_built_action(
                         unlisted.start_attempt(client, *amount, entry.nonce)?;
                     }
                 }
+            }
+            // A killed command's pending record could revert the effect.
+            let is_reversible = !matches!(action, AccountAction::Withdraw { .. } | AccountAction::ExitOperator { .. });
+            if !std::mem::replace(&mut has_used_nonce, true) && is_applied && is_reversible {
+                check_current_key(&key, &entry)?;
+                client.consume_nonce(&key, entry.nonce).await?;
+                continue;
             }
             if is_applied {
                 return Ok(ActionResult { account: client.get_account(key.id).await?, already_applied });

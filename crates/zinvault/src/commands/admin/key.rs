@@ -62,7 +62,12 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 }
 
 async fn rotate_key(client: &Client, account: &Arc<AccountKey>, new_keyring: &Keyring) -> Result<AccountStatus> {
-    let (entry, new_key) = (fetch_account(client, account).await?, new_keyring.public_key());
+    let (mut entry, new_key) = (fetch_account(client, account).await?, new_keyring.public_key());
+    if entry.key == new_key {
+        // A killed command's rotation to another key may be pending.
+        client.consume_nonce(&AccountKey::new(new_keyring.clone(), Some(account.id)), entry.nonce).await?;
+        entry = fetch_account(client, account).await?;
+    }
     if entry.key != new_key {
         check_current_key(account, &entry)?;
         // Commands without `account_id` would act on that other account.

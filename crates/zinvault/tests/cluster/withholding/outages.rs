@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use zinvault_client::wire::{SegmentRequest, SegmentResponse};
 
 use super::outsider::{Outsider, Target, call_node, fetch_volume, locate_file};
-use super::{issue_order, list_read_statuses};
+use super::{issue_order, list_read_statuses, save_file_as};
 use crate::harness::{Devnet, compute_file_id, generate_content, poll_until, wait_until};
 
 /// Returns the status with which a node answers a public read, or 404 if it has no copy.
@@ -119,4 +119,36 @@ fn owner_reads_a_withheld_file_from_parity() {
     assert_eq!(response.status(), 200);
     assert!(response.bytes().unwrap() == content);
     assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
+}
+
+#[test]
+fn gateway_without_the_ledger_refuses_only_files_that_were_last_withheld() {
+    let (mut devnet, contents) = (Devnet::start("--operators 4"), [1, 2, 3].map(|seed| generate_content(seed, 2000)));
+    let [reinstated, shared, withheld] = &contents;
+    let holder_lists = contents.each_ref().map(|content| devnet.list_holders(&devnet.save_file(content)));
+    for (content, expected_status) in [(reinstated, 451), (shared, 200), (withheld, 200)] {
+        if expected_status == 200 {
+            save_file_as(&devnet, 1, content);
+        }
+        issue_order(&devnet, "withhold", 0, &compute_file_id(content));
+        assert_eq!(list_read_statuses(&devnet, content)[0], expected_status);
+    }
+    // No read follows these orders while the ledger answers.
+    issue_order(&devnet, "reinstate", 0, &compute_file_id(reinstated));
+    issue_order(&devnet, "withhold", 1, &compute_file_id(withheld));
+    std::thread::sleep(devnet.get_intervals(10));
+    let holder_index = holder_lists[0]
+        .iter()
+        .copied()
+        .find(|&index| [shared, withheld].map(|it| get_read_status(&devnet, index, it)) == [200, 451]);
+    devnet.kill_nodes(&[0, 1, 2, 3]);
+    devnet.restart_nodes(&[holder_index.unwrap()]);
+    wait_until("the gateway serves both public files", devnet.get_intervals(120), || {
+        let statuses = contents.each_ref().map(|content| {
+            devnet.build_get(&format!("/v1/files/{}", compute_file_id(content))).send().unwrap().status().as_u16()
+        });
+        assert_ne!(statuses[2], 200);
+        // A 451 would be the holder's answer, not the gateway's own refusal.
+        statuses == [200, 200, 503]
+    });
 }
