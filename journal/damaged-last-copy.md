@@ -15,7 +15,7 @@ unaudited, absent from a file's status, and cancelled like any stalled replaceme
 The exemption belongs to one obligation, not to a root. Otherwise a replacement could record a holder's root with gaps, and free
 that holder. Fraud proofs skip the salvaged root, since the owner of the lost file could prove that its gap is not sealed.
 
-Tests: `salvage::` in `zinvault-ledger`, and `sealer::salvage_tests` in `zinvault-node`.
+Tests: `files_after_a_damaged_one_are_copied_and_the_gap_is_filled_later`, and `salvage::` in `zinvault-ledger`.
 
 Cost: a record and a field in protocol version 4, and one request for each segment after the damage. Salvaged copies are
 unpaid. The ledger draws [about ten](endless-replacements.md) replacements, and each keeps the volume on disk.

@@ -4,9 +4,5 @@ A model tester of S3 sent a conditional write while a large one was pending. A g
 supersedes the gateway's pending S3 uploads to its key, and those get `OperationAborted`, since no serial order lets both
 succeed. It waits for other pending writes. Waiting for all was rejected: one slow client would block every conditional write.
 
-Found by reading, and fixed with it: a write could not supersede a pending `DeleteObjects`, for which it now waits, and a
-superseded copy was missing from the versions.
-
-Tests: `check_earlier_put_does_not_replace_a_conditional_one`, `write_follows_a_pending_deletion_of_several_paths`,
-`superseded_copy_stays_a_version`.
+Test: `check_earlier_put_does_not_replace_a_conditional_one`.
 Cost: the overtaken upload is paid for, and is listed as an earlier version.

@@ -8,7 +8,5 @@ Other payments can use that balance up after the 202. The receipt route answered
 failing the others. Each name now has an id and, after a failure, a durable marker. A client that asks with that id gets 410.
 One that never does would take the file's receipt for its name's success, so its name still waits for a deposit.
 
-Found by reading, and fixed with it: an unnamed upload of stored bytes that had no path got none.
-
-Tests: `further_name_that_the_account_cannot_pay_for_is_refused`, `check_unnamed_upload_of_bytes_without_a_path_gets_one`.
+Tests: `further_name_that_the_account_cannot_pay_for_is_refused`.
 Cost: one read of the account for each upload of stored bytes.
