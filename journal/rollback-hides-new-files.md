@@ -7,4 +7,4 @@ At its start, a node now rewinds the index to its stored chain. Once it is synce
 those that differ. Discarding them at the start was rejected: after a plain loss of the chain they are valid, and may be the last copies.
 
 Test: `deals_above_the_stored_chain_are_indexed_again_and_lose_their_proofs_once_the_node_is_synced`. The tester's script passes; conflicting chains were not run.
-Cost: a node that has lost its chain refills its index and fetches old headers. A node that is killed between catching up and the end of the comparison keeps the remaining proofs.
+Cost: a node that has lost its chain refills its index and fetches old headers. The file `unverified-height` lets a killed node resume the comparison.

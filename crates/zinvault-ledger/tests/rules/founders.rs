@@ -34,6 +34,17 @@ fn replaced_founder_has_its_weight_while_it_is_online() {
     assert_eq!([3, 4].map(has_weight_after_return), [false, true]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a founder that has just returned cannot replace another in the quorum")]
+fn four_founders_keep_a_quorum_if_one_fails_just_after_another_has_returned() {
+    let (mut chain, founder_id) = (start_with_dead_founder(4), derive_operator_id(0));
+    chain.run_until(|state| get_weight(state, founder_id) == 0);
+    chain.offline_ids.clear();
+    run_for_intervals(&mut chain, 3);
+    let has_weight = get_weight(&chain.state, founder_id) > 0;
+    assert!(has_weight, "known issue: a founder that has just returned cannot replace another in the quorum");
+}
+
 fn has_live_quorum(state: &State, chain: &TestChain) -> bool {
     let dead_weight: u64 = chain.offline_ids.iter().map(|id| get_weight(state, *id)).sum();
     3 * dead_weight < state.voters().compute_total_weight()

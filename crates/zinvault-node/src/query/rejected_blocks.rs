@@ -10,10 +10,14 @@ use anyhow::{Context, Result};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::saved::SavedProof;
+use zinvault_store::StoreResult;
+use zinvault_store::chain::ValueFile;
 
 use crate::chain::{load_headers, read_final_headers};
 use crate::transfer::verify_saved_proofs;
 use crate::{NodeContext, run_blocking};
+
+type UnfinishedHeight = Option<Height>;
 
 #[derive(Debug, Clone, Copy)]
 enum ProofLog {
@@ -28,15 +32,36 @@ pub(crate) fn start_cleanup(context: &Arc<NodeContext>) {
     let was_index_ahead = catalog.processed_height.fetch_min(height, Ordering::SeqCst) > height;
     catalog.index.rewind_to(height, |volume_id| state.get_volume(volume_id).map_or(0, |it| it.prefix.deal_count));
 
-    let may_have_later_proofs =
-        |volume_id: &VolumeId| state.get_volume(*volume_id).is_none_or(|it| it.is_open() || it.has_waiting_receipts());
+    let unfinished_height = open_height_file(context).ok().and_then(|(_, height)| height.flatten());
+    let start_height = height.min(unfinished_height.unwrap_or(height));
+    let may_have_later_proofs = |volume_id: &VolumeId| {
+        unfinished_height.is_some()
+            || state.get_volume(*volume_id).is_none_or(|it| it.is_open() || it.has_waiting_receipts())
+    };
     let volume_ids = context.replicas.list_volumes().into_iter().filter(may_have_later_proofs);
     let mut logs = Vec::from_iter(volume_ids.map(ProofLog::Receipts));
     // The index's cursor is stored only every few minutes.
-    if was_index_ahead || height == 0 || context.config.chain.restarts.iter().any(|it| it.base.height >= height) {
+    let is_recovering = height == 0 || context.config.chain.restarts.iter().any(|it| it.base.height >= height);
+    if was_index_ahead || is_recovering || unfinished_height.is_some() {
         logs.extend(catalog.history.list_volumes().into_iter().flatten().map(ProofLog::History));
+        store_unfinished_height(context, (!logs.is_empty()).then_some(start_height));
     }
-    context.spawn_service("rejected-blocks", check_logs(context.clone(), logs, height));
+    if !logs.is_empty() {
+        context.spawn_service("rejected-blocks", check_logs(context.clone(), logs, start_height));
+    }
+}
+
+/// Opens the file with the height above which a comparison is unfinished.
+fn open_height_file(context: &NodeContext) -> StoreResult<(ValueFile<UnfinishedHeight>, Option<UnfinishedHeight>)> {
+    ValueFile::open(&context.config.data_dir.join("unverified-height"))
+}
+
+fn store_unfinished_height(context: &NodeContext, height: UnfinishedHeight) {
+    let result = open_height_file(context)
+        .and_then(|(mut file, stored)| if stored.flatten() == height { Ok(()) } else { file.write_value(&height) });
+    if let Err(error) = result {
+        tracing::warn!(%error, ?height, "cannot store the height above which proofs are unverified");
+    }
 }
 
 async fn check_logs(context: Arc<NodeContext>, mut logs: Vec<ProofLog>, start_height: Height) -> Result<()> {
@@ -50,6 +75,7 @@ async fn check_logs(context: Arc<NodeContext>, mut logs: Vec<ProofLog>, start_he
         }
         tokio::time::sleep(context.time_unit()).await;
     }
+    run_blocking(move || store_unfinished_height(&context, None)).await;
     std::future::pending().await
 }
 
@@ -145,6 +171,7 @@ mod tests {
         assert!(context.catalog.has_gaps(applied.state.get_volume(volume_id).unwrap()));
         assert!(check_log(&context, ProofLog::Receipts(volume_id), 0).await.is_err());
         assert_eq!(count_proofs(), 1);
+        assert_eq!(open_height_file(&context).unwrap().1, Some(Some(0)));
         // The engine may replace the view once after its start.
         loop {
             let view = ChainView { unsynced_reason: None, ..ChainView::clone(&context.chain.get_view()) };

@@ -1,5 +1,6 @@
 //! A file, its receipt and its history outlive the blocks that recorded them, on every node.
 
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use serde_json::Value;
@@ -68,6 +69,38 @@ fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks(
     let history = run_command(&[&"history", &file_id, &"--config", &devnet.cluster.clients[0].config]).remove(0);
     assert!(history["events"].as_array().unwrap().starts_with(&events), "{history} does not start with {events:?}");
     assert_eq!(history["source_count"], 1);
+}
+
+#[test]
+#[ignore = "long run"]
+#[should_panic(expected = "known issue: an old header is lost once all its keepers delete it")]
+fn old_header_outlasts_its_deletion_by_its_keepers() {
+    let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=2000");
+    for node in &devnet.cluster.nodes {
+        let mut config = NodeConfig::read_file(&node.config).unwrap();
+        (config.storage.archive, config.storage.retained_block_count) = (false, std::num::NonZeroU64::MIN);
+        config.storage.header_copy_count = std::num::NonZeroUsize::MIN;
+        write_toml_file(&node.config, &config).unwrap();
+    }
+    devnet.resume_network();
+    let fetch_parent_hash = || devnet.get_node_json(0, "/v1/blocks/5")?["parent_hash"].as_str()?.parse().ok();
+    let parent_hash: zinvault_ledger::Hash = poll_until(devnet.get_intervals(90), fetch_parent_hash).unwrap();
+    let list_copies = || {
+        Vec::from_iter(devnet.cluster.nodes.iter().filter_map(|node| {
+            let path = node.data_dir.join("chain/headers");
+            Some((std::fs::read(&path).unwrap().windows(32).position(|it| it == parent_hash.0)?, path))
+        }))
+    };
+    wait_until("every node has pruned the block", devnet.get_intervals(400), || {
+        let has_blocks = |index: usize| devnet.cluster.nodes[index].data_dir.join("chain/blocks/000000000000").exists();
+        (0..4).all(|index| devnet.get_tip_height(index) > 12 && !has_blocks(index))
+    });
+    wait_until("only the keeper has the header", devnet.get_intervals(400), || list_copies().len() == 1);
+    for (offset, path) in list_copies() {
+        std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 32], offset as u64).unwrap();
+    }
+    let served_hash = poll_until(devnet.get_intervals(10), fetch_parent_hash);
+    assert!(served_hash.is_some(), "known issue: an old header is lost once all its keepers delete it");
 }
 
 /// Posts `request` to one node, and returns `None` unless it succeeds.
