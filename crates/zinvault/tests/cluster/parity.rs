@@ -56,9 +56,11 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
     for directory in [&holder.replica_dir, &holder.data_dir.join("volumes")] {
         std::fs::remove_dir_all(directory).unwrap();
     }
+    let get_sealed_bytes = |devnet: &Devnet, index| devnet.get_counter(index, "sealed_bytes").unwrap_or(0);
+    let earlier_bytes = Vec::from_iter((0..10).map(|index| get_sealed_bytes(&devnet, index)));
     devnet.restart_nodes(&file.holders[..1]);
-    wait_until("the holder has sealed the file again", devnet.get_intervals(90), || {
-        devnet.get_counter(file.holders[0], "sealed_bytes") >= Some(file.content.len() as u64)
+    wait_until("the holder or a replacement has sealed the file again", devnet.get_intervals(90), || {
+        (0..10).any(|index| get_sealed_bytes(&devnet, index) >= earlier_bytes[index] + file.content.len() as u64)
     });
     assert!((0..10).any(|index| devnet.get_counter(index, "decoded_stripes") > Some(0)));
 }
