@@ -58,10 +58,13 @@ impl DecodingPeer {
     }
 }
 
+/// A decoder with the time of its last request.
+type CachedDecoder = (Instant, Arc<StripeDecoder>);
+
 struct StripeServer {
     context: Arc<NodeContext>,
-    /// By volume and group, with the time of the last request.
-    decoders: Mutex<BTreeMap<[VolumeId; 2], (Instant, Arc<StripeDecoder>)>>,
+    /// By volume and group.
+    decoders: Mutex<BTreeMap<[VolumeId; 2], CachedDecoder>>,
 }
 
 impl StripeServer {
