@@ -10,4 +10,5 @@ Tests: `query::tests::recovery` in `zinvault-node`. They check the selection; no
 
 A repair had the second fault too, if the volume's three holders and both standbys were lost. It now salvages the group's prefix. The test is
 `files_that_parity_covers_are_copied_and_recorded_after_the_loss_of_a_late_upload`, with a short copy in place of the decoder.
-A receipt's recovery still needs all entries, since the ledger keeps only the last `Saved` outcome.
+A receipt's recovery still needs all entries, since the ledger keeps only the last `Saved` outcome. Keeping one more for each group
+member has not been attempted. `receipt_before_a_late_upload_needs_only_the_entries_that_parity_covers` is expected to fail.

@@ -6,10 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
-use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, OperatorId, REPLICA_COUNT, VolumeId};
-use zinvault_ledger::volume::Replica;
 
 use crate::receipt::Receipt;
 use crate::transport::CallError;
@@ -82,10 +81,10 @@ impl Client {
         let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
         let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
         let (chunk_count, sample_count) = (entry.chunk_count(), sample_count.clamp(1, entry.chunk_count()));
-        let audits = volume
-            .holders()
-            .iter()
-            .map(|holder| self.audit_copy(volume_id, holder.clone(), draw_positions(entry, sample_count), reader));
+        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
+        let audits = copies
+            .into_iter()
+            .map(|copy| self.audit_copy(volume_id, copy, draw_positions(entry, sample_count), reader));
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
     }
 
@@ -112,34 +111,35 @@ impl Client {
     async fn audit_copy(
         &self,
         volume_id: VolumeId,
-        mut holder: Replica,
+        (operator_id, mut version): (OperatorId, ReplicaVersion),
         positions: Vec<u64>,
         reader: Option<&AccountKey>,
     ) -> CopyAudit {
-        let mut result = self.check_chunks(volume_id, &holder, &positions, reader).await;
+        let mut result = self.check_chunks(volume_id, operator_id, version, &positions, reader).await;
         for _ in 0..MAX_VERSION_RETRY_COUNT {
             let Err(AuditVerdict::NoProof { .. }) = result else { break };
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { break };
-            let current = volume.find_replica(&holder.operator_id);
-            let Some(current) = current.filter(|current| current.version != holder.version) else { break };
-            holder = current.clone();
-            result = self.check_chunks(volume_id, &holder, &positions, reader).await;
+            let current = volume.find_replica(&operator_id).filter(|current| current.is_holder());
+            let Some(current) = current.filter(|current| current.version != version) else { break };
+            version = current.version;
+            result = self.check_chunks(volume_id, operator_id, version, &positions, reader).await;
         }
-        CopyAudit { operator_id: holder.operator_id, verdict: result.err().unwrap_or(AuditVerdict::Passed) }
+        CopyAudit { operator_id, verdict: result.err().unwrap_or(AuditVerdict::Passed) }
     }
 
     async fn check_chunks(
         &self,
         volume_id: VolumeId,
-        holder: &Replica,
+        operator_id: OperatorId,
+        version: ReplicaVersion,
         positions: &[u64],
         reader: Option<&AccountKey>,
     ) -> Result<(), AuditVerdict> {
-        let nodes = self.light_client.resolve_operators(&BTreeSet::from([holder.operator_id])).await;
+        let nodes = self.light_client.resolve_operators(&BTreeSet::from([operator_id])).await;
         let node = nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
         let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
         for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
-            let request = ChunkProofRequest { volume_id, version: holder.version, positions: positions.to_vec() };
+            let request = ChunkProofRequest { volume_id, version, positions: positions.to_vec() };
             let response = node.send_read_request(self, &request, reader, Duration::ZERO);
             let proofs: Vec<ChunkProof> = self.limit_unhedged_call(response).await?;
             if !proofs.iter().map(|proof| &proof.position).eq(positions) {
@@ -148,9 +148,7 @@ impl Client {
                 });
             }
             for proof in proofs {
-                proof
-                    .verify(&network_id, &holder.operator_id, &holder.version, seal_rounds)
-                    .map_err(CallError::from_invalid)?;
+                proof.verify(&network_id, &operator_id, &version, seal_rounds).map_err(CallError::from_invalid)?;
             }
         }
         Ok(())

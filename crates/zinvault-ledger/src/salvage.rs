@@ -160,6 +160,17 @@ impl Volume {
         holder_ids.chain(salvages.map(|copy| copy.operator_id)).take(REPLICA_COUNT)
     }
 
+    /// Lists the three copies that a client's audit of the file at `positions` checks: the holders', with a salvaged
+    /// one in place of each that does not count.
+    pub fn list_auditable_copies(&self, positions: Range<u64>) -> Vec<(OperatorId, ReplicaVersion)> {
+        let good_ids = Vec::from_iter(self.list_good_copies(positions.end).map(|holder| holder.operator_id));
+        let mut salvages = self.list_retained_salvages().filter(|copy| copy.record.covers_positions(&positions));
+        Vec::from_iter(self.holders().iter().map(|holder| {
+            let salvage = if good_ids.contains(&holder.operator_id) { None } else { salvages.next() };
+            salvage.map_or((holder.operator_id, holder.version), |copy| (copy.operator_id, copy.record.version))
+        }))
+    }
+
     /// Finds the salvaged copy that the obligation `obligation_id` audits.
     pub(crate) fn find_audited_salvage(&self, obligation_id: ObligationId) -> Option<&SalvagedCopy> {
         self.salvaged_copies.iter().find(|copy| copy.obligation_id == Some(obligation_id))

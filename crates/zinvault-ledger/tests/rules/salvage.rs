@@ -112,6 +112,18 @@ fn audited_salvaged_copies_count_for_intact_files_and_outlast_stalled_replacemen
 }
 
 #[test]
+fn client_audits_salvaged_copies_in_place_of_failed_holders() {
+    let mut fixture = Fixture::start(4);
+    let salvager_id = fixture.repairer_ids[0];
+    let version = fixture.record_salvage(salvager_id, GAP).version;
+    fixture.answer_audits_for(fixture.chain.state.parameters().deadline_ms);
+    let volume = get_volume(&fixture.chain, fixture.volume_id);
+    let holders = Vec::from_iter(volume.holders().iter().map(|holder| (holder.operator_id, holder.version)));
+    assert_eq!(volume.list_auditable_copies(INTACT_POSITIONS), [holders[0], (salvager_id, version), holders[2]]);
+    assert_eq!(volume.list_auditable_copies(GAP), holders);
+}
+
+#[test]
 fn false_gaps_replace_no_holder_and_do_not_stop_the_repair() {
     let mut fixture = Fixture::start(4);
     for operator_id in fixture.repairer_ids {

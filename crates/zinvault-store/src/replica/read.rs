@@ -240,7 +240,7 @@ impl StoredVersion {
         })
     }
 
-    fn read_unverified(&self, positions: Range<u64>) -> StoreResult<Vec<Chunk>> {
+    pub(super) fn read_unverified(&self, positions: Range<u64>) -> StoreResult<Vec<Chunk>> {
         self.check_positions(&positions)?;
         let mut chunks = vec![[0; CHUNK_LENGTH]; (positions.end - positions.start) as usize];
         for extent in self.list_extents(positions.clone()) {

@@ -53,13 +53,18 @@ impl StoredVersion {
     pub fn compute_outboard(&self, deal_index: u32) -> StoreResult<Vec<u8>> {
         let entry = &self.get_deal(deal_index)?.entry;
         let mut hasher = content::OutboardHasher::default();
-        for part in self.scan_sealed(entry.first_chunk..entry.end_chunk()) {
-            let (first_position, SealedChunks { mut chunks, .. }) = part?;
+        // The file id verifies the chunks. Their stripes may include a damaged neighbor.
+        for part in split_positions(entry.first_chunk..entry.end_chunk(), SCAN_CHUNK_COUNT) {
+            let (first_position, mut chunks) = (part.start, self.read_unverified(part)?);
             unseal_runs(&mut self.split_into_runs(first_position, &mut chunks)?, self.files.config().seal_rounds);
             let padded = chunks.as_flattened();
             hasher.update(&padded[..padded.len().min((entry.size - hasher.size()) as usize)]);
         }
-        Ok(hasher.finalize().1)
+        let (file_id, outboard) = hasher.finalize();
+        if file_id != entry.file_id {
+            return Err(self.files.report_damage(format_args!("deal {deal_index} does not match its file id")));
+        }
+        Ok(outboard)
     }
 
     /// Reads every byte that this version does not share with `intact_version`, and lists what is damaged.

@@ -309,3 +309,13 @@ fn copy_whose_first_file_is_a_gap_is_not_foreign() {
     writer.commit().unwrap();
     assert!(!fixture.store.has_foreign_copies());
 }
+
+#[test]
+fn outboard_is_recomputed_beside_a_damaged_file() {
+    let (fixture, files) = (Fixture::new(), seal_files(&[1_076 << 10, 1_077 << 10], 1));
+    let version = fixture.append_files(None, &files);
+    let pack = version.files.get_pack(version.extents[0].pack_number);
+    pack.write_at(1_076 << 10, &[!files[1].sealed.chunks[0][0]]).unwrap();
+    assert_eq!(version.compute_outboard(0).unwrap(), files[0].outboard);
+    assert!(version.compute_outboard(1).unwrap_err().is_data_loss());
+}

@@ -30,8 +30,7 @@ fn released_deals_and_removed_volumes_do_not_hide_an_older_saved_deal() {
     assert_eq!(list_tried_prefixes(&chain.state, &locations), [1]);
 }
 
-#[test]
-fn file_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
+fn save_late_upload() -> (State, VolumeId) {
     let parameters = Parameters { volume_bytes: 4 << 10, parity_group_size: 3, standby_count: 0, ..Parameters::dev() };
     let mut chain = TestChain::new(Parameters { deal_lifetime_ms: 400_000, ..parameters }, 12, 1);
     let volume_ids = [1, 2, 3].map(|byte| {
@@ -42,5 +41,20 @@ fn file_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
     chain.run_until(|state| !state.forming_groups().is_empty());
     chain.state = protect_closed_volumes(&chain.state);
     save_file(&mut chain, volume_ids[0], &vec![4; (1 << 20) + 1]);
-    assert_eq!(list_tried_prefixes(&chain.state, &[(volume_ids[0], 0), (volume_ids[0], 1)]), [2, 1]);
+    (chain.state, volume_ids[0])
+}
+
+#[test]
+fn file_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
+    let (state, volume_id) = save_late_upload();
+    assert_eq!(list_tried_prefixes(&state, &[(volume_id, 0), (volume_id, 1)]), [2, 1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovered receipt needs the entries of a late upload")]
+fn receipt_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
+    let (state, volume_id) = save_late_upload();
+    let proven_prefix = state.get_volume(volume_id).unwrap().parity.last_saved.as_ref().unwrap().saved.prefix;
+    let parity_prefix = state.find_parity_prefix(volume_id).unwrap();
+    assert_eq!(proven_prefix, parity_prefix, "known issue: a recovered receipt needs the entries of a late upload");
 }
