@@ -6,7 +6,8 @@ A model tester of storage and repair suspected both faults from the code. They c
 - It fetched all saved entries of the volume, but parity cannot decode those of a late upload, so no file of that volume could be read.
   It now fetches the group's prefix if that has the file.
 
-Tests: `query::tests::recovery` in `zinvault-node`. They check the selection; no cluster test covers the second fault.
+Tests: `released_deals_and_removed_volumes_do_not_hide_an_older_saved_deal`, `file_before_a_late_upload_needs_only_the_entries_that_parity_covers`.
+They check the selection; no cluster test covers the second fault.
 
 A repair had the second fault too, if the volume's three holders and both standbys were lost. It now salvages the group's prefix. The test is
 `files_that_parity_covers_are_copied_and_recorded_after_the_loss_of_a_late_upload`, with a short copy in place of the decoder.

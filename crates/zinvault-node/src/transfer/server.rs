@@ -26,7 +26,9 @@ const WORKER_COUNT: usize = 4;
 pub async fn serve_volumes(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let answer = |context: &NodeContext, access: &Access, request: Request| {
         let volume_id = request.volume_id;
-        let find_staged = |id| context.staging.find_file(id).filter(|staged| access.is_public(id, staged.account_id()));
+        let find_staged = |id| {
+            context.staging.find_file(id).filter(|staged| access.may_read_staged(volume_id, id, staged.account_id()))
+        };
         answer_request(
             &context.replicas,
             find_staged,

@@ -124,6 +124,17 @@ impl Access {
         }
     }
 
+    /// Returns whether the reader may have a staged file, which it requests for `volume_id`.
+    ///
+    /// The staging store knows no volumes, so a recent block must show that a withheld file belongs to that one.
+    pub fn may_read_staged(&self, volume_id: VolumeId, file_id: FileId, account_id: AccountId) -> bool {
+        let appended = self.view.recent_blocks.iter().flat_map(|block| &block.applied.appended);
+        let mut entries = appended.filter(|deals| deals.volume_id == volume_id).flat_map(|deals| &deals.entries);
+        self.is_public(file_id, account_id)
+            || (matches!(self.reader, Reader::Peer(peer) if self.is_custodian(volume_id, peer))
+                && entries.any(|entry| (entry.file_id, entry.account_id) == (file_id, account_id)))
+    }
+
     /// Returns whether an order that the tip lacks may withhold chunks of `entry`.
     pub fn has_missed_order(&self, entry: &DealEntry) -> bool {
         self.is_missed(entry.file_id, entry.account_id)
@@ -158,5 +169,51 @@ impl Access {
             custodians::decodes_former_group(state, volume_id, &operator.id)
                 || self.reachable_ids.as_deref().is_some_and(makes_interim_copy)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::Hash;
+    use zinvault_ledger::batch::Batch;
+    use zinvault_ledger::parameters::Parameters;
+    use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring};
+    use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
+
+    use super::*;
+    use crate::SealerFixture;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn staged_withheld_file_goes_only_to_the_custodians_of_its_volume() {
+        let mut fixture = SealerFixture::start(Parameters::dev(), 1);
+        let upload = fixture.build_upload(b"sealed filing");
+        let Batch::Deals(batch) = upload.batch() else { panic!("expected a deal batch") };
+        let (file_id, account_id, volume_id) = (batch.deals[0].deal.file_id, derive_account_id(0), fixture.volume_id);
+        let order = Order {
+            kind: OrderKind::Withhold,
+            file_id,
+            account_id: Some(account_id),
+            sequence: 0,
+            reason: "sealed".into(),
+        };
+        let keyring = derive_account_keyring(0);
+        let batch = WithholdingRecord::Order(order).sign_batch(fixture.chain.state.network_id(), &[&keyring]);
+        let order = fixture.chain.verify_batch(batch);
+        let view = fixture.build_view(&[&order, &upload], Hash::ZERO);
+        let state = &view.tip.state;
+        let get_custodian = |volume_id| {
+            let custodian_id = state.list_custodian_ids(volume_id).into_iter().next().unwrap();
+            Reader::Peer(state.get_operator(&custodian_id).unwrap().keys.transport_key)
+        };
+        let other_id = state.list_volumes().map(|volume| volume.id).find(|id| *id != volume_id).unwrap();
+        for (reader, requested_id, expected) in [
+            (get_custodian(volume_id), volume_id, true),
+            (get_custodian(other_id), other_id, false),
+            (Reader::Peer(keyring.public_key()), volume_id, false),
+            (Reader::Public, volume_id, false),
+        ] {
+            let access = Access { view: view.clone(), ..Access::new(fixture.get_context(), reader) };
+            assert_eq!(access.may_read_staged(requested_id, file_id, account_id), expected, "{reader:?}");
+        }
     }
 }

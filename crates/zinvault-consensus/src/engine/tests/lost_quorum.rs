@@ -251,3 +251,22 @@ fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
     network.start_nodes([OBSERVER]);
     network.wait_until_final(5..ALL_NODES.end, network.get_view(5).tip.block.height + 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the restart drops a block that the lost operators finalized")]
+fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.filter = Box::new(|from, to, message| {
+        let has_precommits = match &message {
+            Message::Finality(FinalityMessage::Votes(votes)) => votes.kind == VoteKind::Precommit,
+            other => matches!(other, Message::Finality(_) | Message::Response { .. }),
+        };
+        (!has_precommits || from >= 3 || to < 3).then_some(message)
+    });
+    network.run_for(60_000);
+    let final_height = network.get_view(0).finalized.block.height;
+    network.stop_nodes(0..3);
+    let base_height = configure_restart(&mut network);
+    assert!(base_height >= final_height, "known issue: the restart drops a block that the lost operators finalized");
+}
