@@ -86,7 +86,11 @@ impl Spool {
             records.extend(version1::convert_file(&directory, &path)?);
         }
         for (_, path) in files {
-            records.extend(SpoolFile::recover_records(&path)?);
+            match SpoolFile::recover_records(&path) {
+                // The release thread of a stopped gateway in this process has just deleted the file.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && path.symlink_metadata().is_err() => {}
+                result => records.extend(result?),
+            }
         }
         let (append_sender, receiver) = std::sync::mpsc::channel();
         let (release_sender, release_receiver) = std::sync::mpsc::channel();
