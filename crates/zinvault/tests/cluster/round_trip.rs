@@ -106,5 +106,7 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     assert!(get_time_ms(height + 6) - get_time_ms(height) < 4 * idle_interval_ms);
     let saves_file =
         |&height: &u64| get_block(height)["records"].as_array().unwrap().iter().any(|it| it["type"] == "saved");
-    assert!(is_idle_after((height..=devnet.get_tip_height(0)).find(saves_file).unwrap() + 7));
+    let saved_height = (height..=devnet.get_tip_height(0)).find(saves_file).unwrap();
+    let list_records = || devnet.list_records().into_iter().map(|it| format!("{} {}", it["height"], it["type"]));
+    assert!(is_idle_after(saved_height + 7), "{}", Vec::from_iter(list_records()).join(", "));
 }

@@ -37,7 +37,12 @@ fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
     processes.start_process(&mut ProcessInfo { command, ..ProcessInfo::clone(gateway) }).unwrap();
     wait_until("the gateway answers", Duration::from_secs(30), is_running);
     let file_ids = Vec::from_iter(contents.iter().map(|content| devnet.start_upload(content)));
-    file_ids.iter().for_each(|file_id| drop(devnet.wait_for_receipt(file_id)));
+    // The look-up of each receipt takes several round trips.
+    std::thread::scope(|scope| {
+        for chunk in file_ids.chunks(100) {
+            scope.spawn(|| chunk.iter().for_each(|file_id| drop(devnet.wait_for_receipt(file_id))));
+        }
+    });
 }
 
 /// Saves as many files of `file_size` as the link carries in `duration_s`, first with `put` and then with the gateway.
