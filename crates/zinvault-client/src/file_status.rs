@@ -44,9 +44,9 @@ pub enum FileState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Availability {
-    /// A node has given this client a verified segment, from a copy or from parity.
+    /// Nodes have given this client the file's last four segments, from a copy or from parity.
     Available,
-    /// No node has given this client a verified segment.
+    /// No node has given this client one of those segments, or one that a salvaged copy lacks.
     Unreachable,
     /// The paid term has ended, so the holders may delete the file.
     Expired,
@@ -168,7 +168,7 @@ impl Client {
             None => None,
             Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
             Some(_) if is_withheld => Some(Availability::Withheld),
-            Some(_) if self.has_readable_segment(deal.entry.file_id).await => Some(Availability::Available),
+            Some(_) if self.probe_segments(&deal.entry, volume.as_ref()).await => Some(Availability::Available),
             Some(_) => Some(Availability::Unreachable),
         };
         let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));

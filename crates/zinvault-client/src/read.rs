@@ -1,5 +1,7 @@
 //! Verified reads. No byte is returned before its segment is checked against the file id.
 
+mod readability;
+
 use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
@@ -72,26 +74,6 @@ impl Client {
             source,
             read_ahead_permits: None,
         })
-    }
-
-    /// Returns whether some node supplies the file's last segment, from a copy or from parity.
-    pub(crate) async fn has_readable_segment(&self, file_id: FileId) -> bool {
-        let source = SegmentSource::new(self, file_id, None);
-        let segment = tokio::time::timeout(PROBE_TIMEOUT, source.fetch_segment(LAST_SEGMENT_INDEX).boxed());
-        matches!(segment.await, Ok(Ok(_)))
-    }
-
-    /// Returns whether `reader` gets every segment of the file, which this downloads and verifies.
-    pub async fn is_file_readable(&self, file_id: FileId, reader: Option<Arc<AccountKey>>) -> bool {
-        let source = SegmentSource::new(self, file_id, reader);
-        let fetch_size = |index| source.fetch_segment(index).map(|result| result.map(|it| it.file_size)).boxed();
-        let Ok(file_size) = fetch_size(LAST_SEGMENT_INDEX).await else { return false };
-        for segment_index in 0..count_segments(file_size) - 1 {
-            if fetch_size(segment_index).await.is_err() {
-                return false;
-            }
-        }
-        true
     }
 }
 

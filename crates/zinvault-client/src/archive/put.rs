@@ -1,11 +1,11 @@
 //! Stores files and directories, and lists them in the catalog.
 //!
-//! Run again, it skips the files that have a valid local receipt, and the upload's own look-up finds the deals that
+//! Run again, it skips readable files with a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
 mod logged;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, SetOnce};
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::JoinSet;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::VolumeId;
 
 use super::naming::{build_root, describe_local_file, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
@@ -30,6 +29,8 @@ use crate::{ClientError, Content, UploadRequest};
 const MAX_PENDING_FILES: usize = 24_000;
 /// The files that are being listed. They share one sync of the disk.
 const MAX_CONCURRENT_LISTINGS: usize = 256;
+/// The stored files that are being read back. Each holds one segment.
+const MAX_CONCURRENT_READS: usize = 64;
 const MAX_UNSENT_FILES: usize = 1024;
 /// A run with more catalog records, three for each file, publishes them in several commits.
 pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 90_000;
@@ -88,8 +89,7 @@ struct Run {
     failed_paths: Mutex<HashSet<PathBuf>>,
     /// Set once every file has been reported. Later passes list files under other names, and report new failures only.
     is_repeating: AtomicBool,
-    /// Whether each volume of a local receipt is readable.
-    volume_results: Mutex<HashMap<VolumeId, Arc<OnceCell<bool>>>>,
+    read_permits: Semaphore,
     replaced_count: AtomicU64,
     listing_permits: Semaphore,
 }
@@ -123,7 +123,7 @@ impl Archive {
             replaced_count: AtomicU64::new(0),
             listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
             failed_paths: Mutex::default(),
-            volume_results: Mutex::default(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             is_repeating: false.into(),
         });
         loop {
@@ -284,9 +284,8 @@ impl Run {
         self.replaced_count.fetch_add(is_replaced.into(), Ordering::Relaxed);
     }
 
-    /// A receipt does not show that a copy is left. A given file is read whole, and in a directory one segment for
-    /// each volume. After a failure, the upload checks the file itself.
-    async fn is_still_stored(&self, file: &PendingFile, receipt: &Receipt) -> bool {
+    /// A receipt does not show that a copy is left, so the file is read back. After a failure, the upload checks it again.
+    async fn is_still_stored(&self, receipt: &Receipt) -> bool {
         let (Archive { client, account, .. }, file_id) = (&self.archive, receipt.entry().file_id);
         // A deal that the catalog lacks may be from a chain that the network has rejected.
         if !self.catalog.get_local_view().has_deal(receipt.entry()).await {
@@ -296,11 +295,8 @@ impl Run {
                 _ => {}
             }
         }
-        if file.is_root {
-            return client.is_file_readable(file_id, Some(account.clone())).await;
-        }
-        let result = self.volume_results.lock().entry(receipt.saved().volume_id).or_default().clone();
-        *result.get_or_init(|| client.has_readable_segment(file_id)).await
+        let _permit = self.read_permits.acquire().await;
+        Box::pin(client.is_deal_readable(receipt.saved().volume_id, receipt.entry(), account)).await
     }
 
     async fn obtain_receipt(
@@ -310,7 +306,7 @@ impl Run {
         write: Option<&PendingWrite>,
     ) -> Result<Receipt, ArchiveError> {
         if let Some(receipt) = &file.content.local_receipt
-            && Box::pin(self.is_still_stored(file, receipt)).await
+            && Box::pin(self.is_still_stored(receipt)).await
         {
             return Ok(receipt.clone());
         }

@@ -159,14 +159,17 @@ impl Driver<'_> {
 
     /// Any node can prove a deal, so one that this upload has not sent counts as saved only if the file is readable.
     async fn mark_unreadable_deals(&self, deals: &mut [KnownDeal]) {
-        let UploadRequest { account, digest, min_sequence, .. } = self.request;
-        let is_reusable = |deal: &KnownDeal| deal.status == DealStatus::Saved && deal.sequence >= *min_sequence;
-        if !self.has_checked_funds
-            && *min_sequence != STANDALONE_ENTRY_SEQUENCE
-            && deals.iter().any(is_reusable)
-            && !self.client.is_file_readable(digest.file_id, Some(account.clone())).await
-        {
-            deals.iter_mut().filter(|deal| is_reusable(deal)).for_each(|deal| deal.status = DealStatus::Unreadable);
+        let UploadRequest { account, min_sequence, .. } = self.request;
+        if self.has_checked_funds || *min_sequence == STANDALONE_ENTRY_SEQUENCE {
+            return;
+        }
+        for (deal, FoundDeal { volume_id, entry, .. }) in deals.iter_mut().zip(&self.found_deals) {
+            if deal.status == DealStatus::Saved
+                && deal.sequence >= *min_sequence
+                && !Box::pin(self.client.is_deal_readable(*volume_id, entry, account)).await
+            {
+                deal.status = DealStatus::Unreadable;
+            }
         }
     }
 

@@ -73,8 +73,8 @@ impl Upload {
 
     /// Tests whether a saved file is still readable, which its receipt does not show.
     pub async fn probe_copies(&self, client: &Client, account: &Arc<AccountKey>) {
-        if let Some(Ok(_)) = self.result.get() {
-            let is_readable = client.is_file_readable(self.file_id, Some(account.clone())).await;
+        if let Some(Ok(receipt)) = self.result.get() {
+            let is_readable = client.is_deal_readable(receipt.saved().volume_id, receipt.entry(), account).await;
             self.is_unreadable.store(!is_readable, Ordering::Relaxed);
         }
     }

@@ -20,6 +20,7 @@ mod hosts;
 mod integrator;
 mod last_tickets;
 mod load;
+mod lost_files;
 mod lost_quorum;
 mod money;
 mod names;

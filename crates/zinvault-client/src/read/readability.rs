@@ -1,0 +1,79 @@
+//! Tests whether a saved file can still be read, which its receipt does not show.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{FileId, VolumeId};
+use zinvault_ledger::standby::Protection;
+use zinvault_ledger::volume::Volume;
+use zinvault_seal::CHUNK_LENGTH;
+use zinvault_seal::content::count_segments;
+
+use super::{LAST_SEGMENT_INDEX, PROBE_TIMEOUT, SegmentSource, verify_segment};
+use crate::transport::{CallError, Hedge, Node, sort_by_health};
+use crate::wire::{ErrorCode, SEGMENT_LENGTH, SegmentRequest, SegmentResponse, WireError};
+use crate::{AccountKey, Client};
+
+/// A status reads this many segments at the end of a file.
+const PROBED_SEGMENT_COUNT: usize = 4;
+
+impl Client {
+    /// Returns whether the network supplies the file's last segments, and the first one that a salvaged copy in
+    /// `volume` lacks.
+    pub(crate) async fn probe_segments(&self, deal: &DealEntry, volume: Option<&Volume>) -> bool {
+        let gaps = volume.iter().flat_map(|it| &it.salvaged_copies).flat_map(|copy| &copy.record.gaps);
+        let gaps = gaps.filter(|gap| deal.first_chunk < gap.end && gap.start < deal.end_chunk());
+        let gap_offset = gaps.map(|gap| gap.start.saturating_sub(deal.first_chunk) * CHUNK_LENGTH as u64).min();
+        let last_indices = (0..count_segments(deal.size)).rev().take(PROBED_SEGMENT_COUNT);
+        let indices = BTreeSet::from_iter(last_indices.chain(gap_offset.map(|offset| offset / SEGMENT_LENGTH)));
+        let source = SegmentSource::new(self, deal.file_id, None);
+        for segment_index in indices {
+            let segment = tokio::time::timeout(PROBE_TIMEOUT, source.fetch_segment(segment_index).boxed());
+            if !matches!(segment.await, Ok(Ok(_))) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether `reader` gets every segment of the file of `deal`, which this downloads and verifies.
+    ///
+    /// Another deal for the same bytes may expire or be withheld, so the volume `volume_id` must have a copy or parity.
+    pub async fn is_deal_readable(&self, volume_id: VolumeId, deal: &DealEntry, reader: &Arc<AccountKey>) -> bool {
+        let has_copy = Box::pin(self.has_last_segment(volume_id, deal.file_id, reader)).await;
+        if !has_copy {
+            let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
+            if volume.find_protection() != Some(Protection::Parity) {
+                return false;
+            }
+        }
+        let source = SegmentSource::new(self, deal.file_id, Some(reader.clone()));
+        for segment_index in 0..count_segments(deal.size) - u64::from(has_copy) {
+            if source.fetch_segment(segment_index).boxed().await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether an operator of the volume `volume_id` supplies the last segment of `file_id`.
+    async fn has_last_segment(&self, volume_id: VolumeId, file_id: FileId, reader: &AccountKey) -> bool {
+        let call_node = |node: Arc<Node>| async move {
+            let request = SegmentRequest { file_id, segment_index: LAST_SEGMENT_INDEX };
+            match node.send_read_request(self, &request, Some(reader), Duration::ZERO).await? {
+                SegmentResponse::Segment(segment) => {
+                    verify_segment(&file_id, LAST_SEGMENT_INDEX, segment).map(drop).map_err(CallError::from_invalid)
+                }
+                _ => Err(CallError::Refused(WireError::new(ErrorCode::NotFound, "the node has no copy"))),
+            }
+        };
+        let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes.into_iter();
+        let operator_ids = volumes.filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
+        let operator_ids = BTreeSet::from_iter(operator_ids);
+        let nodes = sort_by_health(self.light_client.resolve_operators(&operator_ids).await);
+        Hedge::new(nodes, &self.segment_delay, call_node).wait_for_response().await.is_some()
+    }
+}

@@ -1,0 +1,71 @@
+//! The owner of a lost file stores it again.
+
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use crate::harness::{Devnet, compute_file_id, generate_content, list_files, parse_success, wait_until};
+use crate::records_office::{build_client_command, run_as_first_client, write_file};
+
+fn list_packs(devnet: &Devnet, index: usize, volume_id: u64) -> Vec<PathBuf> {
+    let is_pack = |path: &PathBuf| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.starts_with(&format!("{volume_id}.")) && name.ends_with(".pack")
+    };
+    list_files(&devnet.cluster.nodes[index].replica_dir).into_iter().filter(is_pack).collect()
+}
+
+/// A file gets a new deal once it has been unreadable for 90 time units.
+#[track_caller]
+fn assert_put_waits(devnet: &Devnet, arguments: &str) {
+    let arguments = format!("put {arguments} --timeout 3s");
+    let output = build_client_command(devnet, &devnet.cluster.clients[0].config, &arguments).output().unwrap();
+    let is_reported_as_saved = String::from_utf8_lossy(&output.stdout).contains("receipt_path");
+    assert!(!output.status.success() && !is_reported_as_saved, "`{arguments}`: {output:?}");
+}
+
+#[test]
+fn file_of_a_directory_with_a_damaged_first_segment_does_not_count_as_stored() {
+    let mut devnet = Devnet::start("--operators 4");
+    let (content, indices) = (generate_content(1, 2_500_000), [0, 1, 2, 3]);
+    write_file(&devnet.get_path("scans/page"), &content);
+    run_as_first_client(&devnet, "put scans");
+    let file_id = compute_file_id(&content);
+    let volume_id = devnet.get_file_status(&file_id)["volume_id"].as_u64().unwrap();
+    devnet.kill_nodes(&indices);
+    for index in indices {
+        std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
+        for path in list_packs(&devnet, index, volume_id) {
+            std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 16], 500_000).unwrap();
+        }
+    }
+    devnet.restart_nodes(&indices);
+    wait_until("the nodes are synced", devnet.get_intervals(60), || {
+        indices.iter().all(|&index| devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true))
+    });
+    assert_put_waits(&devnet, "scans");
+    assert_eq!(devnet.get_file_status(&file_id)["availability"], "unreachable");
+}
+
+#[test]
+fn copy_of_another_account_does_not_count_for_a_lost_deal() {
+    let devnet = Devnet::start("--operators 10 --set standby_count=0 --set parity_group_size=0");
+    let store_file = |client_index: usize| {
+        let arguments = format!("put deed --no-manifest --receipt-dir receipts-{client_index}");
+        let mut command = build_client_command(&devnet, &devnet.cluster.clients[client_index].config, &arguments);
+        let line = parse_success(command.output().unwrap()).remove(0);
+        let receipt = std::fs::read(devnet.get_path(line["receipt_path"].as_str().unwrap())).unwrap();
+        devnet.list_holders(&serde_json::from_slice(&receipt).unwrap())
+    };
+    let store_twice = |seed| {
+        let content = generate_content(seed, 5_000);
+        write_file(&devnet.get_path("deed"), &content);
+        let [own_holders, other_holders] = [0, 1].map(store_file);
+        other_holders.iter().any(|index| !own_holders.contains(index)).then_some((content, own_holders))
+    };
+    let (content, own_holders) = (0..30).find_map(store_twice).expect("two deals have different holders");
+    devnet.kill_nodes(&own_holders);
+    devnet.assert_readable(&content);
+    for receipt_directory in ["receipts-0", "no-receipts"] {
+        assert_put_waits(&devnet, &format!("deed --no-manifest --receipt-dir {receipt_directory}"));
+    }
+}
