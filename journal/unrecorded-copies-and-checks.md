@@ -1,0 +1,13 @@
+# Some copies, checks and repairs are not on the ledger (open)
+
+Found by a model's comparison of the promises with the manual. The ledger should record each copy, audit and repair. Four kinds leave no
+record, so a file's history lacks them.
+
+| not recorded | what a fix would take |
+| --- | --- |
+| Interim copies | They are made only while no block becomes final, so nothing can record them then. Recording them afterwards needs a new record and audits for copies that are about to be deleted. One whose operator becomes a replacement is recorded already. |
+| Spot checks | 600 operators make up to 12,000 a second. Their proofs would be about 50 MB/s for every node to verify (calculated), and a signed count without proofs shows nothing. A failed check does lead to a recorded heartbeat request or demand. |
+| Clients' audits | `audit` would have to send a demand, which needs a key and a deposit, and shares a budget of 100 in 200 s with all accounts. |
+| Healing | The replica root does not change, so nobody can verify that it happened. A new record would be the holder's own word, which it can omit. |
+
+Nothing was built, and there is no expected-failure test.
