@@ -48,7 +48,9 @@ fn file_of_a_directory_with_a_damaged_first_segment_does_not_count_as_stored() {
 
 #[test]
 fn copy_of_another_account_does_not_count_for_a_lost_deal() {
-    let devnet = Devnet::start("--operators 10 --set standby_count=0 --set parity_group_size=0");
+    // Each deal fills a volume.
+    let devnet =
+        Devnet::start("--operators 10 --set volume_bytes=200000 --set standby_count=0 --set parity_group_size=0");
     let store_file = |client_index: usize| {
         let arguments = format!("put deed --no-manifest --receipt-dir receipts-{client_index}");
         let mut command = build_client_command(&devnet, &devnet.cluster.clients[client_index].config, &arguments);
@@ -57,7 +59,7 @@ fn copy_of_another_account_does_not_count_for_a_lost_deal() {
         devnet.list_holders(&serde_json::from_slice(&receipt).unwrap())
     };
     let store_twice = |seed| {
-        let content = generate_content(seed, 5_000);
+        let content = generate_content(seed, 250_000);
         write_file(&devnet.get_path("deed"), &content);
         let [own_holders, other_holders] = [0, 1].map(store_file);
         other_holders.iter().any(|index| !own_holders.contains(index)).then_some((content, own_holders))

@@ -62,5 +62,11 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
     wait_until("the holder or a replacement has sealed the file again", devnet.get_intervals(90), || {
         (0..10).any(|index| get_sealed_bytes(&devnet, index) >= earlier_bytes[index] + file.content.len() as u64)
     });
-    assert!((0..10).any(|index| devnet.get_counter(index, "decoded_stripes") > Some(0)));
+    // The repair of a shard of the same size may have ended first.
+    wait_until("a shard holder has decoded a stripe", devnet.get_intervals(90), || {
+        (0..10).any(|index| devnet.get_counter(index, "decoded_stripes") > Some(0))
+    });
+    wait_until("the file has three copies on running nodes", devnet.get_intervals(90), || {
+        devnet.get_holders(&file.file_id).iter().filter(|index| !file.holders[1..].contains(index)).count() == 3
+    });
 }
