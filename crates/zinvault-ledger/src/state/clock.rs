@@ -50,10 +50,11 @@ impl State {
         if self.protocol_version() == 1 { self.ledger_time_ms() } else { self.globals.clock.confirmed_time_ms }
     }
 
-    /// Returns the timestamp up to which volumes are removed.
+    /// Returns the timestamp up to which volumes are removed and escrows are released.
     ///
-    /// It runs at most twice as fast as ledger time, so clocks that are years ahead remove a volume at most as early as
-    /// they have been wrong. After a stall it takes as long again to reach the tip's timestamp.
+    /// It runs at most a quarter faster than ledger time. After clocks that were ahead are corrected, ledger time has
+    /// three quarters of the true rate, so this time runs slower than the true time. After a stall it takes four times
+    /// the stall to reach the tip's timestamp.
     pub fn get_expiry_time_ms(&self) -> u64 {
         self.timestamp_ms() - self.globals.expiry_lag_ms
     }
@@ -101,7 +102,8 @@ impl State {
         let busy_step_ms = time_unit_ms + parameters.version1.map_or(time_unit_ms * 4 / 5, |old| old.min_delay_ms);
         let max_step_ms = if was_idle { parameters.idle_delay_ms } else { busy_step_ms.min(parameters.idle_delay_ms) };
         let (start_ms, expiry_time_ms) = (self.ledger_time_ms(), self.get_expiry_time_ms());
-        let end_ms = start_ms + header.timestamp_ms.saturating_sub(self.timestamp_ms()).min(max_step_ms);
+        let timestamp_step_ms = header.timestamp_ms.saturating_sub(self.timestamp_ms());
+        let end_ms = start_ms + timestamp_step_ms.min(max_step_ms);
         (self.globals.height, self.globals.timestamp_ms) = (header.height, header.timestamp_ms);
         if self.protocol_version() == 1 {
             self.globals.ledger_time_ms = end_ms;
@@ -111,7 +113,10 @@ impl State {
         self.confirm_time(header.producer_id, end_ms);
         let end_ms = (self.confirmed_time_ms() + parameters.deadline_ms * 3 / 4).clamp(start_ms, end_ms);
         if parameters.rules().delays_expiry_after_steps {
-            self.globals.expiry_lag_ms = header.timestamp_ms.saturating_sub(expiry_time_ms + 2 * (end_ms - start_ms));
+            // A clock step looks like a stall, but takes no time.
+            let is_discontinuous = timestamp_step_ms > parameters.deadline_ms.max(2 * max_step_ms);
+            let max_advance_ms = if is_discontinuous { 0 } else { (end_ms - start_ms) * 5 / 4 };
+            self.globals.expiry_lag_ms = header.timestamp_ms.saturating_sub(expiry_time_ms + max_advance_ms);
         }
         let (tick, clock) = (self.tick(), &mut self.globals.clock);
         (self.globals.ledger_time_ms, clock.recent_producers[0].1) = (end_ms, end_ms);

@@ -138,7 +138,7 @@ impl Transition<'_> {
             let volume = self.state.get_volume(*volume_id).filter(|_| self.state.rules().merges_groups);
             volume.map_or(1, |volume| volume.prefix.chunk_count)
         };
-        let (weights, timestamp_ms) = (Vec::from_iter(volume_ids.iter().map(get_weight)), self.state.timestamp_ms());
+        let (weights, start_ms) = (Vec::from_iter(volume_ids.iter().map(get_weight)), self.state.get_expiry_time_ms());
         let total_weight = weights.iter().sum::<u64>() * REPLICA_COUNT as u64;
         self.state.globals.producer_pool += amount;
         for (volume_id, weight) in volume_ids.into_iter().zip(weights) {
@@ -146,7 +146,7 @@ impl Transition<'_> {
             self.state.globals.producer_pool -= share * REPLICA_COUNT as u64;
             self.edit_volume(volume_id, |volume| {
                 for holder in &mut volume.replicas[..REPLICA_COUNT] {
-                    holder.paid_until_ms = if holder.escrow == 0 { timestamp_ms } else { holder.paid_until_ms };
+                    holder.paid_until_ms = if holder.escrow == 0 { start_ms } else { holder.paid_until_ms };
                     holder.escrow += share;
                 }
             });

@@ -74,7 +74,7 @@ impl Transition<'_> {
         let holder_share = (total - producer_cut) / REPLICA_COUNT as u64;
         for holder in &mut volume.replicas[..REPLICA_COUNT] {
             if holder.escrow == 0 {
-                holder.paid_until_ms = self.state.timestamp_ms();
+                holder.paid_until_ms = self.state.get_expiry_time_ms();
             }
             holder.escrow += holder_share;
         }
@@ -89,7 +89,7 @@ impl Transition<'_> {
 
     /// Removes the part of the escrow that belongs to the time since the last payment, and returns it.
     pub(crate) fn take_accrued_escrow(&self, replica: &mut Replica, expires_at_ms: u64) -> Credits {
-        let end_ms = self.state.timestamp_ms().min(expires_at_ms);
+        let end_ms = self.state.get_expiry_time_ms().min(expires_at_ms);
         let start_ms = std::mem::replace(&mut replica.paid_until_ms, end_ms);
         let amount =
             multiply_divide(replica.escrow, end_ms.saturating_sub(start_ms), expires_at_ms.saturating_sub(start_ms));

@@ -152,7 +152,7 @@ impl Transition<'_> {
             self.start_probation(&replaced_id);
         }
         holder.status = ReplicaStatus::Active;
-        holder.paid_until_ms = self.state.timestamp_ms();
+        holder.paid_until_ms = self.state.get_expiry_time_ms();
         holder.escrow = self.settle_copy(replaced, volume.expires_at_ms);
         if !self.is_version1() {
             volume.add_former_holder(replaced_id);

@@ -5,6 +5,7 @@ mod attestations;
 mod audits;
 mod blocks;
 mod catalog_log;
+mod clock_errors;
 mod conservation;
 mod deals;
 mod demands;

@@ -318,25 +318,25 @@ fn check_public_chunks_are_measured(mut fixture: Fixture) {
     assert!(fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation).is_empty());
     fixture.record_order(Withhold, Some(0));
     // One estimate depends on its scan's random key and range, so only a mean has narrow bounds.
-    let (mut total_ppm, mut half_total_ppm, mut refused_count) = (0, 0, 0);
+    let (mut total_ppm, mut refused_count) = (0, 0);
     for _ in 0..SCAN_COUNT {
         let obligation = fixture.wait_for_scan();
-        let public_end = obligation.scan.as_ref().unwrap().positions.end;
+        let scan = obligation.scan.as_ref().unwrap();
+        let public_end = scan.positions.end;
         let half_answer = fixture.build_answer(&obligation, FILE_CHUNKS..FILE_CHUNKS.midpoint(public_end));
         let half_result = fixture.measure_answer(&obligation, &half_answer);
         assert_matches!(half_result, Err(BatchError::WrongHits { .. }) | Ok(..MIN_STORED_PPM));
         refused_count += u64::from(half_result.is_err());
-        half_total_ppm += half_result.unwrap_or(0);
+        // Only an estimate of over 52% of the public chunks passes the threshold, so the bound is 60% of them.
+        let max_ppm = 1_000_000 - 400_000 * (public_end - FILE_CHUNKS) / scan.chunk_count();
+        assert!(half_result.iter().all(|ppm| *ppm <= max_ppm), "{half_result:?} exceeds {max_ppm}");
         let answer = fixture.build_answer(&obligation, SECOND_FILE);
         total_ppm += fixture.measure_answer(&obligation, &answer).unwrap();
         let batch = fixture.sign_answer(&obligation, answer);
         include_batch(&mut fixture.chain, batch);
     }
     assert_matches!(total_ppm / SCAN_COUNT, 950_000..1_050_000);
-    assert!(
-        refused_count > 0 && half_total_ppm <= 750_000 * (SCAN_COUNT - refused_count),
-        "{refused_count}, {half_total_ppm}"
-    );
+    assert!(refused_count >= SCAN_COUNT * 2 / 3, "refused_count is {refused_count}");
 }
 
 #[test]
