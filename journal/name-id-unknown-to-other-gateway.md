@@ -1,8 +1,10 @@
-# Another gateway answers 200 for a failed name (open)
+# Another gateway answers 200 for a failed name (partly open)
 
 Found by a model tester of the catalog fixes.
 
 - **Symptom.** The loser of two uploads with `replaces=none` got `409` from its own gateway, and a receipt from the other.
-- **Cause, read from the code.** An unknown `name_id` counts as a success.
-- **Possible fix, not built.** Put the id into the catalog entry, where every gateway can look it up.
-- **Test.** None.
+- **Cause.** An unknown `name_id` counted as a success.
+- **Fix.** Half of the id is a keyed hash of the path. For an unknown id, a gateway gives the receipt only if the catalog lists the file under that path, and otherwise `404`.
+- **Open.** The catalog does not say which request listed a version, so an earlier version with the same bytes and path counts too.
+- **Tests.** `other_gateway_confirms_only_a_listed_name`, and the expected failure `earlier_version_does_not_confirm_a_later_name`.
+- **Cost.** One read of the catalog for an unknown id. After a key rotation, the ids of earlier successes get `404`.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::outbox::Batch;
-use super::records::{BUCKET_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
+use super::records::{BUCKET_SECTION, INTENT_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Record, Sources, Table, replace_time, split_time};
 use super::{Catalog, Change, Entry, View};
@@ -191,6 +191,12 @@ impl Catalog {
             return Ok(());
         }
         tracing::warn!(%error, "postponing {} catalog changes of an interrupted command", changes.len());
+        // The intents must stay open until the postponed changes are published.
+        let closing_records = Vec::from_iter(table.list_records().filter(|(key, _)| key[0] == INTENT_SECTION));
+        for record in closing_records {
+            table.remove_record_if(&record.0, |_| true);
+            changes.push(vec![record]);
+        }
         self.outbox.postpone_changes(changes).await
     }
 }

@@ -21,6 +21,9 @@ use super::write::LogEntry;
 use super::{Catalog, Change, Entry, StampedWrite, View};
 use crate::ClientError;
 
+/// Covers every path. Each intent waits for a receipt, so an outbox uses this name from its second root name on.
+const WILDCARD_ROOT_NAME: &[u8] = b"/";
+
 #[derive(Clone)]
 pub(super) struct Intent {
     max_time_ms: u64,
@@ -52,6 +55,12 @@ impl Intent {
     }
 }
 
+/// Returns whether the log has an intent that covers `root_name` up to `max_time_ms`, or `None` if none was sent.
+fn find_intent_state(intents: &OwnIntents, root_name: &[u8], max_time_ms: u64) -> Option<bool> {
+    let candidates = [root_name, WILDCARD_ROOT_NAME].into_iter().filter_map(|name| intents.get(name));
+    candidates.filter_map(|&(time_ms, is_saved)| (time_ms >= max_time_ms).then_some(is_saved)).max()
+}
+
 fn is_closed(value: &[u8]) -> bool {
     matches!(decode_value(value), Some((_, true)))
 }
@@ -71,7 +80,7 @@ impl View {
         let Ok(intents) = self.snapshot.open_intents.get_or_try_init(list_open_intents).await else { return true };
         for intent in intents {
             if entry.modified_at_ms <= intent.max_time_ms
-                && get_root_name(&entry.path) == intent.root_name
+                && (intent.root_name == get_root_name(&entry.path) || intent.root_name == WILDCARD_ROOT_NAME)
                 && !self.sources.get_value(intent.to_key()).await.is_some_and(|value| is_closed(&value))
             {
                 return true;
@@ -102,21 +111,23 @@ impl Catalog {
         for record in records {
             root_names.extend(view.find_replaced_root(record).await);
         }
-        let has_intent = |intents: &OwnIntents, name: &[u8]| intents.get(name).is_some_and(|it| it.0 >= max_time_ms);
+        let list_uncovered_names = |intents: &OwnIntents| {
+            let is_uncovered = |name: &&[u8]| find_intent_state(intents, name, max_time_ms).is_none();
+            Vec::from_iter(root_names.iter().copied().filter(is_uncovered))
+        };
         let mut intents = self.own_intents.read().await;
-        if !root_names.iter().all(|name| has_intent(&intents, name)) {
+        if !list_uncovered_names(&intents).is_empty() {
             drop(intents);
             let mut locked_intents = self.own_intents.write().await;
-            for name in &root_names {
-                if !has_intent(&locked_intents, name) {
-                    let intent = Intent { max_time_ms, nonce: rand::random(), root_name: name.to_vec() };
-                    let is_saved = can_append_entry(&view.snapshot) && Box::pin(self.save_intent(&intent)).await;
-                    locked_intents.insert(intent.root_name, (max_time_ms, is_saved));
-                }
+            while let Some(name) = list_uncovered_names(&locked_intents).pop() {
+                let root_name = if locked_intents.keys().all(|it| it == name) { name } else { WILDCARD_ROOT_NAME };
+                let intent = Intent { max_time_ms, nonce: rand::random(), root_name: root_name.to_vec() };
+                let is_saved = can_append_entry(&view.snapshot) && Box::pin(self.save_intent(&intent)).await;
+                locked_intents.insert(intent.root_name, (max_time_ms, is_saved));
             }
             intents = locked_intents.downgrade();
         }
-        (root_names.iter().all(|&name| intents[name].1), intents)
+        (root_names.iter().all(|name| find_intent_state(&intents, name, max_time_ms) == Some(true)), intents)
     }
 
     /// The outbox gets the closing record first, so that a process that adopts it closes the intent.
@@ -137,7 +148,9 @@ impl Catalog {
         }
         let (mut total_price, mut closing_records) = (0, Change::default());
         root_names.retain(|_| can_append_entry(snapshot));
-        for root_name in root_names {
+        // Any name may be the first to be replaced, and the longest costs the most.
+        let wildcard_name = (root_names.len() > 1).then(|| WILDCARD_ROOT_NAME.to_vec());
+        for root_name in root_names.into_iter().max_by_key(Vec::len).into_iter().chain(wildcard_name) {
             let intent = Intent { max_time_ms: 0, nonce: [0; 8], root_name };
             let stamped: StampedWrite = self.begin_write(intent.to_change(false).into()).as_stamped().clone();
             let price = self.store.compute_entry_price(self.encrypt_entry(stamped.clone(), None)?.len() as u64);

@@ -21,6 +21,7 @@ mod publish;
 mod records;
 mod relisting;
 mod renewal;
+mod replacement_marker;
 mod series;
 mod snapshot;
 mod store;
@@ -33,7 +34,7 @@ mod write;
 mod writer;
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -81,6 +82,7 @@ pub struct Catalog {
     reader: Arc<BlockReader>,
     terms: Arc<TermCache>,
     outbox: Arc<Outbox>,
+    marker_directory: Option<Arc<Path>>,
     snapshot: Mutex<Arc<Snapshot>>,
     /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
     last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
@@ -120,6 +122,7 @@ impl Catalog {
             compaction: compaction::Trigger::new(store.time_unit()),
             store,
             reader: Arc::new(reader),
+            marker_directory: directory.as_ref().map(|path| path.join("replacements").into()),
             outbox: Outbox::open(directory)?,
             snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
             last_refresh: Default::default(),
@@ -139,13 +142,18 @@ impl Catalog {
         self.account.id
     }
 
+    /// Computes a hash of `message` that only a holder of the account's key can compute.
+    pub fn compute_keyed_hash(&self, message: Vec<u8>) -> [u8; 32] {
+        blake3::derive_key("zinvault catalog keyed hash", &self.secret.encrypt_entry(message))
+    }
+
     /// Returns the number of unpublished records.
     pub fn count_unpublished_records(&self) -> usize {
         self.outbox.count_records()
     }
 
     /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
-    /// in memory only after an error. The first change that replaces content below a root name waits for a log entry.
+    /// in memory only after an error. A change that replaces content may wait for the log entry of an intent.
     pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
         if change.0.is_empty() {
             return Ok(());
@@ -209,7 +217,8 @@ impl Catalog {
     fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
         tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
-        View { sources, snapshot, terms: self.terms.clone(), resolves_terms: false }
+        let marker_directory = self.marker_directory.clone();
+        View { sources, snapshot, marker_directory, terms: self.terms.clone(), resolves_terms: false }
     }
 
     async fn refresh_snapshot(&self) -> Result<Arc<Snapshot>, ClientError> {

@@ -234,7 +234,7 @@ impl Catalog {
             let entry = self.encrypt_entry(stamped, None);
             entry.is_ok_and(|entry| receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
         };
-        is_proven(write.as_stamped().clone()) || is_proven(write.to_original())
+        is_proven(write.as_stamped().clone()) || write.list_original_forms().any(is_proven)
     }
 
     /// Ends the `abandoned` write. It is forgotten at once if `receipt` has its entry or that of its `replacement`.

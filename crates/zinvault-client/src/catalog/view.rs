@@ -1,6 +1,7 @@
 //! Queries of a catalog.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
@@ -28,6 +29,7 @@ const PREFETCH_FACTOR: usize = 8;
 pub struct View {
     pub(super) snapshot: Arc<Snapshot>,
     pub(super) sources: Sources,
+    pub(super) marker_directory: Option<Arc<Path>>,
     pub(super) terms: Arc<TermCache>,
     /// See [`View::with_manifest_terms`].
     pub(super) resolves_terms: bool,
@@ -285,6 +287,7 @@ impl View {
             Some(path) => {
                 let Some(entry) = self.find_entry(path).await else { return false };
                 is_unchanged(&entry, deal, &naming.attributes)
+                    && !self.has_replacement_marker(&entry)
                     && !Box::pin(self.has_open_intent(&entry)).await
                     && self.check_complete().is_ok()
             }

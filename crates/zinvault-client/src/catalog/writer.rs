@@ -49,11 +49,15 @@ impl PendingWrite {
         stamped
     }
 
-    /// Returns the write as its first process sent it.
-    pub(super) fn to_original(&self) -> StampedWrite {
+    /// Lists the forms in which the write's first process may have sent it. The number of ids that
+    /// [`PendingWrite::to_resumable`] has appended to `superseded_ids` is unknown.
+    pub(super) fn list_original_forms(&self) -> impl Iterator<Item = StampedWrite> {
         let mut stamped = self.stamped.clone();
         stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms | PROVISIONAL_TIME_FLAG);
-        stamped
+        (0..=stamped.stamp.superseded_ids.len()).rev().map(move |id_count| {
+            stamped.stamp.superseded_ids.truncate(id_count);
+            stamped.clone()
+        })
     }
 
     /// Declares that the write is not sent again, so that no later write waits for it.

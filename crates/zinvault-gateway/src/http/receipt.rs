@@ -69,7 +69,21 @@ pub(super) async fn get_receipt(
             return wait_for_upload(failure, deadline).await;
         }
     }
-    let token_account_id = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.id);
+    let response = wait_for_file(&services, file_id, &parameters, &headers, deadline).await?;
+    if let Some(name_id) = parameters.name_id.filter(|_| response.status() == StatusCode::OK) {
+        Box::pin(services.uploads.check_name_listed(name_id, &file_id, parameters.account_id)).await?;
+    }
+    Ok(response)
+}
+
+async fn wait_for_file(
+    services: &Services,
+    file_id: FileId,
+    parameters: &Parameters,
+    headers: &HeaderMap,
+    deadline: Instant,
+) -> Result<Response, WireError> {
+    let token_account_id = authenticate_account(&services.accounts, headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         let search_network =
             || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);

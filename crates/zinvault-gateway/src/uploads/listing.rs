@@ -148,8 +148,9 @@ impl Listing {
         file_id: FileId,
     ) -> Result<Option<PendingName>, WireError> {
         let Some(path) = self.get_path().map(Vec::from) else { return Ok(None) };
+        let id = compute_name_id(&self.catalog, metadata, &path);
         let request = NameRequest { account_id: self.catalog.account_id(), path, file_id };
-        names.insert_name(compute_name_id(metadata), request, self.is_exclusive).map(Some)
+        names.insert_name(id, request, self.is_exclusive).map(Some)
     }
 
     pub(super) fn is_durable_with_guard(&self) -> bool {

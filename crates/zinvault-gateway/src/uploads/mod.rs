@@ -22,8 +22,8 @@ use zinvault_client::{AccountKey, Client, FileDigest, StageTimer, UploadRequest}
 use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
+use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_name_taken_error};
-use names::{PendingName, PendingNames};
 use registry::Registry;
 pub(crate) use registry::Upload;
 
@@ -71,6 +71,7 @@ pub(crate) struct Uploads {
     pub unsent_quota: Arc<Quota>,
     pub spool_quota: Arc<Quota>,
     pub pending_names: PendingNames,
+    listed_names: ListedNames,
     client: Arc<Client>,
     catalogs: HashMap<AccountId, Arc<Catalog>>,
     failures: FailureStore,
@@ -112,6 +113,7 @@ impl Uploads {
             unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
             spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
             pending_names: PendingNames::default(),
+            listed_names: ListedNames::new(),
             client,
             failures: failure_store,
             failure_keys: Mutex::default(),
@@ -319,9 +321,13 @@ impl Uploads {
 
     /// The failure of a name is kept like that of a file, under the name's id.
     async fn finish_listing(&self, listing: Listing, receipt: &Receipt, is_sender: bool, name: Option<&PendingName>) {
-        if let (Err(error), Some(name)) = (listing.finish_write(&self.client, receipt, is_sender, name).await, name) {
+        let result = listing.finish_write(&self.client, receipt, is_sender, name).await;
+        let Some(name) = name else { return };
+        if let Err(error) = result {
             self.record_failure(name.id, receipt.entry().account_id, &error).await;
             self.register_failure(name.id, receipt.entry().account_id, error);
+        } else {
+            self.listed_names.insert_name(name.id);
         }
     }
 

@@ -4,11 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use hashlink::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+use zinvault_client::ClientError;
+use zinvault_client::catalog::Catalog;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, FileId};
+
+use super::Uploads;
+
+const NONCE_BYTES: usize = 16;
+const MAX_CACHED_NAMES: usize = 65_536;
 
 /// Identifies the name of one upload request, also after a restart.
 pub(crate) type NameId = Hash;
@@ -36,9 +44,64 @@ pub(super) struct PendingName {
     names: PendingNames,
 }
 
+/// The latest names that have succeeded at this gateway.
+pub(super) struct ListedNames(Mutex<LruCache<NameId, ()>>);
+
+impl ListedNames {
+    pub fn new() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_CACHED_NAMES)))
+    }
+
+    pub fn insert_name(&self, id: NameId) {
+        self.0.lock().insert(id, ());
+    }
+}
+
 /// Computes the id from the `metadata` of a spool record, which has a unique stamp.
-pub(super) fn compute_name_id(metadata: &[u8]) -> NameId {
-    Hash(blake3::derive_key("zinvault gateway name id", metadata))
+pub(super) fn compute_name_id(catalog: &Catalog, metadata: &[u8], path: &[u8]) -> NameId {
+    bind_path(catalog, Hash(blake3::derive_key("zinvault gateway name id", metadata)), path)
+}
+
+/// Replaces the second half of `id` by a hash of `path`. The hash is keyed, so that no request can test a guessed path.
+fn bind_path(catalog: &Catalog, mut id: NameId, path: &[u8]) -> NameId {
+    let hash = catalog.compute_keyed_hash([&id.0[..NONCE_BYTES], path].concat());
+    id.0[NONCE_BYTES..].copy_from_slice(&hash[NONCE_BYTES..]);
+    id
+}
+
+async fn has_name(catalog: &Catalog, id: NameId, file_id: &FileId) -> Result<bool, ClientError> {
+    let view = catalog.fetch_view().await?;
+    let versions = view.find_file(file_id).await.unwrap_or_default().versions;
+    if versions.iter().any(|version| bind_path(catalog, id, &version.path) == id) {
+        return Ok(true);
+    }
+    view.check_complete().map(|()| false)
+}
+
+impl Uploads {
+    /// Fails unless the name `id` has succeeded here, or a catalog lists `file_id` as a version of its path.
+    pub async fn check_name_listed(
+        &self,
+        id: NameId,
+        file_id: &FileId,
+        account_id: Option<AccountId>,
+    ) -> Result<(), WireError> {
+        if self.listed_names.0.lock().contains_key(&id) {
+            return Ok(());
+        }
+        let message = format!("`name_id` {id} is not listed: it has failed, or is pending at another gateway");
+        let mut error = WireError::new(ErrorCode::NotFound, message);
+        for catalog in self.catalogs.values().filter(|catalog| account_id.is_none_or(|it| it == catalog.account_id())) {
+            match has_name(catalog, id, file_id).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(cause) => {
+                    error = WireError::new(ErrorCode::Unavailable, format!("cannot look up `name_id`: {cause}"))
+                }
+            }
+        }
+        Err(error)
+    }
 }
 
 pub(crate) fn build_name_taken_error() -> WireError {

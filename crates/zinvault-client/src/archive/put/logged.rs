@@ -21,6 +21,13 @@ impl Run {
         let mut write = self.catalog.begin_write(write);
         let is_name_taken = |entry: &Entry| entry.digest.file_id != file_id && is_foreign(entry, &file.root);
         let attached_write = Some(&write).filter(|_| !old_entry.as_ref().is_some_and(is_name_taken));
+        let create_marker = |old_entry: Option<Entry>| async move {
+            match old_entry {
+                Some(entry) if entry.digest.file_id != file_id => self.catalog.create_replacement_marker(&entry).await,
+                _ => Ok(()),
+            }
+        };
+        create_marker(old_entry.clone()).await?;
         let receipt = self.obtain_receipt(file, progress, attached_write).await?;
         let mut is_attached = self.catalog.is_attached(&write, &receipt);
         if let Err(error) = check_unchanged(file).await {
@@ -36,9 +43,13 @@ impl Run {
                 break;
             }
             let may_skip = !is_attached && !self.has_unsaved_entries;
-            if may_skip && is_listed(&view, &write.as_stamped().write, receipt.entry()).await
+            let is_skipped = may_skip && is_listed(&view, &write.as_stamped().write, receipt.entry()).await;
+            if is_skipped
                 || apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Write)).await?
             {
+                if let Some(entry) = old_entry.as_ref().filter(|_| !is_skipped) {
+                    self.catalog.remove_replacement_marker(entry).await;
+                }
                 self.count_replacement(old_entry, receipt.entry());
                 break;
             }
@@ -46,6 +57,7 @@ impl Run {
             let (next_write, entry) = build_local_write(&view, path, file_id, &file.root).await;
             view.check_complete()?;
             (write, old_entry, is_attached) = (self.catalog.begin_write(next_write), entry, false);
+            create_marker(old_entry.clone()).await?;
         }
         self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await
     }

@@ -366,3 +366,85 @@ async fn put_is_not_skipped_because_stale_nodes_report_its_earlier_content() {
     fixture.store.0.lock().stale_state = None;
     fixture.assert_listing("a=1").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn put_of_many_roots_waits_for_two_intents_that_cover_them_all() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let paths = ["a", "b", "c", "d", "e"];
+    for path in paths {
+        fixture.publish_file(path, &make_deal(1)).await;
+    }
+    let (killed, entry_count) = (fixture.open_catalog_in(&directory), fixture.store.0.lock().entries.len());
+    let view = killed.fetch_view().await.unwrap();
+    for path in paths {
+        let (time_ms, mut change) = (compute_next_time(None), Change::default());
+        assert!(view.find_entry(path.as_bytes()).await.is_some());
+        change.set_entry(&Entry::new(path.into(), &make_deal(2), Attributes::default(), time_ms));
+        killed.apply_change(change).await.unwrap();
+    }
+    assert_eq!(fixture.store.0.lock().entries.len() - entry_count, 2);
+    drop((view, killed));
+    for path in paths {
+        fixture.publish_file(path, &make_deal(1)).await;
+    }
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    assert_eq!(fixture.describe_catalog().await, "a=1 b=1 c=1 d=1 e=1");
+}
+
+#[tokio::test]
+async fn intent_of_a_postponed_change_stays_open() {
+    for is_frozen in [false, true] {
+        let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+        fixture.publish_file("a", &make_deal(1)).await;
+        let killed = fixture.open_catalog_in(&directory);
+        add_file(&killed, "a", &make_deal(2)).await;
+        kill_writer(killed, is_frozen).await;
+        write_file(&fixture.open_catalog(), "b", 3).await;
+        let entry_id = fixture.store.0.lock().entries.last().unwrap().leaves.entry.file_id;
+        fixture.store.0.lock().unavailable_ids.insert(entry_id);
+        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+        fixture.store.0.lock().unavailable_ids.clear();
+        fixture.publish_file("a", &make_deal(1)).await;
+        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+        fixture.assert_listing("a=1 b=3").await;
+    }
+}
+
+/// Returns the listing after a `put` of the unchanged content, and then the entry of an earlier `put`.
+async fn put_before_late_entry(is_same_directory: bool) -> String {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    fixture.publish_file("a", &make_deal(1)).await;
+    let killed = fixture.open_catalog_in(&directory);
+    let (entry, guard) = killed.fetch_view().await.unwrap().find_entry_with_state_guard(b"a").await;
+    let write = killed.begin_write(Write { guard, ..Naming { path: Some("a".into()), ..Naming::default() }.into() });
+    killed.create_replacement_marker(&entry.unwrap()).await.unwrap();
+    let later = if is_same_directory { fixture.open_catalog_in(&directory) } else { fixture.open_catalog() };
+    add_file(&later, "a", &make_deal(1)).await;
+    later.publish_changes().await.unwrap();
+    killed.apply_write(&write, Some(make_deal(2))).await.unwrap();
+    fixture.describe_catalog().await
+}
+
+#[tokio::test]
+async fn entry_in_flight_does_not_replace_a_later_put_of_the_unchanged_content() {
+    assert_eq!(put_before_late_entry(true).await, "a=1");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an entry in flight is unknown in another directory")]
+async fn entry_in_flight_does_not_replace_a_later_put_from_another_directory() {
+    let listing = put_before_late_entry(false).await;
+    assert_eq!(listing, "a=1", "known issue: an entry in flight is unknown in another directory");
+}
+
+#[tokio::test]
+async fn resumed_write_recognizes_its_entry_after_an_earlier_guarded_write() {
+    let fixture = Fixture::new();
+    let (killed, naming) = (fixture.open_catalog(), Naming { path: Some("a".into()), ..Naming::default() });
+    let guard = Some(killed.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+    let _guarded_write = killed.begin_write(Write { guard, ..naming.clone().into() });
+    let write = killed.begin_write(naming.into());
+    let expected_entry = killed.start_entry(&write, None).unwrap();
+    let resumed = fixture.open_catalog().resume_write(write.to_resumable());
+    assert!(resumed.list_original_forms().any(|it| killed.encrypt_entry(it, None).unwrap() == expected_entry));
+}
