@@ -25,6 +25,13 @@ const REPLACEMENT_SAMPLE_COUNT: u64 = 64;
 /// Such an audit has this fraction of the hits of a scheduled one.
 const REPLACEMENT_HIT_DIVISOR: u64 = 8;
 
+/// The stored part of one answered range, for the short-term and for the long-term estimate.
+#[derive(Clone, Copy)]
+pub(crate) struct RangeEstimate {
+    bounded_ppm: u64,
+    unbiased_ppm: u64,
+}
+
 impl Transition<'_> {
     /// The seed has nothing that the block's producer chooses.
     pub(crate) fn create_audit_randomness(&self, operator_id: &OperatorId) -> RandomStream {
@@ -190,9 +197,11 @@ impl Transition<'_> {
         let obligation = replica.obligations.remove(index);
         replica.pass_scan(&obligation);
         let complete_hash = confirmed.map(|confirmed| confirmed.confirmation.highest_hash);
-        let range_ppm =
-            obligation.scan.as_ref().map(|it| exemption.estimate_stored_ppm(it, highest_hash, complete_hash));
-        self.update_storage_estimate(replica, &obligation, range_ppm);
+        let range_estimate = obligation.scan.as_ref().map(|scan| RangeEstimate {
+            bounded_ppm: exemption.estimate_stored_ppm(scan, highest_hash, complete_hash),
+            unbiased_ppm: exemption.estimate_unbiased_ppm(scan, highest_hash, complete_hash),
+        });
+        self.update_storage_estimate(replica, &obligation, range_estimate);
         let payment = match obligation.demander {
             None => self.take_storage_payment(replica, volume.expires_at_ms),
             Some(_) if self.is_version1() => self.settle_version1_demand(replica, obligation),
@@ -209,23 +218,24 @@ impl Transition<'_> {
         Ok(())
     }
 
-    /// Averages in a holder's scan. Without a `range_ppm` it is unanswered, and its range counts as empty.
+    /// Averages in a holder's scan. Without a `range_estimate` it is unanswered, and its range counts as empty.
     pub(crate) fn update_storage_estimate(
         &mut self,
         replica: &Replica,
         obligation: &Obligation,
-        range_ppm: Option<u64>,
+        range_estimate: Option<RangeEstimate>,
     ) {
         let Some(scan) = obligation.scan.as_ref().filter(|scan| scan.is_scheduled && replica.is_holder()) else {
             return;
         };
-        let long_term_ppm = range_ppm.filter(|_| self.state.rules().has_long_term_estimates);
+        let long_term_ppm =
+            range_estimate.map(|it| it.unbiased_ppm).filter(|_| self.state.rules().has_long_term_estimates);
         let operator = self.get_operator_mut(&replica.operator_id);
         let estimate = &mut operator.storage_estimate;
         if let Some(range_ppm) = long_term_ppm {
             operator.long_term_estimate.record_range(scan.chunk_count(), estimate.audited_chunk_count, range_ppm);
         }
-        let range_ppm = range_ppm.unwrap_or(0);
+        let range_ppm = range_estimate.map_or(0, |it| it.bounded_ppm);
         if obligation.is_overdue {
             estimate.amend_range(scan.chunk_count(), range_ppm);
         } else {

@@ -88,6 +88,14 @@ impl Exemption {
             estimate_range_ppm(chunk_count, scan.required_hit_count.into(), hash).min(average_with(MAX_EXEMPT_PPM))
         })
     }
+
+    /// Like [`Self::estimate_stored_ppm`] without its bound, which lowers an honest holder's mean by several percent.
+    pub fn estimate_unbiased_ppm(&self, scan: &Scan, public_hash: u64, complete_hash: Option<u64>) -> u64 {
+        match complete_hash {
+            Some(hash) => estimate_range_ppm(scan.chunk_count(), scan.required_hit_count.into(), hash),
+            None => self.estimate_stored_ppm(scan, public_hash, None),
+        }
+    }
 }
 
 impl State {
@@ -117,5 +125,27 @@ impl Volume {
         let obligations = self.replicas.iter().flat_map(|replica| &replica.obligations);
         let versions = obligations.map(|it| it.version).chain(self.replicas.iter().map(|replica| replica.version));
         versions.map(|version| version.prefix)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn unbiased_estimate_of_an_intact_copy_with_a_withheld_part_has_a_mean_of_one() {
+        let (exemption, mut rng) = (Exemption(Vec::from_iter(Some(0..25))), StdRng::seed_from_u64(1));
+        let (positions, key) = (0..200, crate::Hash::ZERO);
+        let scan = Scan { positions, key, threshold: u64::MAX, required_hit_count: 9, is_scheduled: true };
+        let draw_estimate = |_| {
+            let hashes = Vec::from_iter((0..200).map(|_| rng.random::<u64>()));
+            let [public_hash, complete_hash] = [25, 0].map(|start| *hashes[start..].to_vec().select_nth_unstable(8).1);
+            exemption.estimate_unbiased_ppm(&scan, public_hash, Some(complete_hash))
+        };
+        let mean_ppm = (0..40_000).map(draw_estimate).sum::<u64>() / 40_000;
+        assert!((990_000..1_010_000).contains(&mean_ppm), "{mean_ppm}");
     }
 }
