@@ -55,6 +55,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn default_gossip_rate_is_32_mib_a_second() {
+        let (mut bucket, now) = (TokenBucket::for_gossip(None), Instant::now());
+        assert_eq!(bucket.consume(f64::from(64 << 20), now), Duration::ZERO);
+        assert_eq!(bucket.consume(f64::from(32 << 20), now), Duration::from_secs(1));
+    }
+
+    #[test]
     fn burst_is_capped_however_long_the_bucket_was_unused() {
         let mut bucket = TokenBucket::new(2.0, 4.0);
         let now = Instant::now() + Duration::from_secs(100);

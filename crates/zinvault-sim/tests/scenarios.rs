@@ -153,7 +153,7 @@ fn mass_failure_is_repaired_in_time_although_a_quarter_sabotages() {
 #[test]
 #[ignore = "long run"]
 fn mass_failure_is_repaired_in_time_under_sabotage_in_twenty_seeds() {
-    assert_sabotage_is_repaired(0..20);
+    (0..20).step_by(4).for_each(|seed| assert_sabotage_is_repaired(seed..seed + 4));
 }
 
 /// Repairs on eight operators make groups lapse, and a preloaded volume that joins a new group repeats its `Saved`.

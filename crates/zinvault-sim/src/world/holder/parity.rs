@@ -72,7 +72,9 @@ impl World {
             {
                 let served_decodings = &mut self.nodes[decoder].served_decodings;
                 served_decodings.insert((index, volume_id), end_ms);
-                bytes_per_ms += GROUP_FETCH_BYTES_PER_MS / input_count / served_decodings.len() as u64;
+                // A peer also sends what it has decoded.
+                let transfer_count = input_count + u64::from(decoder != index);
+                bytes_per_ms += GROUP_FETCH_BYTES_PER_MS / transfer_count / served_decodings.len() as u64;
             }
         }
         Some(bytes_per_ms)
