@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{FileId, VolumeId};
+use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::standby::Protection;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::CHUNK_LENGTH;
@@ -43,7 +43,7 @@ impl Client {
     ///
     /// Another deal for the same bytes may expire or be withheld, so the volume `volume_id` must have a copy or parity.
     pub async fn is_deal_readable(&self, volume_id: VolumeId, deal: &DealEntry, reader: &Arc<AccountKey>) -> bool {
-        let has_copy = Box::pin(self.has_last_segment(volume_id, deal.file_id, reader)).await;
+        let has_copy = Box::pin(self.has_copy(volume_id, deal, reader)).await;
         if !has_copy {
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
             if volume.find_protection() != Some(Protection::Parity) {
@@ -59,8 +59,11 @@ impl Client {
         true
     }
 
-    /// Returns whether an operator of the volume `volume_id` supplies the last segment of `file_id`.
-    async fn has_last_segment(&self, volume_id: VolumeId, file_id: FileId, reader: &AccountKey) -> bool {
+    /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
+    ///
+    /// It may read that from another volume with the same file, so the copy must then also pass an audit.
+    async fn has_copy(&self, volume_id: VolumeId, deal: &DealEntry, reader: &AccountKey) -> bool {
+        let file_id = deal.file_id;
         let call_node = |node: Arc<Node>| async move {
             let request = SegmentRequest { file_id, segment_index: LAST_SEGMENT_INDEX };
             match node.send_read_request(self, &request, Some(reader), Duration::ZERO).await? {
@@ -70,8 +73,11 @@ impl Client {
                 _ => Err(CallError::Refused(WireError::new(ErrorCode::NotFound, "the node has no copy"))),
             }
         };
-        let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes.into_iter();
-        let operator_ids = volumes.filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
+        let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes;
+        if volumes.len() > 1 && !self.has_proven_copy(volume_id, deal, reader).boxed().await {
+            return false;
+        }
+        let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
         let operator_ids = BTreeSet::from_iter(operator_ids);
         let nodes = sort_by_health(self.light_client.resolve_operators(&operator_ids).await);
         Hedge::new(nodes, &self.segment_delay, call_node).wait_for_response().await.is_some()

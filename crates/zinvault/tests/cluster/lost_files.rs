@@ -14,6 +14,27 @@ fn list_packs(devnet: &Devnet, index: usize, volume_id: u64) -> Vec<PathBuf> {
     list_files(&devnet.cluster.nodes[index].replica_dir).into_iter().filter(is_pack).collect()
 }
 
+/// Writes zeros to `offsets` in every pack of the volume `volume_id`.
+fn damage_copies(devnet: &mut Devnet, volume_id: u64, offsets: std::ops::Range<usize>) {
+    let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
+    devnet.kill_nodes(&indices);
+    for index in indices {
+        std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
+        for path in list_packs(devnet, index, volume_id) {
+            std::fs::File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .write_all_at(&vec![0; offsets.len()], offsets.start as u64)
+                .unwrap();
+        }
+    }
+    devnet.restart_nodes(&indices);
+    wait_until("the nodes are synced", devnet.get_intervals(60), || {
+        indices.iter().all(|&index| devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true))
+    });
+}
+
 /// A file gets a new deal once it has been unreadable for 90 time units.
 #[track_caller]
 fn assert_put_waits(devnet: &Devnet, arguments: &str) {
@@ -26,22 +47,12 @@ fn assert_put_waits(devnet: &Devnet, arguments: &str) {
 #[test]
 fn file_of_a_directory_with_a_damaged_first_segment_does_not_count_as_stored() {
     let mut devnet = Devnet::start("--operators 4");
-    let (content, indices) = (generate_content(1, 2_500_000), [0, 1, 2, 3]);
+    let content = generate_content(1, 2_500_000);
     write_file(&devnet.get_path("scans/page"), &content);
     run_as_first_client(&devnet, "put scans");
     let file_id = compute_file_id(&content);
     let volume_id = devnet.get_file_status(&file_id)["volume_id"].as_u64().unwrap();
-    devnet.kill_nodes(&indices);
-    for index in indices {
-        std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
-        for path in list_packs(&devnet, index, volume_id) {
-            std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 16], 500_000).unwrap();
-        }
-    }
-    devnet.restart_nodes(&indices);
-    wait_until("the nodes are synced", devnet.get_intervals(60), || {
-        indices.iter().all(|&index| devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true))
-    });
+    damage_copies(&mut devnet, volume_id, 500_000..500_016);
     assert_put_waits(&devnet, "scans");
     assert_eq!(devnet.get_file_status(&file_id)["availability"], "unreachable");
 }
@@ -70,4 +81,17 @@ fn copy_of_another_account_does_not_count_for_a_lost_deal() {
     for receipt_directory in ["receipts-0", "no-receipts"] {
         assert_put_waits(&devnet, &format!("deed --no-manifest --receipt-dir {receipt_directory}"));
     }
+}
+
+#[test]
+fn copy_in_another_volume_of_the_same_operators_does_not_count_for_a_lost_deal() {
+    let mut devnet = Devnet::start("--operators 4 --set volume_bytes=200000");
+    let content = generate_content(1, 250_000);
+    write_file(&devnet.get_path("deed"), &content);
+    run_as_first_client(&devnet, "put deed");
+    let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
+    parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deed").output().unwrap());
+    damage_copies(&mut devnet, volume_id, 0..240_000);
+    devnet.assert_readable(&content);
+    assert_put_waits(&devnet, "deed");
 }
