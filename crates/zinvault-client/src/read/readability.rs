@@ -74,7 +74,10 @@ impl Client {
             }
         };
         let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes;
-        if volumes.len() > 1 && !self.has_proven_copy(volume_id, deal, reader).boxed().await {
+        if volumes.len() > 1
+            && self.lookup.find_deals(file_id, None).await.deals.iter().any(|it| it.volume_id != volume_id)
+            && !self.has_proven_copy(volume_id, deal, reader).boxed().await
+        {
             return false;
         }
         let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);

@@ -18,7 +18,7 @@ fn list_packs(devnet: &Devnet, index: usize, volume_id: u64) -> Vec<PathBuf> {
 fn damage_copies(devnet: &mut Devnet, volume_id: u64, offsets: std::ops::Range<usize>) {
     let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
     devnet.kill_nodes(&indices);
-    for index in indices {
+    for &index in &indices {
         std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
         for path in list_packs(devnet, index, volume_id) {
             std::fs::File::options()
