@@ -502,6 +502,8 @@ async fn probes_find_more_operators_than_the_connection_limit() {
             if keys.iter().filter(|key| prober.network.was_recently_connected(key)).eq(expected) {
                 return;
             }
+            let missing_indices = (0..keys.len()).filter(|&index| !prober.network.was_recently_connected(&keys[index]));
+            println!("missing operators: {:?}", Vec::from_iter(missing_indices));
         }
         panic!("20 probes did not find exactly the {} running operators", expected.len());
     };

@@ -206,6 +206,10 @@ impl Service {
             self.peers.entry(link.peer_id).or_insert(ConnectedPeer { key: link.peer, gossip_rate_limit });
         }
         self.shared.address_book.lock().record_connection(&link.peer);
+        // A peer above its own limit may close the link before the next maintenance.
+        if self.shared.address_book.lock().is_operator(&link.peer) {
+            self.shared.contact_times.lock().insert(link.peer, std::time::Instant::now());
+        }
         self.release_waiters(&link.peer, Some(&link));
         self.shared.links.write().entry(link.peer).or_default().push(link);
     }
