@@ -11,10 +11,10 @@ Decoding one volume reads 17 GiB over one link, an honest operator got up to thr
 | Report refusals, so that the ledger assigns these volumes first | Rejected on paper: saboteurs can file false reports, and answer probes. |
 | Decode beside the other repairs, and share the stripes with the group's holders | 3 of 20 seeds miss, two of them because the ordinary repairs now end after 903 and 912 s. |
 | Also yield to a replacement that is ahead and advancing, even past its deadline | Of those three, the two still miss. |
-| Also audit a late repair at once, without waiting 30 s for a saboteur's attestation | None of 30 seeds misses: at most 857 s, and 850 s for the refused volumes. |
+| Also audit a late repair at once, without waiting 30 s for a saboteur's attestation | None of 30 seeds misses: at most 857 s, and 850 s for the refused volumes. With the transfer of decoded stripes charged too, 862 s and 865 s. |
 
 The simulator's rate for one link is unchanged. It no longer charges a decoder for the inputs on its own disk, which a node does not fetch. It does
-not charge the uplinks that serve decoders, nor the transfer of decoded stripes, which adds a fifteenth.
+not charge the uplinks that serve decoders.
 
 Cost: a new peer protocol, more buffers during a decoding, and more scan audits at the end of a mass failure.
 
