@@ -318,7 +318,7 @@ fn check_public_chunks_are_measured(mut fixture: Fixture) {
     assert!(fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation).is_empty());
     fixture.record_order(Withhold, Some(0));
     // One estimate depends on its scan's random key and range, so only a mean has narrow bounds.
-    let (mut total_ppm, mut refused_count) = (0, 0);
+    let (mut total_ppm, mut refused_count, mut half_total_ppm, mut expected_total_ppm) = (0, 0, 0, 0);
     for _ in 0..SCAN_COUNT {
         let obligation = fixture.wait_for_scan();
         let scan = obligation.scan.as_ref().unwrap();
@@ -330,12 +330,20 @@ fn check_public_chunks_are_measured(mut fixture: Fixture) {
         // Only an estimate of over 52% of the public chunks passes the threshold, so the bound is 60% of them.
         let max_ppm = 1_000_000 - 400_000 * (public_end - FILE_CHUNKS) / scan.chunk_count();
         assert!(half_result.iter().all(|ppm| *ppm <= max_ppm), "{half_result:?} exceeds {max_ppm}");
+        // Without a threshold, every half answer has an estimate.
+        let unlimited = Obligation { scan: Some(Scan { threshold: u64::MAX, ..scan.clone() }), ..obligation.clone() };
+        let hits = fixture.build_answer(&unlimited, FILE_CHUNKS..FILE_CHUNKS.midpoint(public_end)).hits;
+        let highest_hash = hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
+        let exemption = fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation);
+        half_total_ppm += exemption.estimate_stored_ppm(scan, highest_hash, None);
+        expected_total_ppm += 1_000_000 - 500_000 * (public_end - FILE_CHUNKS) / scan.chunk_count();
         let answer = fixture.build_answer(&obligation, SECOND_FILE);
         total_ppm += fixture.measure_answer(&obligation, &answer).unwrap();
         let batch = fixture.sign_answer(&obligation, answer);
         include_batch(&mut fixture.chain, batch);
     }
     assert_matches!(total_ppm / SCAN_COUNT, 950_000..1_050_000);
+    assert_matches!(half_total_ppm.abs_diff(expected_total_ppm) / SCAN_COUNT, ..25_000);
     assert!(refused_count >= SCAN_COUNT * 2 / 3, "refused_count is {refused_count}");
 }
 

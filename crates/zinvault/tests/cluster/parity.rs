@@ -59,6 +59,7 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
     let get_sealed_bytes = |devnet: &Devnet, index| devnet.get_counter(index, "sealed_bytes").unwrap_or(0);
     let earlier_bytes = Vec::from_iter((0..10).map(|index| get_sealed_bytes(&devnet, index)));
     devnet.restart_nodes(&file.holders[..1]);
+    let restart_time = Instant::now();
     wait_until("the holder or a replacement has sealed the file again", devnet.get_intervals(90), || {
         (0..10).any(|index| get_sealed_bytes(&devnet, index) >= earlier_bytes[index] + file.content.len() as u64)
     });
@@ -69,4 +70,5 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
     wait_until("the file has three copies on running nodes", devnet.get_intervals(90), || {
         devnet.get_holders(&file.file_id).iter().filter(|index| !file.holders[1..].contains(index)).count() == 3
     });
+    assert!(restart_time.elapsed() <= devnet.get_intervals(90));
 }
