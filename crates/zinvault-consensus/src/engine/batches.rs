@@ -6,6 +6,7 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::error::{BatchError, Rejection};
 
 use super::Engine;
+use super::pace::is_delay_report;
 use super::pool::Quota;
 use super::routing::list_upload_signers;
 use crate::action::{Action, PeerId};
@@ -76,7 +77,7 @@ impl<B: Backend> Engine<B> {
             if !self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota) {
                 return Err(BatchError::BlockFull);
             }
-            if is_applicable {
+            if is_applicable && !is_delay_report(batch.batch()) {
                 self.record_applicable_batch();
             }
         }
@@ -136,7 +137,7 @@ impl<B: Backend> Engine<B> {
             }
         }
         let is_pooled = self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota);
-        if is_pooled && is_applicable {
+        if is_pooled && is_applicable && !is_delay_report(batch.batch()) {
             self.record_applicable_batch();
         }
         Ok(if is_pooled { Verdict::Accept } else { Verdict::Ignore })
@@ -183,7 +184,10 @@ impl<B: Backend> Engine<B> {
         let time_unit_ms = if state.is_idle() { 0 } else { self.timing.time_unit_ms };
         let applicable =
             self.pool.remove_inapplicable(self.now_ms, time_unit_ms / 8..=time_unit_ms / 2, is_recent, |batch| {
-                self.chain.backend.check_batch(&state, batch).inspect(|()| has_applicable_batch = true)
+                self.chain
+                    .backend
+                    .check_batch(&state, batch)
+                    .inspect(|()| has_applicable_batch |= !is_delay_report(batch.batch()))
             });
         if has_applicable_batch {
             self.record_applicable_batch();

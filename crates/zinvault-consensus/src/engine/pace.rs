@@ -13,6 +13,11 @@ const WITNESS_LATENCY_FACTOR: u64 = 3;
 /// A candidate and its block pass about four queues, and other nodes may lag more than this one.
 const QUEUE_DELAY_FACTOR: u64 = 8;
 
+/// Such a batch does not end the idle delay, because links with jitter produce reports continuously.
+pub(super) fn is_delay_report(batch: &Batch) -> bool {
+    matches!(batch, Batch::Operator(record) if matches!(record.body.action, OperatorAction::ReportLinkDelay { .. }))
+}
+
 impl<B: Backend> Engine<B> {
     pub(super) fn get_pace(&self) -> Pace {
         self.tip_node().state().pace()

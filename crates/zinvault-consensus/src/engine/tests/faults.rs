@@ -1,7 +1,7 @@
 //! Progress with and without faults.
 
 use zinvault_ledger::ids::AccountId;
-use zinvault_ledger::records::{AccountAction, ProvenKeys};
+use zinvault_ledger::records::{AccountAction, OperatorAction, ProvenKeys};
 use zinvault_ledger::test_utils::{derive_operator_id, derive_operator_keyring, derive_owner_keyring};
 
 use super::network::{ALL_NODES, Network, OBSERVER};
@@ -23,6 +23,21 @@ fn lone_upload_on_an_idle_network_is_buried_at_full_pace_and_blocks_slow_again()
     assert!(get_last_interval_ms(&network.get_view(0)) < idle_interval_ms);
     network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
     assert_eq!(network.rejections, []);
+}
+
+#[test]
+fn link_delay_report_waits_for_the_next_idle_block() {
+    let mut network = Network::start();
+    let (operator_id, idle_interval_ms) = (derive_operator_id(0), network.chain.genesis.parameters.idle_interval_ms());
+    network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
+    network.chain.state = network.get_view(0).tip.state.clone();
+    let height = network.chain.state.height();
+    let report = network.chain.sign_operator_action(operator_id, OperatorAction::ReportLinkDelay { link_delay_ms: 77 });
+    network.drive_node(0, |engine, now_ms| engine.submit_batch(now_ms, report).unwrap());
+    network.wait_for_views(0..1, |view| view.tip.state.height() > height);
+    let view = network.get_view(0);
+    assert_eq!(view.tip.state.get_reported_link_delay_ms(&operator_id), Some(77));
+    assert!(get_last_interval_ms(&view) >= idle_interval_ms);
 }
 
 #[test]
