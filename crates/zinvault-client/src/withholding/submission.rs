@@ -5,7 +5,8 @@ use zinvault_ledger::ids::FileId;
 use zinvault_ledger::records::{KeyedSignature, Signable};
 use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{
-    Order, OrderKind, RecordedOrder, WithholdingBatch, WithholdingRecord, compute_next_sequence, strip_repetition,
+    Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, compute_next_sequence,
+    strip_repetition,
 };
 
 use super::OrderDocument;
@@ -43,20 +44,70 @@ impl Client {
             return Err(build_refusal(message));
         }
         loop {
-            order.sequence = compute_next_sequence(&orders);
-            let signer = WithholdingRecord::Order(order.clone()).sign(&self.network().id(), &account.keyring).signer;
-            orders = self.finalize_sequence(&order, vec![signer], orders).await?;
+            orders = if orders.is_empty() && self.fetch_order_rules().await?.cancels_pending_records {
+                self.finalize_first_sequence(account, &order).await?
+            } else {
+                order.sequence = compute_next_sequence(&orders);
+                self.finalize_sequence(&order, self.sign_order(account, order.clone()), orders).await?
+            };
             if let Some(effective) = find_effective_order(&orders, kind) {
+                self.wait_until_order_is_enforced().await;
                 return Ok(effective);
+            }
+            if orders.is_empty() && kind == OrderKind::Reinstate {
+                return Err(build_conflict_error(&order, &orders));
             }
         }
     }
 
     /// Submits `order`, again after each block, until it or an order of the same kind and `sequence` is final.
     pub async fn submit_order(&self, order: Order, signers: Vec<KeyedSignature>) -> Result<OrderDocument, ClientError> {
-        let orders = self.finalize_sequence(&order, signers, self.fetch_scope_orders(&order).await?).await?;
+        let batch = Batch::Withholding(WithholdingBatch { record: WithholdingRecord::Order(order.clone()), signers });
+        let orders = self.finalize_sequence(&order, batch, self.fetch_scope_orders(&order).await?).await?;
         let effective = find_effective_order(&orders, order.kind).filter(|it| it.order.sequence <= order.sequence);
-        effective.ok_or_else(|| build_conflict_error(&order, &orders))
+        let recorded = effective.or_else(|| orders.last().filter(|last| last.order == order).map(OrderDocument::from));
+        let document = recorded.ok_or_else(|| build_conflict_error(&order, &orders))?;
+        self.wait_until_order_is_enforced().await;
+        Ok(document)
+    }
+
+    fn sign_order(&self, account: &AccountKey, order: Order) -> Batch {
+        WithholdingRecord::Order(order).sign_batch(&self.network().id(), &[&account.keyring])
+    }
+
+    /// Fails if the network's protocol version has no withholding.
+    async fn fetch_order_rules(&self) -> Result<&'static Rules, ClientError> {
+        let version = self.light_client.fetch_state_version().await?;
+        Some(Rules::for_version(version)).filter(|rules| rules.has_withholding).ok_or_else(|| {
+            build_refusal(format!("the network runs protocol version {version}, which has no withholding"))
+        })
+    }
+
+    async fn wait_until_order_is_enforced(&self) {
+        let lease_end = tokio::time::sleep(compute_order_lease(self.network().time_unit()));
+        tokio::join!(self.wait_until_state_is_visible(), lease_end);
+    }
+
+    /// Like [`Self::finalize_sequence`], in a scope without orders. There a reinstatement only cancels pending ones.
+    async fn finalize_first_sequence(
+        &self,
+        account: &AccountKey,
+        order: &Order,
+    ) -> Result<Vec<RecordedOrder>, ClientError> {
+        let OrderScope { file_id, account_id } = OrderScope::for_cancellations(account.id);
+        let cancellation =
+            Order { kind: OrderKind::Reinstate, file_id, account_id, sequence: 0, reason: String::new() };
+        let sequence = compute_next_sequence(&self.fetch_scope_orders(&cancellation).await?);
+        let submitted = if order.kind == OrderKind::Withhold { order } else { &cancellation };
+        order.validate_format().map_err(build_refusal)?;
+        self.submit_until_final(self.sign_order(account, Order { sequence, ..submitted.clone() }), || async {
+            let is_cancelled = compute_next_sequence(&self.fetch_scope_orders(&cancellation).await?) > sequence;
+            if is_cancelled {
+                self.wait_until_state_is_visible().await;
+            }
+            Ok(Some(self.fetch_scope_orders(order).await?).filter(|orders| is_cancelled || !orders.is_empty()))
+        })
+        .await
     }
 
     async fn fetch_scope_orders(&self, order: &Order) -> Result<Vec<RecordedOrder>, ClientError> {
@@ -67,34 +118,20 @@ impl Client {
     async fn finalize_sequence(
         &self,
         order: &Order,
-        signers: Vec<KeyedSignature>,
+        batch: Batch,
         mut orders: Vec<RecordedOrder>,
     ) -> Result<Vec<RecordedOrder>, ClientError> {
-        let version = self.light_client.fetch_state_version().await?;
-        let rules = Rules::for_version(version);
-        if !rules.has_withholding {
-            return Err(build_refusal(format!(
-                "the network runs protocol version {version}, which has no withholding"
-            )));
-        }
-        let batch = Batch::Withholding(WithholdingBatch { record: WithholdingRecord::Order(order.clone()), signers });
+        let rules = self.fetch_order_rules().await?;
         batch.clone().verify(&self.network().id()).map_err(build_refusal)?;
-        let next_sequence = compute_next_sequence(&orders);
-        let is_repetition = find_effective_order(&orders, order.kind).is_some();
-        if order.sequence > next_sequence || (orders.is_empty() && order.kind == OrderKind::Reinstate) {
-            return Err(build_conflict_error(order, &orders));
-        }
-        if order.sequence < next_sequence || (is_repetition && !rules.cancels_pending_records) {
+        let is_applicable = |orders: &[RecordedOrder]| {
+            let is_repetition = order.kind == orders.last().map_or(OrderKind::Reinstate, |last| last.order.kind);
+            order.sequence == compute_next_sequence(orders) && (!is_repetition || rules.cancels_pending_records)
+        };
+        if !is_applicable(&orders) {
             self.wait_for_pending_records().await?;
             orders = self.fetch_scope_orders(order).await?;
-        } else {
-            orders = self.submit_until_sequence_is_used(order, batch).await?;
         }
-        if find_effective_order(&orders, order.kind).is_some() {
-            let lease_end = tokio::time::sleep(compute_order_lease(self.network().time_unit()));
-            tokio::join!(self.wait_until_state_is_visible(), lease_end);
-        }
-        Ok(orders)
+        if is_applicable(&orders) { self.submit_until_sequence_is_used(order, batch).await } else { Ok(orders) }
     }
 
     async fn submit_until_sequence_is_used(

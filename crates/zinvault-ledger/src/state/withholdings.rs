@@ -13,7 +13,9 @@ use crate::deal::DealEntry;
 use crate::error::ensure;
 use crate::ids::{AccountId, FileId, Height, VolumeId};
 use crate::volume::Volume;
-use crate::withholding::{LocatedDeal, OrderKind, OrderScope, OrderStatus, RecordedOrder};
+use crate::withholding::{
+    LocatedDeal, OrderKind, OrderScope, OrderStatus, RecordedOrder, compute_next_sequence, strip_repetition,
+};
 
 /// Selects no transfers.
 const EMPTY_CURSOR: TransferCursor = TransferCursor::Network(TransferIndex::MAX);
@@ -96,6 +98,16 @@ impl State {
         self.globals.withholdings.orders.get(scope.compute_key()).map_or(&[], Vec::as_slice)
     }
 
+    /// Computes the `sequence` that the next order in `scope` must have. See [`OrderScope::for_cancellations`].
+    pub fn compute_next_order_sequence(&self, scope: OrderScope) -> u64 {
+        compute_next_sequence(match (self.list_orders(scope), scope.account_id) {
+            ([], Some(account_id)) if self.rules().cancels_pending_records => {
+                self.list_orders(OrderScope::for_cancellations(account_id))
+            }
+            (orders, _) => orders,
+        })
+    }
+
     /// Returns whether any order has ever been recorded.
     pub fn has_orders(&self) -> bool {
         self.globals.withholdings.orders.compute_root(self.protocol_version()) != Hash::ZERO
@@ -109,7 +121,7 @@ impl State {
 
     /// Returns whether [`Self::is_withheld`] held for the account's deals after any block from `min_height` on.
     pub fn was_withheld_since(&self, file_id: FileId, account_id: AccountId, min_height: Height) -> bool {
-        let get_last_order = |account_id| self.list_orders(OrderScope { file_id, account_id }).last();
+        let get_last_order = |account_id| strip_repetition(self.list_orders(OrderScope { file_id, account_id })).last();
         let mut last_orders = [None, Some(account_id)].into_iter().filter_map(get_last_order);
         self.has_orders() && last_orders.any(|last| last.order.kind == OrderKind::Withhold || last.height > min_height)
     }

@@ -5,8 +5,8 @@ use crate::balance::BalanceCause;
 use crate::error::{BatchError, FormatError, ProofError, ensure};
 use crate::records::KeyedSignature;
 use crate::withholding::{
-    DealLocations, LocatedDeal, Order, OrderKind, RecordedOrder, WithholdingBatch, WithholdingRecord,
-    compute_next_sequence, strip_repetition,
+    DealLocations, LocatedDeal, Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord,
+    strip_repetition,
 };
 
 /// Bounds the length of a proof. A scope's earlier orders remain only in their blocks.
@@ -46,17 +46,20 @@ impl Transition<'_> {
         let mut founding_entries = self.state.constants.founding_deals.entries.iter();
         ensure!(founding_entries.all(|entry| entry.file_id != order.file_id), BatchError::Stale);
         let mut orders = self.state.list_orders(order.scope()).to_vec();
-        let (found, expected) = (order.sequence, compute_next_sequence(&orders));
+        let (found, expected) = (order.sequence, self.state.compute_next_order_sequence(order.scope()));
         ensure!(found == expected, BatchError::WrongNonce { found, expected });
         orders.truncate(strip_repetition(&orders).len());
-        let last_kind = orders.last().map(|last| last.order.kind);
+        let last_kind = orders.last().map_or(OrderKind::Reinstate, |last| last.order.kind);
+        // A repetition is free, so an account must not add a scope to the state with each one.
+        let is_repeatable = !orders.is_empty()
+            || order.account_id.is_none_or(|account_id| order.scope() == OrderScope::for_cancellations(account_id));
         let (height, timestamp_ms) = (self.height(), self.state.timestamp_ms());
         orders.push(RecordedOrder { order: order.clone(), height, timestamp_ms });
-        if last_kind == Some(order.kind) && self.parameters.rules().cancels_pending_records {
+        if last_kind == order.kind && is_repeatable && self.parameters.rules().cancels_pending_records {
             self.state.globals.withholdings.orders.insert(order.scope().compute_key(), orders);
             return Ok(());
         }
-        ensure!(order.kind != last_kind.unwrap_or(OrderKind::Reinstate), BatchError::Stale);
+        ensure!(order.kind != last_kind, BatchError::Stale);
         if let (OrderKind::Withhold, Some(account_id)) = (order.kind, order.account_id) {
             let fee = self.parameters.compute_withholding_fee();
             self.debit_account(&account_id, fee, BalanceCause::WithholdingFee)?;

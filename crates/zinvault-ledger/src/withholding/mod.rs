@@ -31,6 +31,15 @@ pub struct OrderScope {
     pub account_id: Option<AccountId>,
 }
 
+impl OrderScope {
+    /// Returns the scope whose next `sequence` is also that of the account's first order for any file.
+    ///
+    /// A reinstatement in it invalidates those orders, and adds to the state only once for each account.
+    pub fn for_cancellations(account_id: AccountId) -> Self {
+        Self { file_id: FileId::ZERO, account_id: Some(account_id) }
+    }
+}
+
 /// An order that a block has applied.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordedOrder {
@@ -70,10 +79,11 @@ pub fn compute_next_sequence(orders: &[RecordedOrder]) -> u64 {
 
 /// Omits the last of `orders` if it has the kind of the one before it, and therefore has only consumed a `sequence`.
 ///
-/// The state keeps no earlier repetitions.
+/// A first order that reinstates is omitted too. The state keeps no earlier repetitions.
 pub fn strip_repetition(orders: &[RecordedOrder]) -> &[RecordedOrder] {
     match orders {
         [.., previous, last] if previous.order.kind == last.order.kind => &orders[..orders.len() - 1],
+        [first] if first.order.kind == OrderKind::Reinstate => &[],
         _ => orders,
     }
 }

@@ -30,7 +30,7 @@ pub struct Order {
     pub file_id: FileId,
     /// See [`OrderScope::account_id`].
     pub account_id: Option<AccountId>,
-    /// Must equal the number of earlier orders in the scope.
+    /// Must equal [`crate::state::State::compute_next_order_sequence`].
     pub sequence: u64,
     pub reason: String,
 }

@@ -75,7 +75,7 @@ impl Fixture {
     fn build_order(&self, kind: OrderKind, account_index: Option<usize>) -> Order {
         let scope @ OrderScope { file_id, account_id } =
             OrderScope { file_id: self.file_id, account_id: account_index.map(derive_account_id) };
-        let sequence = compute_next_sequence(self.chain.state.list_orders(scope));
+        let sequence = self.chain.state.compute_next_order_sequence(scope);
         Order { kind, file_id, account_id, sequence, reason: "order 17".into() }
     }
 
@@ -243,6 +243,39 @@ fn repeated_order_only_invalidates_pending_orders() {
     assert_eq!(fixture.check_batch(&fixture.sign_order(Withhold, Some(0))), Err(BatchError::Stale));
     let record = fixture.chain.sign_account_action(derive_account_id(0), AccountAction::ConsumeNonce);
     assert_eq!([1, 2, 3, 4].map(|version| record.batch().is_in_version(version)), [false, false, false, true]);
+}
+
+#[test]
+fn reinstatement_invalidates_a_pending_first_order() {
+    let mut fixture = Fixture::new();
+    let (file_id, balance) = (fixture.file_id, get_balance(&fixture.chain, derive_account_id(0)));
+    let cancellation_file_id = OrderScope::for_cancellations(derive_account_id(0)).file_id;
+    for (account_index, reinstated_file_id) in [(Some(0), cancellation_file_id), (None, file_id)].repeat(2) {
+        let pending = fixture.sign_order(Withhold, account_index);
+        fixture.file_id = reinstated_file_id;
+        let cancellation = fixture.record_order(Reinstate, account_index);
+        fixture.file_id = file_id;
+        for batch in [pending, cancellation] {
+            assert_matches!(fixture.check_batch(&batch), Err(BatchError::WrongNonce { .. }));
+        }
+    }
+    assert!(!fixture.chain.state.was_withheld_since(file_id, derive_account_id(0), 0));
+    assert_eq!(get_balance(&fixture.chain, derive_account_id(0)), balance);
+    fixture.record_order(Withhold, Some(0));
+    assert_eq!(fixture.list_withheld_flags(), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeated treasury order cancels no signed successor")]
+fn repeated_treasury_order_invalidates_its_pending_successor() {
+    let mut fixture = Fixture::new();
+    let repeated = fixture.record_order(Withhold, None);
+    let pending = fixture.sign_order(Reinstate, None);
+    fixture.chain.produce_block(vec![repeated]);
+    assert!(
+        fixture.check_batch(&pending).is_err(),
+        "known issue: a repeated treasury order cancels no signed successor"
+    );
 }
 
 #[test]

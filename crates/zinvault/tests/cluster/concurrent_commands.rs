@@ -1,5 +1,6 @@
 //! Administrative commands that overlap report only what took effect.
 
+use std::path::Path;
 use std::process::{Child, Stdio};
 
 use rustix::process::Signal;
@@ -105,4 +106,50 @@ fn killed_commands_do_not_override_later_ones_that_match_the_final_state() {
         json!([read_status, operator["sealing_rate"], withdrawal.unwrap().status.success()]),
         json!([451, 7_000_000, is_key_confirmed])
     );
+}
+
+#[test]
+fn reversals_supersede_a_killed_first_order_and_a_killed_approval() {
+    let (devnet, content) = (Devnet::start("--operators 4 --set idle_intervals=1"), generate_content(1, 2000));
+    devnet.save_file(&content);
+    let (file_id, nodes) = (compute_file_id(&content), &devnet.cluster.nodes);
+    let start_command = |line: String, config: &Path| {
+        let mut command = build_command(&[]);
+        command.args(line.split(' ')).arg("--config").arg(config);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let start_vote = |index: usize, line: &str| {
+        let line = format!("parameters {line} --operator {}", nodes[index].operator_id.unwrap());
+        start_command(line, &nodes[index].config.with_file_name("owner.toml"))
+    };
+    let proposal = parse_success(start_vote(0, "propose price_per_byte=2").wait_with_output().unwrap()).remove(0);
+    let client_config = &devnet.cluster.clients[0].config;
+    let start_commands = |order_kind: &str, vote_kind: &str| {
+        [
+            start_command(format!("{order_kind} {file_id} --reason mistake"), client_config),
+            start_vote(1, &format!("{vote_kind} {}", proposal["proposal_id"].as_str().unwrap())),
+        ]
+    };
+
+    [2, 3].into_iter().for_each(|index| devnet.signal_node(index, Signal::STOP));
+    let killed_commands = start_commands("withhold", "approve");
+    std::thread::sleep(devnet.get_intervals(10));
+    for mut child in killed_commands {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    let reversals = start_commands("reinstate", "withdraw");
+    std::thread::sleep(devnet.get_intervals(5));
+    [2, 3].into_iter().for_each(|index| devnet.signal_node(index, Signal::CONT));
+    // A reversal whose record is applied first has nothing to undo, and says so.
+    for (child, expected) in reversals.into_iter().zip(["has no order", "has not approved"]) {
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+
+    // The receipt shows that the records of the stall are final.
+    devnet.save_file(&generate_content(2, 2000));
+    let read_status = devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status().as_u16();
+    let status = run_command(&[&"parameters", &"show", &"--config", client_config]).remove(0);
+    assert_eq!(json!([read_status, status["proposals"][0]["approver_ids"]]), json!([200, [nodes[0].operator_id]]));
 }

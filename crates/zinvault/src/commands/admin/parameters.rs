@@ -10,7 +10,7 @@ use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::proposal::{CHANGEABLE_PARAMETERS, ParameterChanges, ParameterStatus, Proposal, ProposalId};
 use zinvault_ledger::records::AccountAction;
 
-use super::action::has_approved;
+use super::action::{check_current_key, fetch_account, has_approved};
 use super::{ConfigArguments, submit_action};
 use crate::output::Output;
 use crate::process::run_async;
@@ -66,6 +66,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             submit_vote(&voter, fetch_changes(&voter, proposal_id)?, true, output)
         }
         Command::Withdraw { proposal_id, voter } => {
+            settle_pending_approval(&voter, proposal_id)?;
             submit_vote(&voter, fetch_changes(&voter, proposal_id)?, false, output)
         }
     }
@@ -79,6 +80,19 @@ fn fetch_changes(voter: &Voter, proposal_id: ProposalId) -> Result<ParameterChan
     let mut changes = fetch_status(&voter.config)?.proposals.into_iter().map(|proposal| proposal.changes);
     let found = changes.find(|changes| changes.compute_id() == proposal_id);
     found.with_context(|| format!("proposal {proposal_id} is not on the ledger: it may have expired or been applied"))
+}
+
+/// If the final state lacks the approval, waits until a pending one is either final or invalid.
+fn settle_pending_approval(Voter { operator_id, config }: &Voter, proposal_id: ProposalId) -> Result<()> {
+    run_async(config.run_with_client(async |client, config| {
+        let key = AccountKey::from_config(config)?;
+        let entry = fetch_account(client, &key).await?;
+        if !has_approved(&client.fetch_parameters().await?, operator_id, proposal_id) {
+            check_current_key(&key, &entry)?;
+            client.consume_nonce(&key, entry.nonce).await?;
+        }
+        Ok(())
+    }))
 }
 
 /// The ledger checks all of this too, but its refusal is certain only after many blocks.
