@@ -15,4 +15,8 @@ Ten simulated operators got a burst of ten seconds. The cells are the shares of 
 Tests: `burst_on_slow_sealers_releases_nothing` in `zinvault-sim`, and `slow_progress_postpones_a_release_only_if_most_sealers_are_late` in `zinvault-ledger`.
 
 Cost: three of a volume's five sealers, or one during a real overload, can hold a deal for 75 s instead of 15 s. That limit is needed against
-saboteurs, so a burst that takes longer to seal is still released. `deal_of_overloaded_holders_is_not_released` is expected to fail.
+saboteurs, so a burst that took longer to seal was still released.
+
+The limit is now 15 minutes while voters with over a third of the weight are late too. Saboteurs cannot cause that alone, and if fewer are late,
+a release moves the deal to idle operators. Some limit stays, since one saboteur can hold a deal for as long as a real overload lasts.
+Test: `deal_of_overloaded_holders_is_not_released`.

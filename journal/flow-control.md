@@ -58,3 +58,4 @@ not known. A large file now extends the release timeout by up to a minute.
 A later attempt to repeat it gave ten simulated operators several files of about 1 GB at once. One was released 76 s after its block, with five
 complete copies and no attestation of a standby: every check had timed out behind other files' bytes. The simulator serves a link's files in
 order of arrival, which real connections do not, so that does not explain the first case. It has not been seen again on real processes.
+A [likely cause](lagging-attestations-release-deal.md) was found later.

@@ -1,9 +1,9 @@
-# Two minutes offline can cost a standby its accrued pay
+# Two minutes offline cost a standby its accrued pay
 
 Found by a model's comparison of the documents: the operator's manual says that such an outage costs nothing.
 
-Holders report a standby that has failed their checks for 80 s, and a dismissed standby loses its pay since the last payment, of
-up to one `audit_period_ms`. This is open. Paying it was considered, but a report does not tell an outage from a deleted copy, so
-a standby without a copy would be paid. A longer grace would leave files without a standby for longer.
-
-Test: `standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay`.
+- **Cause.** Any lapse or dismissal discarded the pay since the last payment, of up to one `audit_period_ms`. In an open volume, a delay of seconds sufficed.
+- **Wrong guess.** Paying it seemed to reward a deleted copy, since a report does not tell that from an outage. But holders report after `grace_ms` of failures, so the checks before that had passed.
+- **Fix.** In protocol version 4 the standby is paid up to `grace_ms` before the change. The same holds for its own report of a loss, so silence pays little more. An expelled operator gets nothing.
+- **Test.** `standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay`.
+- **Cost.** A standby that deletes its copy is paid until its checks fail, about a minute later.

@@ -8,9 +8,10 @@ use crate::chunk_proof::ReplicaVersion;
 use crate::codec::hash_value;
 use crate::ids::{Height, OperatorId, VolumeId};
 use crate::obligation::{Obligation, ObligationId};
+use crate::rules::Rules;
 use crate::volume::{Replica, Volume};
 
-/// A further record displaces the oldest one. Deals are released before an honest holder has this many.
+/// A further record displaces the oldest one that is not pinned. A large file gets a record in every block.
 const MAX_UNATTESTED_VERSIONS: usize = 24;
 
 /// A holder's statement that all chunks of one version of another operator's copy have passed its spot checks: either
@@ -96,11 +97,11 @@ impl Replica {
     }
 
     /// Makes `record` the last one, at ledger time `now_ms`.
-    pub(crate) fn push_unattested(&mut self, record: RecordedVersion, now_ms: u64) {
+    pub(crate) fn push_unattested(&mut self, record: RecordedVersion, now_ms: u64, rules: &Rules) {
         let settled = UnsettledVersions { saved: self.recorded(), attested: self.recorded(), ..Default::default() };
         let unsettled = self.unsettled.get_or_insert_with(|| settled.into());
         if unsettled.unattested.len() == MAX_UNATTESTED_VERSIONS {
-            unsettled.unattested.remove(0);
+            unsettled.unattested.remove(rules.pinned_record_count);
         }
         unsettled.unattested.push(record);
         unsettled.recorded_ms = now_ms;

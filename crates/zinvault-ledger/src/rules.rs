@@ -50,6 +50,10 @@ define_rules! {
     pub(crate) max_release_extension_units: u64 = 0 => 6;
     /// The age of a deal, in time units, up to which any progress of overloaded sealers postpones its release.
     pub(crate) overload_extension_units: u64 = 0 => 0 => 6;
+    /// The same age while voters with over a third of the weight are late too.
+    pub(crate) network_overload_extension_units: u64 = 0 => 0 => 90;
+    /// The oldest unattested records of a copy that no further record displaces, so that slow checks of them count.
+    pub(crate) pinned_record_count: usize = 0 => 0 => 8;
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.
     pub(crate) silence_report_count: usize = 2 => 1;
 
@@ -119,6 +123,8 @@ define_rules! {
     pub(crate) has_extra_standbys: bool = false => false => true;
     /// Whether the end of a full disk also concerns the operator's standby copies of closed volumes.
     pub(crate) restores_standbys_after_full_disks: bool = false => false => true;
+    /// Whether a standby that lapses or is dismissed is paid up to `grace_ms` earlier.
+    pub(crate) pays_failed_standbys: bool = false => false => true;
     /// Whether a standby may report the loss of its copy.
     pub accepts_standby_losses: bool = false => false => true;
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].

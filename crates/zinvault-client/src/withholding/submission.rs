@@ -2,7 +2,7 @@
 
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::FileId;
-use zinvault_ledger::records::{KeyedSignature, Signable};
+use zinvault_ledger::records::KeyedSignature;
 use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{
     Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, compute_next_sequence,

@@ -68,12 +68,23 @@ impl Transition<'_> {
         if !retained.is_empty() {
             let founder_weight = self.parameters.compute_founder_weight();
             let required_count = self.compute_excess_silent_weight(&lapsing).div_ceil(founder_weight);
-            lapsing.extend(retained.into_iter().take(required_count as usize));
+            let max_count = retained.len() - usize::from(self.needs_returning_founder(&lapsing));
+            lapsing.extend(retained.into_iter().take(max_count.min(required_count as usize)));
         }
         if self.state.rules().keeps_online_founders && !lapsing.is_empty() && !self.has_quorum_without(&lapsing) {
             lapsing.retain(|founder| founder.is_suspended);
         }
         lapsing.into_iter().map(|founder| founder.id).collect()
+    }
+
+    /// Returns whether the voters that are not failing would survive the loss of their largest only if one founder
+    /// returned with its starting weight. They must outweigh it as three founders do, since it may be dead.
+    fn needs_returning_founder(&self, lapsing: &[&Operator]) -> bool {
+        let (_, live_weights) = self.split_voter_weights(lapsing, |it| self.is_failing(it));
+        let (live_weight, founder_weight) =
+            (live_weights.iter().sum::<u64>(), self.parameters.compute_founder_weight());
+        let required_weight = 3 * live_weights.iter().max().unwrap_or(&0);
+        live_weight >= 3 * founder_weight && (live_weight..live_weight + founder_weight).contains(&required_weight)
     }
 
     /// Returns whether the voters that are not silent are a quorum once the starting weight of `lapsing` has gone.

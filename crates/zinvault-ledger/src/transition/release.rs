@@ -68,9 +68,9 @@ impl Transition<'_> {
 
     /// Returns whether most of the volume's sealers are late in some volume, and its deals may still wait for them.
     ///
-    /// A release would only add to their work. A minority of the sealers cannot cause this state.
+    /// A release would only add to their work. A minority of the sealers cannot cause this state, and less than a third
+    /// of the weight cannot prolong it beyond `overload_extension_units`.
     fn is_delayed_by_overload(&self, volume: &Volume) -> bool {
-        let max_age_ms = self.state.rules().overload_extension_units * self.parameters.time_unit_ms;
         let late_ms = self.now_ms().saturating_sub(self.parameters.release_ms / LATENESS_DIVISOR);
         let is_late = |sealer_id: &OperatorId| {
             self.state.list_waiting_volumes(*sealer_id).any(|waiting| {
@@ -78,11 +78,16 @@ impl Transition<'_> {
                 waiting.appends.iter().any(|it| it.prefix.chunk_count > sealed_count && it.ledger_time_ms <= late_ms)
             })
         };
-        volume
-            .appends
-            .first()
-            .is_some_and(|it| it.ledger_time_ms <= late_ms && self.now_ms() < it.ledger_time_ms + max_age_ms)
+        let is_network_late = || {
+            let late_voters = self.state.voters().voters.iter().filter(|voter| is_late(&voter.operator_id));
+            3 * late_voters.map(|voter| voter.weight).sum::<u64>() > self.state.voters().compute_total_weight()
+        };
+        let Some(oldest) = volume.appends.first().filter(|it| it.ledger_time_ms <= late_ms) else { return false };
+        let age_units = (self.now_ms() - oldest.ledger_time_ms) / self.parameters.time_unit_ms;
+        let rules = self.state.rules();
+        age_units < rules.network_overload_extension_units
             && 2 * volume.list_sealer_ids().filter(is_late).count() > volume.list_sealer_ids().count()
+            && (age_units < rules.overload_extension_units || is_network_late())
     }
 
     /// Dishonest holders can vouch for a block that is backdated across a stall. A release must not carry that time

@@ -74,7 +74,11 @@ impl Transition<'_> {
         } else {
             let replica = &mut volume.replicas[index];
             self.remember_replaced_version(replica);
-            replica.push_unattested(RecordedVersion { version, height: self.height() }, self.now_ms());
+            replica.push_unattested(
+                RecordedVersion { version, height: self.height() },
+                self.now_ms(),
+                self.state.rules(),
+            );
         }
         if sealed_chunk_count > old.sealed_chunk_count {
             self.require_burial();

@@ -24,7 +24,7 @@ impl Transition<'_> {
             let mut replica = known.unwrap_or(Replica::new(operator_id, ReplicaStatus::Repairing, assigned_height));
             if replica.version != standby.version {
                 let record = RecordedVersion { version: standby.version, height: self.height() };
-                replica.push_unattested(record, self.now_ms());
+                replica.push_unattested(record, self.now_ms(), self.state.rules());
             }
             volume.standby_replicas.push(replica);
         }

@@ -71,12 +71,13 @@ impl Transition<'_> {
         let standby = &mut volume.standbys.copies[index];
         let is_current = standby.version.sealed_chunk_count > 0 && standby.version.replica_root == expected_root;
         ensure!(is_current && signing_height >= standby.assigned_height, BatchError::Stale);
+        if standby.status == StandbyStatus::Active {
+            self.set_standby_status(&mut volume, index, StandbyStatus::Lapsed);
+        }
+        let standby = &mut volume.standbys.copies[index];
         // Records and reports that were signed before this block are stale.
         (standby.version, standby.assigned_height) = (Default::default(), self.height());
         standby.reports.clear();
-        if standby.status == StandbyStatus::Active {
-            self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
-        }
         self.store_volume(volume);
         Ok(())
     }
@@ -102,15 +103,25 @@ impl Transition<'_> {
         let allows_majority = volume.standbys.dismissal_count < MAX_MAJORITY_DISMISSALS;
         if standby.reports.len() >= REPLICA_COUNT - usize::from(allows_majority) {
             volume.standbys.dismissal_count = volume.standbys.dismissal_count.saturating_add(1);
-            self.set_standby_status(volume_id, standby, StandbyStatus::Dismissed);
+            self.set_standby_status(&mut volume, index, StandbyStatus::Dismissed);
         }
         self.store_volume(volume);
         Ok(())
     }
 
-    fn set_standby_status(&mut self, volume_id: VolumeId, standby: &mut Standby, status: StandbyStatus) {
+    fn set_standby_status(&mut self, volume: &mut Volume, index: usize, status: StandbyStatus) {
+        // Holders report a failure once it has lasted for `grace_ms`, so no check had failed before.
+        let checked_until_ms = self.now_ms().saturating_sub(self.parameters.grace_ms);
+        let Standby { operator_id, paid_until_ms, .. } = volume.standbys.copies[index];
+        if self.state.rules().pays_failed_standbys
+            && paid_until_ms < checked_until_ms
+            && self.state.get_operator(&operator_id).is_some_and(|operator| !operator.is_expelled)
+        {
+            self.pay_standby(volume, index, checked_until_ms);
+        }
+        let (volume_id, standby) = (volume.id, &mut volume.standbys.copies[index]);
         (standby.status, standby.catch_up_deadline_ms, standby.paid_until_ms) = (status, None, self.now_ms());
-        self.outcomes.push(Outcome::StandbyChanged { volume_id, operator_id: standby.operator_id, status });
+        self.outcomes.push(Outcome::StandbyChanged { volume_id, operator_id, status });
     }
 
     /// Brings the standbys in line with their operators' standing, and makes them the first replacements.
@@ -132,10 +143,10 @@ impl Transition<'_> {
             let is_current = standby.version.sealed_chunk_count >= volume.saved_prefix.chunk_count;
             match standby.status {
                 StandbyStatus::Active if !is_available || is_overdue => {
-                    self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
+                    self.set_standby_status(volume, index, StandbyStatus::Lapsed);
                 }
                 StandbyStatus::Lapsed if is_available && is_current && has_vacancy => {
-                    self.set_standby_status(volume.id, standby, StandbyStatus::Active);
+                    self.set_standby_status(volume, index, StandbyStatus::Active);
                 }
                 _ if !is_available || is_overdue => standby.catch_up_deadline_ms = None,
                 _ => {}
@@ -166,9 +177,10 @@ impl Transition<'_> {
         let (covered_count, saved_count) = (volume.count_covered_chunks(), volume.saved_prefix.chunk_count);
         let is_due = |timeout: &mut ProgressMark| timeout.height <= self.height() && timeout.time_ms <= self.now_ms();
         if let Some(timeout) = volume.standbys.timeout.take_if(is_due) {
-            let standbys = volume.standbys.copies.iter_mut();
-            for standby in standbys.filter(|it| it.covers(saved_count) && !it.covers(timeout.chunk_count)) {
-                self.set_standby_status(volume.id, standby, StandbyStatus::Lapsed);
+            let is_late = |standby: &Standby| standby.covers(saved_count) && !standby.covers(timeout.chunk_count);
+            while let Some(index) = volume.standbys.copies.iter().position(is_late) {
+                self.set_standby_status(volume, index, StandbyStatus::Lapsed);
+                let standby = &mut volume.standbys.copies[index];
                 // A replacement seals the whole volume, which would feed the overload that has made this one late.
                 if standby.version.sealed_chunk_count > 0
                     && volume.standby_grace_count < self.state.rules().max_standby_graces
@@ -213,7 +225,7 @@ impl Transition<'_> {
         self.remove_standbys(volume, |standby| surplus_ids.contains(&standby.operator_id));
         for index in 0..volume.standbys.copies.len() {
             if volume.standbys.copies[index].paid_until_ms + self.parameters.audit_period_ms <= self.now_ms() {
-                self.pay_standby(volume, index);
+                self.pay_standby(volume, index, self.now_ms());
             }
         }
     }
@@ -221,7 +233,7 @@ impl Transition<'_> {
     /// Pays and removes the standbys that satisfy `predicate`.
     pub(crate) fn remove_standbys(&mut self, volume: &mut Volume, predicate: impl Fn(&Standby) -> bool) {
         while let Some(index) = volume.standbys.copies.iter().position(&predicate) {
-            self.pay_standby(volume, index);
+            self.pay_standby(volume, index, self.now_ms());
             let Standby { operator_id, version, .. } = volume.standbys.copies.remove(index);
             if version.sealed_chunk_count > 0 {
                 self.outcomes.push(Outcome::StandbyEnded { volume_id: volume.id, operator_id });
@@ -229,11 +241,11 @@ impl Transition<'_> {
         }
     }
 
-    /// Pays a current standby what a holder earns in the same time, from the three holders' escrows.
-    fn pay_standby(&mut self, volume: &mut Volume, index: usize) {
+    /// Pays a current standby up to `until_ms` what a holder earns in the same time, from the three holders' escrows.
+    fn pay_standby(&mut self, volume: &mut Volume, index: usize, until_ms: u64) {
         let is_checked = volume.count_checked_chunks(&volume.standbys.copies[index]) > 0;
         let standby = &mut volume.standbys.copies[index];
-        let duration_ms = self.now_ms() - std::mem::replace(&mut standby.paid_until_ms, self.now_ms());
+        let duration_ms = until_ms - std::mem::replace(&mut standby.paid_until_ms, until_ms);
         if !is_checked || !standby.covers(volume.saved_prefix.chunk_count.max(1)) {
             return;
         }
@@ -241,7 +253,7 @@ impl Transition<'_> {
         for holder in &mut volume.replicas[..REPLICA_COUNT] {
             let term_ms = volume.expires_at_ms.saturating_sub(holder.paid_until_ms).max(duration_ms);
             // Each standby that is still to be paid for this time shares the escrow with the holders' whole terms.
-            let unpaid = volume.standbys.copies.iter().filter(|it| it.covers(1) && it.paid_until_ms < self.now_ms());
+            let unpaid = volume.standbys.copies.iter().filter(|it| it.covers(1) && it.paid_until_ms < until_ms);
             let total_ms =
                 term_ms.saturating_mul(REPLICA_COUNT as u64).saturating_add(duration_ms * (1 + unpaid.count() as u64));
             let share = multiply_divide(holder.escrow, duration_ms, total_ms);

@@ -8,9 +8,9 @@ use zinvault_ledger::test_utils::*;
 use crate::support::*;
 
 /// Starts a chain whose first founder has died and is suspended.
-fn start_with_dead_founder(version: u8) -> TestChain {
+fn start_with_dead_founder(version: u8, founder_count: usize) -> TestChain {
     let parameters = Parameters { epoch_ms: 8_000, ..build_parameters() }.to_version(version);
-    let (mut chain, dead_id) = (start_chain_with(parameters, 4), derive_operator_id(0));
+    let (mut chain, dead_id) = (start_chain_with(parameters, founder_count), derive_operator_id(0));
     chain.offline_ids.insert(dead_id);
     chain.run_block(vec![sign_heartbeat_requests(&chain, derive_operator_id(1), &[dead_id])]);
     chain.run_until(|state| state.get_operator(&dead_id).unwrap().is_suspended);
@@ -20,7 +20,7 @@ fn start_with_dead_founder(version: u8) -> TestChain {
 #[test]
 fn replaced_founder_has_its_weight_while_it_is_online() {
     let has_weight_after_return = |version| {
-        let (mut chain, founder_id) = (start_with_dead_founder(version), derive_operator_id(0));
+        let (mut chain, founder_id) = (start_with_dead_founder(version, 5), derive_operator_id(0));
         chain.run_until(|state| get_weight(state, founder_id) < state.parameters().compute_founder_weight() / 2);
         chain.offline_ids.clear();
         run_for_intervals(&mut chain, 200);
@@ -35,14 +35,21 @@ fn replaced_founder_has_its_weight_while_it_is_online() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a founder that has just returned cannot replace another in the quorum")]
 fn four_founders_keep_a_quorum_if_one_fails_just_after_another_has_returned() {
-    let (mut chain, founder_id) = (start_with_dead_founder(4), derive_operator_id(0));
-    chain.run_until(|state| get_weight(state, founder_id) == 0);
-    chain.offline_ids.clear();
-    run_for_intervals(&mut chain, 3);
-    let has_weight = get_weight(&chain.state, founder_id) > 0;
-    assert!(has_weight, "known issue: a founder that has just returned cannot replace another in the quorum");
+    let mut chain = start_with_dead_founder(4, 4);
+    for founder_index in 0..4 {
+        let [dead_id, reporter_id] = [founder_index, (founder_index + 1) % 4].map(derive_operator_id);
+        if founder_index > 0 {
+            chain.offline_ids.insert(dead_id);
+            assert!(has_live_quorum(&chain.state, &chain), "the failure of founder {founder_index} ends the quorum");
+            chain.run_block(vec![sign_heartbeat_requests(&chain, reporter_id, &[dead_id])]);
+        }
+        let blocks = run_for_intervals(&mut chain, 120);
+        assert!(!has_copies(&chain.state, dead_id), "founder {founder_index} is not replaced");
+        assert!(blocks.iter().all(|built| has_live_quorum(&built.applied.state, &chain)));
+        chain.offline_ids.clear();
+        run_for_intervals(&mut chain, 3);
+    }
 }
 
 fn has_live_quorum(state: &State, chain: &TestChain) -> bool {
@@ -74,7 +81,7 @@ fn exit_of_a_founder_waits_while_the_quorum_needs_its_weight() {
 #[test]
 fn founder_without_a_copy_has_only_the_fallback_ticket() {
     let has_ordinary_ticket = |version| {
-        let (mut chain, founder_id) = (start_with_dead_founder(version), derive_operator_id(0));
+        let (mut chain, founder_id) = (start_with_dead_founder(version, 4), derive_operator_id(0));
         chain.run_until(|state| !has_copies(state, founder_id));
         [founder_id, derive_operator_id(1)].map(|operator_id| {
             let ticket = chain.state.seal_founding_ticket(&operator_id, chain.state.latest_challenge()).unwrap();

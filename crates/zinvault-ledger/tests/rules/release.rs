@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use zinvault_ledger::Hash;
+use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::error::{BatchError, DealError};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
@@ -216,9 +217,38 @@ fn measure_release_units(slow_count: usize) -> Option<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a long overload releases deals")]
 fn deal_of_overloaded_holders_is_not_released() {
-    assert_eq!(measure_release_units(3), None, "known issue: a long overload releases deals");
+    assert_eq!(measure_release_units(3), None);
+}
+
+/// A holder records a longer copy in each block, and each record is attested 30 blocks later.
+#[test]
+fn attestations_that_lag_many_records_are_progress() {
+    let is_released = |version| {
+        let parameters = Parameters { standby_count: 0, release_blocks: 40, min_sealing_rate: 1, ..build_parameters() };
+        let mut chain = start_chain_with(parameters.to_version(version), 7);
+        let (volume_id, [holder_id, attester_ids @ ..]) = record_upload(&mut chain, 100 << 10);
+        chain.non_sealer_ids.insert(holder_id);
+        run_for_intervals(&mut chain, 2);
+        chain.non_attester_ids.extend(attester_ids);
+        let volume = get_volume(&chain, volume_id).clone();
+        let chunks = chain.holdings.extend_copy(&holder_id, &volume, Hash::ZERO);
+        let mut attestations = Vec::new();
+        for chunk_count in 1..=100usize {
+            let record = chain.holdings.store_copy(&holder_id, &volume, chunks[..chunk_count].to_vec());
+            attestations.push(Attestation { volume_id, version_id: record.to_version().compute_id(&holder_id) });
+            let mut batches = vec![chain.sign_seals(holder_id, vec![record])];
+            if let Some(index) = chunk_count.checked_sub(31) {
+                batches.extend(attester_ids.map(|id| chain.sign_seal_batch(id, Vec::new(), vec![attestations[index]])));
+            }
+            if has_release(&[chain.run_block(batches)]) {
+                return true;
+            }
+        }
+        chain.non_attester_ids.clear();
+        has_release(&run_until_resolved(&mut chain, volume_id))
+    };
+    assert_eq!([3, 4].map(is_released), [true, false]);
 }
 
 #[test]

@@ -186,11 +186,11 @@ fn file_is_not_saved_on_the_word_of_its_standbys() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a short outage costs a standby its accrued pay")]
 fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
     let mut chain = start_chain_with(Parameters { retention_ms: 300_000, ..build_parameters() }, 7);
     let (volume_id, holder_ids) = save_upload(&mut chain, 60 << 10);
     let standby_id = list_standby_ids(&chain, volume_id)[0];
+    let start_ms = get_volume(&chain, volume_id).find_standby(&standby_id).unwrap().paid_until_ms;
     let outage_end_ms = chain.state.ledger_time_ms() + 2 * chain.state.parameters().grace_ms;
     chain.run_until(|state| state.ledger_time_ms() >= outage_end_ms);
     let earlier_earnings = get_operator(&chain, standby_id).storage_earnings;
@@ -199,7 +199,10 @@ fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
         include_batch(&mut chain, report);
     }
     let earnings = get_operator(&chain, standby_id).storage_earnings;
-    assert!(earnings > earlier_earnings, "known issue: a short outage costs a standby its accrued pay");
+    let paid_ms = chain.state.ledger_time_ms() - chain.state.parameters().grace_ms - start_ms;
+    let expected = get_volume(&chain, volume_id).holders()[0].escrow * paid_ms / 300_000;
+    let payment = earnings - earlier_earnings;
+    assert!(payment.abs_diff(expected) < expected / 10, "the payment is {payment}, expected about {expected}");
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# A repeated `treasury submit` cannot cancel a later signed order (open)
+
+Left by the [fix for interrupted commands](killed-reinstate-overrides-withhold.md).
+
+- **Symptom.** Order 0 is final, the submission of order 1 is interrupted, and the files of order 0 are submitted again. If order 1 stays out of three further blocks, that command succeeds, and order 1 can still apply. If it is included, the command fails.
+- **Why the ledger cannot cancel it.** The command has no key, and its bytes are public since their block. If they invalidated order 1, anyone could keep the treasury from ever reversing an order.
+- **Rejected.** The signature files could carry an unpublished second signature that consumes the next sequence. But signatures are deterministic, so order 1 has the same bytes whether it was signed before or after the repetition. Every harmless retry of `submit` would void the reinstatement that the treasurers sign offline later, with its default sequence.
+- **What works.** The treasurers sign the order in force again with the next sequence.
+- **Test.** `repeated_treasury_order_invalidates_its_pending_successor` is expected to fail.
