@@ -30,7 +30,9 @@ impl Quorum {
         let mut weight = 0u64;
         (1..).zip(nodes).find_map(|(count, node)| {
             weight = weight.saturating_add(self.get_weight(node));
-            (count >= self.min_operator_count && weight > self.total_weight / 3).then_some(count)
+            // After a restart, the directory still lists the lost operators, so the survivors may be too few.
+            let can_finalize = 3 * u128::from(weight) > 2 * u128::from(self.total_weight);
+            (can_finalize || count >= self.min_operator_count && weight > self.total_weight / 3).then_some(count)
         })
     }
 

@@ -76,6 +76,8 @@ fn clients_follow_a_third_of_the_weight_once_the_genesis_file_lists_its_restart(
     run_command(&[&"verify", &new_path, &"--genesis", genesis_path]);
     let error = run_failing_command(&[&"verify", &new_path, &"--genesis", &old_genesis_path]);
     assert!(error.contains("restart_set_hashes"), "{error}");
+    // The directory of six operators would require three answers.
+    run_command(&[&"ls", &"--config", &devnet.cluster.clients[0].config]);
 }
 
 #[test]
