@@ -33,7 +33,7 @@ the restart cannot conflict with new ones, and the signing mark is reset once.
   its reset mark did not cover, and two of four survivors abstained permanently. Blocks that name another set are now
   ignored. So are blocks, certificates and snapshots of the old set above the base.
 - With lock votes, the lost operators may have finalized a block that the survivors have only certified. The base is
-  therefore the highest certified block.
+  therefore at least the highest certified block, and [sometimes above it](restart-drops-last-round.md).
 
 ## Result
 

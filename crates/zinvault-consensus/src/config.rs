@@ -85,12 +85,16 @@ impl EngineConfig {
     }
 }
 
-/// The agreement to continue from a certified block without operators that are permanently lost.
+/// The agreement to continue from a block without operators that are permanently lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Restart {
-    /// The highest block that is certified on any survivor. The lost operators may have finalized it.
+    /// The target of the survivors' latest precommit, or their certified block if no precommit is above it. The lost
+    /// operators may have finalized it.
     pub base: BlockRef,
+    /// No survivor has a certificate of `base`. It becomes final with the first block that the survivors finalize.
+    #[serde(default)]
+    pub is_base_uncertified: bool,
     pub lost_operators: Vec<OperatorId>,
     /// This node has finalized a conflicting chain, so its signing mark is reset at the base even if it is higher.
     #[serde(default)]
@@ -99,7 +103,7 @@ pub struct Restart {
 
 impl Restart {
     pub fn new(base: BlockRef, lost_operators: Vec<OperatorId>) -> Self {
-        Self { base, lost_operators, has_conflicting_mark: false }
+        Self { base, is_base_uncertified: false, lost_operators, has_conflicting_mark: false }
     }
 
     fn is_beyond_base(&self, block: &BlockRef) -> bool {

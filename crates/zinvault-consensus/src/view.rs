@@ -10,6 +10,7 @@ use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 
 use crate::chain_block::ChainBlock;
+use crate::finality::Precommit;
 
 /// A block and the state after it.
 #[derive(Debug, Clone)]
@@ -87,6 +88,8 @@ pub struct ChainView {
     pub finality_proof: Option<Arc<FinalityProof>>,
     /// The highest certificates of each voter set for blocks above `finalized`.
     pub certificates: Vec<Arc<Certificate>>,
+    /// The node's latest precommit, if it is above the certified block. It is current only while `pause_reason` is set.
+    pub uncertified_precommit: Option<Precommit>,
     /// Consecutive blocks that end at the tip: all that are not final, and up to `2 * confirmation_depth` final ones.
     pub recent_blocks: Vec<Arc<ChainBlock>>,
 }
@@ -117,6 +120,11 @@ impl ChainView {
         let voters = block.state().voters();
         let mut certificates = self.certificates.iter();
         let certificate = certificates.find(|it| it.set_id == voters.set_id && it.target.height >= height)?;
+        // The voter set of a restart keeps its id, and certifies no block up to the base by itself.
+        let target = self.find_recent_block(certificate.target.height)?;
+        if target.header().voter_set_hash != block.header().voter_set_hash {
+            return None;
+        }
         let certificate =
             certificate.lower_target(height, |block| Some(self.find_recent_block(block.height)?.header()))?;
         Some(FinalityProof { header: block.header().clone(), voters: voters.as_ref().into(), certificate })

@@ -90,6 +90,7 @@ impl<B: Backend> Engine<B> {
         if is_tip_new && is_near && status.tip.height >= self.tip.height.max(self.finalized_height() + 1) {
             self.request_blocks(peer, status.tip.hash);
         }
+        self.request_uncertified_base(peer);
     }
 
     pub(super) fn receive_response(
@@ -121,7 +122,7 @@ impl<B: Backend> Engine<B> {
     }
 
     /// Validates `blocks` like any others, and returns whether they were of use. Their certificates are at most
-    /// `confirmation_depth` apart, so the cap holds.
+    /// `confirmation_depth` from each other or from the base of a restart, so the cap holds.
     fn import_final_blocks(&mut self, peer: PeerId, blocks: &[FinalBlock]) -> Result<bool, MessageError> {
         let mut has_progress = false;
         for FinalBlock { stored, certificate } in blocks {
@@ -153,6 +154,7 @@ impl<B: Backend> Engine<B> {
             if let Some(certificate) = certificate {
                 self.import_certificate(peer, key, certificate)?;
             }
+            self.adopt_uncertified_base();
         }
         Ok(has_progress)
     }

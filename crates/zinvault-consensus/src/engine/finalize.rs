@@ -100,7 +100,7 @@ impl<B: Backend> Engine<B> {
     /// Makes the journal and the mark durable before any later action.
     pub(super) fn persist_mark(&mut self) {
         self.mark.sequence += 1;
-        self.mark.finalized_height = self.mark.finalized_height.max(self.finalized_height());
+        self.mark.finalized_height = self.mark.finalized_height.max(self.finalized.block.height);
         let record = JournalRecord::Signer { mark: self.mark.clone(), rounds: self.stored_rounds.clone() };
         self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
         self.actions.push_back(Action::PersistMark(self.mark.clone()));
@@ -120,10 +120,9 @@ impl<B: Backend> Engine<B> {
             if let Some(arrival_ms) = self.chain.tree.get(&block.0.to_ref()).and_then(|node| node.gossip_arrival_ms) {
                 self.diagnosis.record_final_block(block.0.header().timestamp_ms, arrival_ms, self.timing.time_unit_ms);
             }
-            self.replay_bytes += block.0.sum_batch_bytes();
-            block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_final_batch(hash));
-            push_recent_block(&mut self.recent_final_blocks, block.clone());
+            self.record_rooted_block(block);
         }
+        let blocks = self.adopted_blocks.drain(..).chain(blocks).collect();
         self.actions.push_back(Action::Persist(StoreWrite::Finalize { blocks, proof: proof.clone() }));
         let position = (certificate.target.height, target.state().tick());
         let distance = (position.0 - self.snapshot_position.0).min(position.1.saturating_sub(self.snapshot_position.1));
@@ -140,11 +139,19 @@ impl<B: Backend> Engine<B> {
         self.adopt_root(proof);
     }
 
+    /// Records that `block` becomes the tree's root or an ancestor of it.
+    pub(super) fn record_rooted_block(&mut self, block: &(Arc<ChainBlock>, WitnessProof)) {
+        self.replay_bytes += block.0.sum_batch_bytes();
+        block.0.block.batch_hashes.iter().for_each(|hash| self.pool.remove_final_batch(hash));
+        push_recent_block(&mut self.recent_final_blocks, block.clone());
+    }
+
     /// Continues from a verified snapshot above the last final block.
     pub(super) fn install_snapshot(&mut self, snapshot: Snapshot) {
         let proof = snapshot.anchor.proof.clone();
         (self.snapshot_position, self.replay_bytes) = ((proof.header.height, snapshot.state.tick()), 0);
         self.recent_final_blocks.clear();
+        self.adopted_blocks.clear();
         // The dropped tree may have had blocks above the snapshot.
         self.mark.lost_witness_height = self.mark.witness_height;
         self.chain.tree = BlockTree::new(self.now_ms, TreeNode::from_snapshot(&snapshot), self.chain.parameters());
@@ -157,9 +164,13 @@ impl<B: Backend> Engine<B> {
     fn adopt_root(&mut self, proof: Arc<FinalityProof>) {
         self.finalized = self.chain.tree.root().point.clone();
         self.finality_proof = Some(proof);
+        self.handle_new_root();
+    }
+
+    pub(super) fn handle_new_root(&mut self) {
         self.update_clock_slew();
         self.apply_reached_restart();
-        if self.peers.voter_weights.set_id != self.finalized.state.child_voters().set_id {
+        if self.peers.voter_weights.set_id != self.chain.tree.root().state().child_voters().set_id {
             self.peers.voter_weights = self.chain.collect_voter_weights();
             self.sync.discard_sampled_voters();
         }

@@ -51,7 +51,7 @@ use crate::action::{Action, PeerId};
 use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
 use crate::delay_probe::DelayProbe;
-use crate::finality::{Delivery, Finality, RoundSnapshot};
+use crate::finality::{Delivery, Finality, Precommit, RoundSnapshot};
 use crate::lag::WitnessLatency;
 use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
@@ -69,6 +69,8 @@ struct ViewKey {
     pause_reason: Option<PauseReason>,
     fault: Option<NodeFault>,
     certified: BlockRef,
+    /// Set only during a pause, so that a precommit causes no new view otherwise.
+    uncertified_precommit: Option<Precommit>,
     is_abstaining: bool,
     readiness_revision: u64,
     queue_delay_ms: u64,
@@ -88,7 +90,9 @@ pub struct Engine<B: Backend = RealBackend> {
     /// The last final block with the state that its header commits to, also at the base of a restart.
     finalized: ChainPoint,
     finality_proof: Option<Arc<FinalityProof>>,
-    /// The latest final blocks, lowest first.
+    /// The blocks above `finalized` up to the tree's root, if that is the uncertified base of a restart.
+    adopted_blocks: Vec<(Arc<ChainBlock>, WitnessProof)>,
+    /// The latest blocks up to the tree's root, lowest first.
     recent_final_blocks: VecDeque<(Arc<ChainBlock>, WitnessProof)>,
     /// The height and the tick of the last snapshot.
     snapshot_position: (Height, Tick),
@@ -218,6 +222,7 @@ impl<B: Backend> Engine<B> {
             finalized: self.finalized.clone(),
             finality_proof: self.finality_proof.clone(),
             certificates: self.finality.list_unfinalized_certificates(),
+            uncertified_precommit: self.find_uncertified_precommit(),
             recent_blocks: final_blocks.chain(&self.best_branch).cloned().collect(),
         })
     }
@@ -278,6 +283,7 @@ impl<B: Backend> Engine<B> {
         if self.is_halted {
             return;
         }
+        self.adopt_uncertified_base();
         self.update_tip();
         self.advance_sync();
         self.announce_readiness();
@@ -313,8 +319,9 @@ impl<B: Backend> Engine<B> {
         self.chain.tree.get(&self.tip).expect("the tip is chosen again whenever the tree's root moves")
     }
 
+    /// Returns the height of the tree's root, which includes `adopted_blocks`.
     fn finalized_height(&self) -> Height {
-        self.finalized.block.height
+        self.finalized.block.height + self.adopted_blocks.len() as u64
     }
 
     fn is_abstaining(&self) -> bool {
@@ -323,7 +330,7 @@ impl<B: Backend> Engine<B> {
 
     fn update_tip(&mut self) {
         self.fork_choice_base = self.finality.get_fork_choice_base();
-        let base = self.chain.tree.get(&self.fork_choice_base).map_or(self.finalized.block, TreeNode::block);
+        let base = self.chain.tree.get(&self.fork_choice_base).unwrap_or(self.chain.tree.root()).block();
         let choice = self.chain.tree.choose_tip(self.chain.clock, &base);
         self.poll_deadline(choice.next_release_ms.unwrap_or(u64::MAX));
         if choice.tip != self.tip {
@@ -359,6 +366,7 @@ impl<B: Backend> Engine<B> {
                 && self.peers.find_max_claimed_height().is_some_and(|height| height <= finalized_height),
             fault: self.find_fault().filter(|_| !self.is_halted),
             certified: self.finality.get_certified(),
+            uncertified_precommit: pause_reason.and_then(|_| self.find_uncertified_precommit()),
             is_abstaining: self.is_abstaining(),
         }
     }

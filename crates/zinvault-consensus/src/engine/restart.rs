@@ -1,5 +1,8 @@
-//! Continues from a certified block without the operators whose permanent loss has ended the quorum.
+//! Continues from an agreed block without the operators whose permanent loss has ended the quorum.
 
+use std::sync::Arc;
+
+use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
@@ -8,8 +11,11 @@ use super::Engine;
 use super::chain::Chain;
 use super::restore::RestoreError;
 use super::tree::{BlockTree, TreeNode};
+use crate::action::PeerId;
 use crate::backend::Backend;
+use crate::chain_block::ChainBlock;
 use crate::config::EngineConfig;
+use crate::finality::Precommit;
 use crate::storage::SigningMark;
 use crate::view::ChainPoint;
 
@@ -33,6 +39,24 @@ fn check_restarts_applied(config: &EngineConfig, state: &State) -> Result<(), Re
 }
 
 impl<B: Backend> Chain<B> {
+    /// Returns the base of the next restart above the root, if that base is uncertified and not above the cap.
+    pub(super) fn find_uncertified_base(&self) -> Option<BlockRef> {
+        let restarts = self.config.restarts.iter().filter(|it| it.base.height > self.tree.root().block().height);
+        let restart = restarts.min_by_key(|restart| restart.base.height)?;
+        (restart.is_base_uncertified && restart.base.height <= self.tree.cap_height()).then_some(restart.base)
+    }
+
+    /// If the tree has [`Self::find_uncertified_base`], makes it the root and returns the blocks above the old root.
+    pub(super) fn advance_to_uncertified_base(&mut self) -> Result<Vec<(Arc<ChainBlock>, WitnessProof)>, RestoreError> {
+        let Some(node) = self.find_uncertified_base().and_then(|base| self.tree.get(&base)) else {
+            return Ok(Vec::new());
+        };
+        derive_restarted_state(&self.config, node.state())?;
+        let (base, blocks) = (node.block(), self.tree.list_branch(&node.block()));
+        self.tree.advance_root(self.clock.now_ms, base);
+        Ok(blocks)
+    }
+
     /// If the root is the base of a configured restart, removes the lost operators from its state, drops all other
     /// blocks and returns `true`.
     pub(super) fn apply_restart(&mut self) -> Result<bool, RestoreError> {
@@ -73,7 +97,37 @@ impl SigningMark {
 }
 
 impl<B: Backend> Engine<B> {
-    /// Applies the restart, if any, whose base has just become final on a running node.
+    /// Returns the node's latest precommit, if its target is a descendant of the certified block.
+    ///
+    /// Once a quorum has precommitted a block, every honest precommit of a later round is for that block or a
+    /// descendant. The latest precommit of over a third of the weight therefore covers every certified block.
+    pub(super) fn find_uncertified_precommit(&self) -> Option<Precommit> {
+        let (precommit, certified) = (self.mark.vote.find_last_precommit()?, self.finality.get_certified());
+        let mut ancestors = self.chain.tree.list_ancestors(&precommit.block).skip(1);
+        ancestors.any(|node| node.block() == certified).then_some(precommit)
+    }
+
+    /// Asks for the uncertified base of the next restart, which need not be on the longest chain.
+    pub(super) fn request_uncertified_base(&mut self, peer: PeerId) {
+        if let Some(base) = self.chain.find_uncertified_base() {
+            self.request_voted_block(peer, base.hash);
+        }
+    }
+
+    /// Continues from the uncertified base of the next restart, once the node has validated that block.
+    pub(super) fn adopt_uncertified_base(&mut self) {
+        match self.chain.advance_to_uncertified_base() {
+            Ok(blocks) if blocks.is_empty() => {}
+            Ok(blocks) => {
+                blocks.iter().for_each(|block| self.record_rooted_block(block));
+                self.adopted_blocks.extend(blocks);
+                self.handle_new_root();
+            }
+            Err(error) => tracing::error!(%error, "the configured restart is invalid"),
+        }
+    }
+
+    /// Applies the restart, if any, whose base has just become the root on a running node.
     pub(super) fn apply_reached_restart(&mut self) {
         match self.chain.apply_restart() {
             Ok(false) => {}

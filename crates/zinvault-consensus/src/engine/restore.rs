@@ -113,7 +113,18 @@ impl<B: Backend> Engine<B> {
             clock: Clock { now_ms, unix_offset_ms: 0, slew: None },
             queue_delay: Default::default(),
         };
-        let is_restarted = chain.apply_restart()?;
+        let mut is_restarted = chain.apply_restart()?;
+        let mut adopted_blocks = Vec::new();
+        while let Some(base) = chain.find_uncertified_base() {
+            let blocks = unfinalized_blocks.extract_if(.., |stored| stored.block.header().height <= base.height);
+            chain.restore_blocks(blocks.collect(), &mut mark);
+            if chain.tree.get(&base).is_none() {
+                break;
+            }
+            adopted_blocks.extend(chain.advance_to_uncertified_base()?);
+            is_restarted = chain.apply_restart()?;
+        }
+        adopted_blocks.iter().for_each(|block| push_recent_block(&mut recent_final_blocks, block.clone()));
         let has_new_voters = is_restarted && mark.reset_for_restart(&chain.config, chain.tree.root().state());
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
         chain.restore_blocks(unfinalized_blocks, &mut mark);
@@ -142,6 +153,7 @@ impl<B: Backend> Engine<B> {
             tip: finalized.block,
             finalized,
             finality_proof,
+            adopted_blocks,
             recent_final_blocks,
             snapshot_position,
             replay_bytes,

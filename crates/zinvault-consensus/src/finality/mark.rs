@@ -26,6 +26,14 @@ pub(super) struct MarkedVote {
     pub target: BlockRef,
 }
 
+/// A precommit of this node. The order is that of the fields: the later round, and then the higher block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct Precommit {
+    pub set_id: u64,
+    pub round: u64,
+    pub block: BlockRef,
+}
+
 /// What a voter has signed most recently. It is created with the keys (as the default value) and stored beside them.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct VoteMark {
@@ -49,6 +57,11 @@ impl VoteMark {
 
     pub(crate) fn is_incomplete(&self) -> bool {
         self.is_incomplete
+    }
+
+    pub(crate) fn find_last_precommit(&self) -> Option<Precommit> {
+        let votes = self.votes.iter().filter(|vote| vote.kind == VoteKind::Precommit);
+        votes.map(|vote| Precommit { set_id: vote.round_id.0, round: vote.round_id.1, block: vote.target }).max()
     }
 }
 

@@ -38,7 +38,7 @@ pub use self::interface::{
     Delivery, FinalityAction, FinalityConfig, FinalityHost, FinalityStart, FinalityStatus, Verdict,
     compute_gossip_bound_ms,
 };
-pub use self::mark::VoteMark;
+pub use self::mark::{Precommit, VoteMark};
 pub use self::message::{Conflict, FinalityMessage, RoundRequest, RoundSnapshot, VoteBatch};
 use self::protocol::Protocol;
 

@@ -36,12 +36,13 @@ pub(crate) struct SyncContext<'a> {
 }
 
 impl SyncContext<'_> {
+    /// Returns the last final block, or the uncertified base of a restart, which `status` does not claim.
     pub fn finalized(&self) -> BlockRef {
-        self.status.finalized
+        BlockRef { height: self.state.height(), hash: self.state.tip_hash() }
     }
 
     pub fn finalized_height(&self) -> Height {
-        self.status.finalized.height
+        self.state.height()
     }
 
     pub fn confirmation_depth(&self) -> u64 {

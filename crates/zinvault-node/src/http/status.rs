@@ -31,6 +31,8 @@ pub(super) struct NodeStatus {
     finalized_hash: Hash,
     certified_height: Height,
     certified_hash: Hash,
+    /// A candidate for the base of a restart. Reported only during a pause.
+    uncertified_precommit: Option<zinvault_consensus::finality::Precommit>,
     /// The voter sets that the entries of `chain.restarts` have created, for the genesis file.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     restart_set_hashes: Vec<Hash>,
@@ -75,6 +77,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         finalized_hash: view.finalized.block.hash,
         certified_height: view.get_certified_block().height,
         certified_hash: view.get_certified_block().hash,
+        uncertified_precommit: view.pause_reason.and(view.uncertified_precommit),
         restart_set_hashes: list_restart_set_hashes(&context),
         peer_count: context.network.list_peers().len(),
         unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),

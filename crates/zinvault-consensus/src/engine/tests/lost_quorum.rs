@@ -1,9 +1,10 @@
-//! The restart from the last final block after three of seven operators are permanently lost.
+//! The restart after three of seven operators are permanently lost.
 
 use std::sync::Arc;
 
 use zinvault_ledger::certificate::VoteKind;
 use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::test_utils::derive_operator_id;
 
 use super::derive_peer_id;
@@ -105,11 +106,15 @@ fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
     }
 }
 
-/// Configures the survivors to restart from their highest certified block, and returns that block's height.
+/// Configures the survivors' restart as `docs/operator.md` describes, and returns the height of its base.
 fn configure_restart(network: &mut Network) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
-    let base = running.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    let views = Vec::from_iter(running.map(|index| network.get_view(index)));
+    let certified = views.iter().map(|view| view.get_certified_block()).max().unwrap();
+    let precommits = views.iter().filter_map(|view| view.uncertified_precommit);
+    let base = precommits.filter(|it| it.block.height > certified.height).max().map_or(certified, |it| it.block);
     let restart = Restart::new(base, (0..3).map(derive_operator_id).collect());
+    let restart = Restart { is_base_uncertified: base != certified, ..restart };
     network.nodes[SURVIVORS].iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
     base.height
 }
@@ -252,11 +257,8 @@ fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
     network.wait_until_final(5..ALL_NODES.end, network.get_view(5).tip.block.height + 1);
 }
 
-#[test]
-#[should_panic(expected = "known issue: the restart drops a block that the lost operators finalized")]
-fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
-    let mut network = Network::start();
-    network.wait_until_final(ALL_NODES, 2);
+/// Stops three operators that alone have a certificate, configures the restart, and returns their last final block's proof.
+fn lose_operators_with_certificate(network: &mut Network) -> Arc<FinalityProof> {
     network.filter = Box::new(|from, to, message| {
         let has_precommits = match &message {
             Message::Finality(FinalityMessage::Votes(votes)) => votes.kind == VoteKind::Precommit,
@@ -265,8 +267,76 @@ fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
         (!has_precommits || from >= 3 || to < 3).then_some(message)
     });
     network.run_for(60_000);
-    let final_height = network.get_view(0).finalized.block.height;
+    let proof = network.get_view(0).finality_proof.clone().unwrap();
+    let is_behind = |index| network.get_view(index).get_certified_block().height < proof.header.height;
+    assert!(SURVIVORS.filter(|&index| network.nodes[index].engine.is_some()).all(is_behind));
     network.stop_nodes(0..3);
-    let base_height = configure_restart(&mut network);
-    assert!(base_height >= final_height, "known issue: the restart drops a block that the lost operators finalized");
+    assert!(configure_restart(network) >= proof.header.height, "the restart drops a final block");
+    network.stop_nodes(SURVIVORS);
+    // The messages in flight are lost with the connections.
+    network.run_for(1_000);
+    proof
+}
+
+#[test]
+fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
+    let mut has_handover_base = false;
+    for min_height in 0.. {
+        let mut network = Network::start();
+        network.wait_until_final(ALL_NODES, min_height);
+        let lost_proof = lose_operators_with_certificate(&mut network);
+        network.start_nodes(SURVIVORS);
+        // This also compares the final blocks with those of the lost operators.
+        network.wait_until_final(SURVIVORS, lost_proof.header.height + 1);
+        let view = network.get_view(3);
+        let base = view.find_recent_block(lost_proof.header.height).unwrap();
+        assert_eq!(base.to_ref(), lost_proof.certificate.target);
+        let mut trusted = network.chain.genesis.build_trusted_voters();
+        trusted.advance_to(&lost_proof).unwrap();
+        trusted.advance_to(view.finality_proof.as_ref().unwrap()).unwrap();
+        assert_eq!(network.rejections, []);
+        if lost_proof.voters.set_id > 0 {
+            break;
+        }
+        has_handover_base |= base.state().child_voters().set_id > 0;
+    }
+    assert!(has_handover_base);
+}
+
+#[test]
+fn uncertified_base_is_reached_by_late_restarted_and_new_nodes() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 1);
+    network.stop_nodes([3]);
+    network.wait_until_final(4..ALL_NODES.end, 8);
+    let base = lose_operators_with_certificate(&mut network).certificate.target;
+    // Two of the four survivors are no quorum, so they start again with the base and its children in their journals.
+    for _ in 0..2 {
+        network.start_nodes([3, 4]);
+        network.wait_for_views(3..5, |view| view.is_synced() && view.tip.block.height > base.height);
+        assert!((3..5).all(|index| network.get_view(index).finalized.block.height < base.height));
+    }
+    network.start_nodes([5]);
+    network.wait_until_final(3..6, base.height + 1);
+
+    // Both the replay of a store and the download into an empty one cross the base.
+    network.nodes[OBSERVER].store = MemoryStore::default();
+    network.nodes[OBSERVER].config.is_archive = true;
+    network.start_nodes(SURVIVORS);
+    network.wait_until_final(SURVIVORS, base.height + 10);
+    assert!(SURVIVORS.into_iter().all(|index| !network.get_view(index).is_abstaining));
+    assert_eq!(network.nodes[OBSERVER].installed_snapshot_count, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no survivor has the blocks that a lost quorum finalized alone")]
+fn block_that_a_lost_quorum_finalized_alone_stays_on_the_chain() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.partition_at(5);
+    network.wait_until_final(0..5, network.get_view(0).tip.block.height + 2);
+    let final_hash = network.get_view(0).finalized.block.hash;
+    let mut views = (5..ALL_NODES.end).map(|index| network.get_view(index));
+    let has_block = views.any(|view| view.recent_blocks.iter().any(|block| block.hash == final_hash));
+    assert!(has_block, "known issue: no survivor has the blocks that a lost quorum finalized alone");
 }

@@ -184,7 +184,10 @@ impl Network {
         let mut engine = self.nodes[index].engine.take()?;
         let result = handle_input(&mut engine, self.now_ms);
         while let Some(view) = engine.poll_view() {
-            assert!(view.tip.block.height <= view.finalized.block.height + CONFIRMATION_DEPTH);
+            let restarts = self.nodes[index].config.restarts.iter().filter(|restart| restart.is_base_uncertified);
+            let bases =
+                restarts.map(|it| it.base).filter(|base| view.recent_blocks.iter().any(|it| it.hash == base.hash));
+            assert!(view.tip.block.height <= bases.fold(view.finalized.block, Ord::max).height + CONFIRMATION_DEPTH);
             if view.is_synced() {
                 self.perform_duties(index, &mut engine, &view);
             }

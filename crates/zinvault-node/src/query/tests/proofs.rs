@@ -40,6 +40,7 @@ fn build_view(blocks: &[Arc<ChainBlock>], proof: &Arc<FinalityProof>) -> ChainVi
         pause_reason: None,
         fault: None,
         certificates: Vec::new(),
+        uncertified_precommit: None,
         is_abstaining: false,
         tip: build_point(&blocks[blocks.len() - 1]),
         challenge: Hash::ZERO,
