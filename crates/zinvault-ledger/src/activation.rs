@@ -34,7 +34,7 @@ pub enum ActivationError {
     WrongSigner,
     #[error("a signer is ready for version {found}, expected {expected}")]
     WrongVersion { found: ProtocolVersion, expected: ProtocolVersion },
-    #[error("a signer's notice period ends at {not_before_ms}, after the parent's timestamp {timestamp_ms}")]
+    #[error("a signer's notice period ends at {not_before_ms}, after the parent's time {timestamp_ms}")]
     DuringNotice { not_before_ms: u64, timestamp_ms: u64 },
     #[error("the signers have weight {ready_weight}, below the required {required_weight}")]
     InsufficientWeight { ready_weight: u64, required_weight: u64 },
@@ -67,8 +67,9 @@ impl Activation {
         ensure!(parent.is_handover(), ActivationError::NotAfterHandover);
         let is_sorted = self.statements.is_sorted_by(|left, right| left.signer.key < right.signer.key);
         ensure!(is_sorted, ActivationError::WrongSigner);
+        // Since version 4, this time does not follow a step of the clocks.
         let (voters, expected, timestamp_ms) =
-            (parent.child_voters(), parent.protocol_version() + 1, parent.timestamp_ms());
+            (parent.child_voters(), parent.protocol_version() + 1, parent.get_expiry_time_ms());
         let weights: BTreeMap<_, _> = voters.voters.iter().map(|voter| (voter.signing_key, voter.weight)).collect();
         let mut ready_weight = 0;
         for &Signed { body: Readiness { version, not_before_ms }, signer } in &self.statements {

@@ -231,13 +231,16 @@ define_layouts! {
         lacks {
             history: Default::default(),
             departed_chunk_count: 0,
+            min_removal_ms: None,
             time_disputes: Default::default(),
             salvaged_copies: Vec::new(),
             standby_grace_count: 0,
             has_extra_standby: false,
             standby_replicas: Vec::new(),
         }
-        version4 adds { standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes }
+        version4 adds {
+            standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms
+        }
     }
 
     Append {

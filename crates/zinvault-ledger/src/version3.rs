@@ -9,6 +9,7 @@ impl State {
         let mut state = self.clone();
         state.globals.protocol_version = 4;
         state.globals.parameters = Arc::new(self.parameters().to_version(4));
+        state.set_min_removal_times();
         state.rebuild_derived_data();
         state
     }

@@ -85,7 +85,7 @@ pub struct Volume {
     pub is_truncated: bool,
     /// Only in version 1: the ledger time at which the deals that no copy covers are voided.
     pub void_deadline_ms: Option<u64>,
-    /// The block timestamp at which the last deal's term ends and the volume is removed.
+    /// The block timestamp at which the last deal's term ends.
     pub expires_at_ms: u64,
     pub parity: VolumeParity,
     /// In the first shard of a parity group: the chunks of the members that have moved to other groups.
@@ -107,6 +107,9 @@ pub struct Volume {
     /// The records of each standby, for the holders to attest.
     #[borsh(skip)]
     pub standby_replicas: Vec<Replica>,
+    /// The ledger time before which the volume is not removed, whatever the timestamps are. `None` once it has passed.
+    #[borsh(skip)]
+    pub min_removal_ms: Option<u64>,
 }
 
 impl Volume {
@@ -129,6 +132,7 @@ impl Volume {
             is_truncated: false,
             void_deadline_ms: None,
             expires_at_ms: u64::MAX,
+            min_removal_ms: None,
             parity: VolumeParity::default(),
             departed_chunk_count: 0,
             standbys: VolumeStandbys::default(),
@@ -143,6 +147,7 @@ impl Volume {
     /// Appends `entries`, which start at the volume's end, in the tip of `state`.
     pub(crate) fn append_entries(&mut self, entries: &[DealEntry], state: &State) {
         self.silence_reports.clear();
+        self.min_removal_ms = self.min_removal_ms.max(state.compute_min_removal_ms(state.parameters().retention_ms));
         let is_large = |entry: &DealEntry| entry.size > LARGE_FILE_BYTES;
         for run in entries.chunk_by(|_, next| !is_large(next)) {
             let first = &run[0];
@@ -231,9 +236,10 @@ impl Volume {
     }
 
     /// Returns the block timestamp at which the volume is removed. A founding volume stays after its term. A shard goes
-    /// with its last member.
+    /// with its last member. The result is also `None` until `min_removal_ms` has passed.
     pub(crate) fn find_removal_ms(&self, parameters: &Parameters) -> Option<u64> {
-        (!self.is_founding() && !self.is_shard() || parameters.protocol_version() == 1).then_some(self.expires_at_ms)
+        let has_own_term = !self.is_founding() && !self.is_shard() || parameters.protocol_version() == 1;
+        (has_own_term && self.min_removal_ms.is_none()).then_some(self.expires_at_ms)
     }
 
     /// Ranks the volume's repair, lowest first: at most one copy, then waiting receipts, the rest, and shards.

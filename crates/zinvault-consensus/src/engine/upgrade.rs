@@ -137,7 +137,7 @@ impl<B: Backend> Engine<B> {
         let known =
             state.child_voters().voters.iter().filter_map(|voter| self.readiness.statements.get(&voter.signing_key));
         let mut statements: Vec<_> = known.map(|(signed, _)| signed.clone()).collect();
-        statements.retain(|signed| signed.body.not_before_ms <= state.timestamp_ms());
+        statements.retain(|signed| signed.body.not_before_ms <= state.get_expiry_time_ms());
         statements.sort_unstable_by_key(|signed| signed.signer.key);
         let activation = Activation { statements };
         activation.verify_structure(state).is_ok().then(|| Arc::new(activation))

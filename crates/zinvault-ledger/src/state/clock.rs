@@ -133,6 +133,7 @@ impl State {
         let chunk_count = (parameters.refresh_window_chunks * clock.last_step_ms).div_ceil(time_unit_ms);
         let start = clock.refresh_offsets.end;
         clock.refresh_offsets = start..start + chunk_count.clamp(1, parameters.refresh_window_chunks);
+        self.clear_min_removal_times();
     }
 
     /// Records a block of `producer_id` at ledger time `time_ms`.

@@ -58,6 +58,8 @@ pub(crate) struct VolumeIndex {
     pub(crate) timers: OrdSet<(u64, VolumeId)>,
     /// The block timestamp at which each volume expires.
     pub(crate) expiries: OrdSet<(u64, VolumeId)>,
+    /// Each [`Volume::min_removal_ms`].
+    pub(super) min_removal_times: OrdSet<(u64, VolumeId)>,
 }
 
 impl VolumeIndex {
@@ -115,6 +117,7 @@ impl VolumeIndex {
         ];
         self.request_change_count += u64::from(changes.contains(&true));
         update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
+        update_set(&mut self.min_removal_times, change, |volume| volume.min_removal_ms.zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
     }
 }

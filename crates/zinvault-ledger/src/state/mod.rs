@@ -10,6 +10,7 @@ mod operator_timers;
 mod recent_ids;
 pub(crate) mod repair_queue;
 mod storage_factor;
+mod terms;
 mod transfers;
 mod usage;
 mod withholdings;

@@ -1,7 +1,11 @@
-//! Removal and pay after a block with a timestamp far in the future.
+//! Removal, pay and notice periods after a block with a timestamp far in the future.
 
+use zinvault_ledger::activation::ActivationError;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::proposal::ParameterChanges;
+use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 
 use crate::support::*;
@@ -9,15 +13,24 @@ use crate::support::*;
 const RETENTION_MS: u64 = 400_000;
 const ERROR_MS: u64 = 1 << 38;
 
-/// Saves a file, and then produces a block that is `ERROR_MS` ahead.
-fn save_file_before_clock_error() -> (TestChain, VolumeId) {
+fn start_chain_with_file(version: u8) -> (TestChain, VolumeId) {
     let parameters =
         Parameters { retention_ms: RETENTION_MS, audit_period_ms: 30_000, audits_per_scan: 1, ..build_parameters() };
-    let mut chain = start_chain_with(parameters, 3);
+    let mut chain = start_chain_with(parameters.to_version(version), 3);
     let (volume_id, _) = save_upload(&mut chain, 100);
+    (chain, volume_id)
+}
+
+fn produce_postdated_block(chain: &mut TestChain, error_ms: u64) {
     let mut template = chain.run_lottery();
-    template.timestamp_ms += ERROR_MS;
+    template.timestamp_ms += error_ms;
     chain.produce_block_from(template, Vec::new());
+}
+
+/// Saves a file, and then produces a block that is `ERROR_MS` ahead.
+fn save_file_before_clock_error() -> (TestChain, VolumeId) {
+    let (mut chain, volume_id) = start_chain_with_file(4);
+    produce_postdated_block(&mut chain, ERROR_MS);
     (chain, volume_id)
 }
 
@@ -34,13 +47,54 @@ fn expiry_time_never_passes_the_true_time_after_the_clocks_are_corrected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: clocks that stay ahead shorten a term")]
 fn volume_stays_for_its_term_while_the_clocks_stay_ahead() {
-    let (mut chain, volume_id) = save_file_before_clock_error();
-    let expires_at_ms = get_volume(&chain, volume_id).expires_at_ms;
-    chain.run_until(|state| state.get_volume(volume_id).is_none());
-    let true_time_ms = chain.state.timestamp_ms() - ERROR_MS;
-    assert!(true_time_ms >= expires_at_ms, "known issue: clocks that stay ahead shorten a term");
+    let Parameters { deadline_ms, idle_delay_ms, .. } = build_parameters();
+    for (version, error_ms) in [(4, ERROR_MS), (4, deadline_ms / 2), (4, idle_delay_ms), (3, ERROR_MS)] {
+        let (mut chain, volume_id) = start_chain_with_file(version);
+        if version == 3 {
+            chain.activate_next_version();
+        }
+        produce_postdated_block(&mut chain, error_ms);
+        let expires_at_ms = get_volume(&chain, volume_id).expires_at_ms;
+        chain.run_until(|state| state.get_volume(volume_id).is_none());
+        let delay_ms = (chain.state.timestamp_ms() - error_ms) as i64 - expires_at_ms as i64;
+        let is_in_range = (0..RETENTION_MS as i64 / 4).contains(&delay_ms);
+        assert!(is_in_range, "version {version}, error_ms {error_ms}: removed {delay_ms} ms after the term");
+    }
+}
+
+#[test]
+fn false_timestamp_does_not_end_the_notice_of_a_parameter_change() {
+    let mut chain = start_chain_with(Parameters { notice_ms: RETENTION_MS, ..build_parameters() }, 3);
+    let changes = ParameterChanges([("price_per_byte".into(), 2)].into());
+    for operator_id in [0, 1, 2].map(derive_operator_id) {
+        let action = AccountAction::ApproveChanges { operator_id, changes: changes.clone() };
+        chain.run_block(vec![chain.sign_account_action(get_operator(&chain, operator_id).owner_id, action)]);
+    }
+    produce_postdated_block(&mut chain, ERROR_MS);
+    run_for_intervals(&mut chain, 10);
+    assert!(chain.state.proposals()[0].effective_ms > Some(chain.state.ledger_time_ms() + RETENTION_MS / 2));
+}
+
+/// Returns whether the notice of the version after `version` still runs after a block that is `ERROR_MS` ahead.
+fn is_upgrade_notice_kept(version: u8) -> bool {
+    let (mut chain, _) = start_chain_with_file(version);
+    let not_before_ms = chain.state.timestamp_ms() + ERROR_MS / 2;
+    produce_postdated_block(&mut chain, ERROR_MS);
+    chain.run_until(State::is_handover);
+    matches!(chain.sign_activation(not_before_ms).verify(&chain.state), Err(ActivationError::DuringNotice { .. }))
+}
+
+#[test]
+fn false_timestamp_does_not_end_the_notice_of_an_upgrade_from_version_4() {
+    assert!(is_upgrade_notice_kept(4));
+}
+
+#[test]
+#[should_panic(expected = "known issue: clocks that are ahead end the notice of an upgrade from version 3")]
+fn false_timestamp_does_not_end_the_notice_of_an_upgrade_from_version_3() {
+    let is_kept = is_upgrade_notice_kept(3);
+    assert!(is_kept, "known issue: clocks that are ahead end the notice of an upgrade from version 3");
 }
 
 #[test]
