@@ -7,6 +7,8 @@ use crate::version::UnsupportedVersion;
 
 /// The first byte of every stored value and message.
 pub const FORMAT_VERSION: u8 = 1;
+/// The length of the item count that precedes a string or a collection.
+pub(crate) const COUNT_PREFIX_LENGTH: u64 = 4;
 
 /// Why bytes did not decode.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -46,9 +48,15 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], max_length: usize) -> Result<T,
 
 /// Hashes `value` under `domain`, a short constant that no other kind of value uses.
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> Hash {
+    hash_and_measure(domain, value).0
+}
+
+/// Returns [`hash_value`] and the length of the Borsh encoding of `value`.
+pub(crate) fn hash_and_measure<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> (Hash, u64) {
     // Keyed mode keeps these hashes apart from file ids, whose input users choose.
     const KEY: &[u8; 32] = b"zinvault/v1/domain-tagged-value\0";
-    blake3::keyed_hash(KEY, &serialize_to_vec(&(domain, value))).into()
+    let bytes = serialize_to_vec(&(domain, value));
+    (blake3::keyed_hash(KEY, &bytes).into(), (bytes.len() - domain.len()) as u64 - COUNT_PREFIX_LENGTH)
 }
 
 fn serialize_to_vec<T: BorshSerialize>(value: &T) -> Vec<u8> {

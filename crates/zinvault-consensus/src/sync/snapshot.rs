@@ -6,7 +6,7 @@ use std::io::{self, Cursor, Read};
 use zinvault_ledger::error::BlockError;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::ChainProofError;
-use zinvault_ledger::state::State;
+use zinvault_ledger::state::{SnapshotError, State, verify_snapshot_length};
 
 use super::download::{Progress, Stage};
 use super::proofs::is_dropped_by_restart;
@@ -115,7 +115,12 @@ impl Synchronizer {
         peer: PeerId,
         mut download: Box<SnapshotDownload>,
     ) -> Progress {
-        while download.awaited_requests.len() < MAX_AWAITED_PART_COUNT && download.next_offset < download.info.length {
+        // The first part proves the length.
+        let end_offset = match download.parts_by_offset.contains_key(&0) {
+            true => download.info.length,
+            false => download.info.length.min(MAX_AWAITED_PART_COUNT as u64 * PART_LENGTH),
+        };
+        while download.awaited_requests.len() < MAX_AWAITED_PART_COUNT && download.next_offset < end_offset {
             let request = Request::SnapshotBytes { height: download.height(), offset: download.next_offset };
             download.awaited_requests.insert(request);
             download.next_offset += PART_LENGTH;
@@ -137,6 +142,10 @@ impl Synchronizer {
         if bytes.len() as u64 != PART_LENGTH.min(length - offset) {
             return Err(MessageError::WrongResponse { request });
         }
+        let to_message_error = |error: SnapshotError| MessageError::Snapshot { height, cause: error.to_string() };
+        if offset == 0 {
+            verify_snapshot_length(&download.info.anchor.proof.header, bytes, length).map_err(to_message_error)?;
+        }
         download.awaited_requests.remove(&request);
         download.parts_by_offset.insert(offset, bytes.to_vec());
         if (download.parts_by_offset.len() as u64) < length.div_ceil(PART_LENGTH) {
@@ -147,7 +156,7 @@ impl Synchronizer {
             if anchor.proof.certificate.is_lock_quorum() { 0 } else { compute_wait_ms(context, &anchor.proof) };
         let mut reader = PartReader(download.parts_by_offset.into_values().map(Cursor::new).collect());
         let state = State::read_snapshot(&context.config.genesis, &anchor.proof.header, &mut reader)
-            .map_err(|error| MessageError::Snapshot { height, cause: error.to_string() })?;
+            .map_err(to_message_error)?;
         context.backend.verify_witness(
             state.network_id(),
             state.voters(),

@@ -8,9 +8,10 @@ use zinvault_seal::Hash;
 use super::id_window::IdWindow;
 use super::merkle_map::{MapKey, MapProof, MapValue};
 use super::recent_ids::RecentIds;
+use super::snapshot_length::{read_snapshot_prefix, verify_snapshot_length};
 use super::{Constants, Globals, State};
 use crate::account::Account;
-use crate::codec::{DecodeError, FORMAT_VERSION, hash_value};
+use crate::codec::{DecodeError, hash_and_measure, hash_value};
 use crate::genesis::Genesis;
 use crate::header::Header;
 use crate::ids::{AccountId, OperatorId, VolumeId};
@@ -38,6 +39,8 @@ pub enum SnapshotError {
     Decode(#[from] DecodeError),
     #[error("invalid snapshot: {0}")]
     WrongRoot(#[from] StateRootMismatch),
+    #[error("invalid snapshot: its length is {found} bytes, expected {expected}")]
+    WrongLength { found: u64, expected: u64 },
 }
 
 fn hash_parts(parts: &RootParts) -> Hash {
@@ -99,26 +102,15 @@ impl ParametersProof {
 }
 
 impl State {
-    /// Hashes the globals without the transfers and the withholdings, which have Merkle roots of their own.
-    pub(super) fn hash_plain_globals(&self) -> Hash {
+    /// Returns the hash of the recent ids and the globals without the entries of their maps, and the encoded length of
+    /// those globals.
+    pub(super) fn hash_and_measure_plain_globals(&self) -> (Hash, u64) {
         let version = self.protocol_version();
-        match version {
-            1 => hash_value("state-globals", &(InVersion(1, &self.globals), self.recent_ids.deals.compute_hash())),
-            _ => hash_value(
-                "state-globals",
-                &(
-                    InVersion(
-                        version,
-                        &Globals {
-                            transfers: Default::default(),
-                            withholdings: Default::default(),
-                            ..self.globals.clone()
-                        },
-                    ),
-                    self.recent_ids.compute_hash(),
-                ),
-            ),
-        }
+        let globals =
+            Globals { transfers: Default::default(), withholdings: Default::default(), ..self.globals.clone() };
+        let ids_hash = if version == 1 { self.recent_ids.deals.compute_hash() } else { self.recent_ids.compute_hash() };
+        let (hash, length) = hash_and_measure("state-globals", &(InVersion(version, &globals), ids_hash));
+        (hash, length - size_of_val(&ids_hash) as u64)
     }
 
     fn compute_root_parts(&self) -> RootParts {
@@ -180,7 +172,8 @@ impl State {
         let Self { globals, accounts, operators, volumes, recent_ids, .. } = self;
         let version = self.protocol_version();
         let maps = (InVersion(version, accounts), InVersion(version, operators), InVersion(version, volumes));
-        (FORMAT_VERSION, InVersion(version, globals), maps).serialize(writer)?;
+        self.write_snapshot_prefix(writer)?;
+        (InVersion(version, globals), maps).serialize(writer)?;
         if version == 1 { recent_ids.deals.serialize(writer) } else { recent_ids.serialize(writer) }
     }
 
@@ -191,14 +184,17 @@ impl State {
         bytes
     }
 
-    /// Does [`Self::read_snapshot`] on `bytes`.
+    /// Does [`verify_snapshot_length`] and [`Self::read_snapshot`] on `bytes`.
     pub fn from_snapshot(genesis: &Genesis, header: &Header, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
+        verify_snapshot_length(header, bytes, bytes.len() as u64)?;
         Self::read_snapshot(genesis, header, &mut bytes)
     }
 
     /// Decodes all of `reader` and checks that it is the state after `header`, which the caller has verified.
     pub fn read_snapshot(genesis: &Genesis, header: &Header, reader: &mut dyn Read) -> Result<Self, SnapshotError> {
-        let state = Self::read_unverified_snapshot(genesis, header, &mut io::BufReader::with_capacity(1 << 16, reader));
+        let mut reader = io::BufReader::with_capacity(1 << 16, reader);
+        read_snapshot_prefix(header, &mut reader)?;
+        let state = Self::read_unverified_snapshot(genesis, header, &mut reader);
         let mut state = state.map_err(|error| DecodeError::Malformed(error.to_string()))?;
         check_root(&state.compute_root_parts(), header.state_root)?;
         state.rebuild_index();
@@ -206,10 +202,7 @@ impl State {
     }
 
     fn read_unverified_snapshot(genesis: &Genesis, header: &Header, reader: &mut impl Read) -> io::Result<Self> {
-        let (version, found) = (header.protocol_version, u8::deserialize_reader(reader)?);
-        if found != FORMAT_VERSION {
-            return Err(io::Error::other(DecodeError::UnsupportedVersion { found }));
-        }
+        let version = header.protocol_version;
         let mut globals = Globals::read_layout(version, reader)?;
         let (accounts, operators) = (Layout::read_layout(version, reader)?, Layout::read_layout(version, reader)?);
         let volumes = Layout::read_layout(version, reader)?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
-use crate::codec::hash_value;
+use crate::codec::{COUNT_PREFIX_LENGTH, hash_value};
 use crate::ids::Tick;
 
 /// Gives 16 filter bits per id.
@@ -108,6 +108,12 @@ impl<Id: WindowId> IdWindow<Id> {
         };
         let runs = self.segments.chunk_by(|left, right| left.last_tick == right.last_tick);
         self.segments = Arc::new(runs.map(merge_run).collect());
+    }
+
+    /// Computes the length of the Borsh encoding without visiting the ids.
+    pub(crate) fn compute_encoded_length(&self) -> u64 {
+        let lengths = self.segments.iter().map(|it| size_of_val(&it.last_tick) + size_of_val(it.sorted_ids.as_slice()));
+        COUNT_PREFIX_LENGTH + lengths.map(|length| COUNT_PREFIX_LENGTH + length as u64).sum::<u64>()
     }
 
     pub(crate) fn compute_hash(&self) -> Hash {

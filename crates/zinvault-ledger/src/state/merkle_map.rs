@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
-use crate::codec::hash_value;
+use crate::codec::{hash_and_measure, hash_value};
 use crate::ids::{AccountId, OperatorId, VolumeId};
 use crate::layout::{InVersion, Layout};
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
@@ -64,8 +64,9 @@ fn find_first_different_bit<K: MapKey>(left: K, right: K) -> Option<u8> {
     Some(byte_index as u8 * 8 + difference.leading_zeros() as u8)
 }
 
-fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl MapValue) -> Hash {
-    hash_value("map-entry", &(key, InVersion(version, value)))
+/// Returns the hash and the encoded length of an entry.
+fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl MapValue) -> (Hash, u64) {
+    hash_and_measure("map-entry", &(key, InVersion(version, value)))
 }
 
 fn hash_branch(bit_index: u8, children: [Hash; 2]) -> Hash {
@@ -80,7 +81,8 @@ enum Content<K, V> {
 
 #[derive(Clone)]
 struct Node<K, V> {
-    hash: OnceLock<Hash>,
+    /// With the encoded length of the entries below the node.
+    hash: OnceLock<(Hash, u64)>,
     content: Content<K, V>,
 }
 
@@ -90,10 +92,16 @@ impl<K: MapKey, V: MapValue> Node<K, V> {
     }
 
     fn compute_hash(&self, version: ProtocolVersion) -> Hash {
+        self.hash_and_measure(version).0
+    }
+
+    fn hash_and_measure(&self, version: ProtocolVersion) -> (Hash, u64) {
         *self.hash.get_or_init(|| match &self.content {
             Content::Entry(key, value) => hash_entry(version, key, value.as_ref()),
             Content::Branch(bit_index, [left, right]) => {
-                hash_branch(*bit_index, [left.compute_hash(version), right.compute_hash(version)])
+                let (left_hash, left_length) = left.hash_and_measure(version);
+                let (right_hash, right_length) = right.hash_and_measure(version);
+                (hash_branch(*bit_index, [left_hash, right_hash]), left_length + right_length)
             }
         })
     }
@@ -255,6 +263,11 @@ impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
         self.root.as_ref().map_or(Hash::ZERO, |root| root.compute_hash(version))
     }
 
+    /// Sums the encoded lengths of the keys and the values.
+    pub(crate) fn sum_entry_lengths(&self, version: ProtocolVersion) -> u64 {
+        self.root.as_ref().map_or(0, |root| root.hash_and_measure(version).1)
+    }
+
     pub(crate) fn build_proof(&self, version: ProtocolVersion, key: K) -> MapProof<K, V> {
         let mut siblings = Vec::new();
         let closest_entry = self.root.as_ref().map(|root| {
@@ -313,7 +326,7 @@ impl<K: MapKey, V: MapValue> MapProof<K, V> {
     pub(crate) fn evaluate(&self, key: K) -> (Hash, Option<&V>) {
         let Some((closest_key, value)) = &self.closest_entry else { return (Hash::ZERO, None) };
         let root = self.siblings.iter().rev().fold(
-            hash_entry(self.version, closest_key, value),
+            hash_entry(self.version, closest_key, value).0,
             |node, &(bit_index, sibling)| {
                 hash_branch(bit_index, if get_bit(key, bit_index) == 0 { [node, sibling] } else { [sibling, node] })
             },

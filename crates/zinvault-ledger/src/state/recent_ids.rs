@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use super::id_window::IdWindow;
-use crate::codec::hash_value;
+use crate::codec::{COUNT_PREFIX_LENGTH, hash_value};
 use crate::ids::{DealId, Tick};
 
 /// A released deal whose time was disputed is listed under this time too.
@@ -65,6 +65,15 @@ impl RecentIds {
             window.advance(min_tick, BTreeMap::new());
             !window.is_empty()
         });
+    }
+
+    /// Computes the length of the Borsh encoding without visiting the ids.
+    pub(crate) fn compute_encoded_length(&self) -> u64 {
+        let Self { deals, released_deals, replaced_versions } = self;
+        let released_lengths =
+            released_deals.values().map(|ids| size_of::<u64>() as u64 + ids.compute_encoded_length());
+        let released_length = COUNT_PREFIX_LENGTH + released_lengths.sum::<u64>();
+        deals.compute_encoded_length() + released_length + replaced_versions.compute_encoded_length()
     }
 
     pub(crate) fn compute_hash(&self) -> Hash {

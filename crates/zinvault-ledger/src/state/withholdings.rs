@@ -56,7 +56,7 @@ fn hash_parts(parts: &HashParts) -> Hash {
 pub struct OrderProof {
     /// Proves the hash of `parts`.
     globals_proof: TransferProof,
-    parts: HashParts,
+    pub(super) parts: HashParts,
     scope_counts: Vec<MapProof<FileId, u64>>,
     orders: Vec<MapProof<Hash, Vec<RecordedOrder>>>,
 }

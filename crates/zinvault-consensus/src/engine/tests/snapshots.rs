@@ -88,9 +88,20 @@ impl Probe {
     }
 
     /// Answers requests until none is left, each part after `delay_ms`, and returns the number of parts.
-    /// `FAULTY_PEER` claims a length of 1 GiB and sends zeros.
     fn serve_snapshot(&mut self, index: usize, delay_ms: u64) -> usize {
-        let mut part_count = 0;
+        let (part_count, errors) = self.serve_edited_snapshot(index, delay_ms, |_, _| {});
+        assert_eq!(errors, []);
+        part_count
+    }
+
+    /// Does [`Self::serve_snapshot`] with `edit_response`, and also returns the errors of rejected responses.
+    fn serve_edited_snapshot(
+        &mut self,
+        index: usize,
+        delay_ms: u64,
+        edit_response: impl Fn(Request, &mut Response),
+    ) -> (usize, Vec<MessageError>) {
+        let (mut part_count, mut errors) = (0, Vec::new());
         while let Some(request) = self.take_request(index) {
             let Ok(Message::Response { mut response, .. }) = serve_request(&FIXTURE.store, request) else {
                 panic!("no response to {request:?}");
@@ -98,15 +109,15 @@ impl Probe {
             if let Request::SnapshotBytes { .. } = request {
                 self.advance_to(self.now_ms + delay_ms);
                 part_count += 1;
-                if index == FAULTY_PEER {
-                    response = Arc::new(Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH]));
-                }
-            } else if let (FAULTY_PEER, Response::SnapshotInfo(info)) = (index, Arc::make_mut(&mut response)) {
-                info.length = 1 << 30;
             }
-            self.deliver_from_peer(index, &Message::Response { request, response });
+            edit_response(request, Arc::make_mut(&mut response));
+            let message = Message::Response { request, response };
+            match self.engine.handle_message(self.now_ms, derive_peer_id(index), Delivery::Direct, &message) {
+                Verdict::Reject(error) => errors.push(error),
+                verdict => assert_eq!(verdict, Verdict::Accept),
+            }
         }
-        part_count
+        (part_count, errors)
     }
 
     /// Answers one request from the archive store, with at most `block_count` blocks.
@@ -140,24 +151,52 @@ fn snapshot_is_assembled_from_parts_that_arrive_out_of_order() {
 }
 
 #[test]
-fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline() {
+fn slow_peer_is_replaced_at_the_deadline() {
     let mut probe = Probe::start_unsynced();
     probe.connect_peer(FAULTY_PEER);
-    let part_count = probe.serve_snapshot(FAULTY_PEER, probe.engine.timing.download_timeout_ms / 5);
-    // The deadline coincides with the 20th part, and three more are requested by then.
-    assert_eq!(part_count, 23);
+    // No part times out, and the last one arrives just after the deadline of four timeouts.
+    probe.serve_snapshot(FAULTY_PEER, 4 * probe.engine.timing.download_timeout_ms / PART_COUNT as u64 + 1);
+    assert!(!probe.has_caught_up());
     probe.connect_peer(HONEST_PEER);
     probe.serve_snapshot(HONEST_PEER, 0);
     assert!(probe.has_caught_up());
 }
 
-#[test]
-#[should_panic(expected = "known issue: a snapshot is verified only after its last part")]
-fn download_ends_at_the_first_invalid_part() {
+/// Has a peer claim `claimed_length`, or else the true length, and send zeros after `valid_part_count` parts. Returns the
+/// number of parts that the node requests before it rejects the snapshot.
+fn count_parts_until_rejection(claimed_length: Option<u64>, valid_part_count: usize) -> usize {
     let mut probe = Probe::start_unsynced();
     probe.connect_peer(FAULTY_PEER);
-    let part_count = probe.serve_snapshot(FAULTY_PEER, probe.engine.timing.download_timeout_ms / 5);
-    assert!(part_count < PART_COUNT, "known issue: a snapshot is verified only after its last part");
+    let length = claimed_length.unwrap_or(FIXTURE.store.read_snapshot_info().unwrap().unwrap().length);
+    let delay_ms = probe.engine.timing.download_timeout_ms / 5;
+    let (part_count, errors) =
+        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, |request, response| match (request, response) {
+            (_, Response::SnapshotInfo(info)) => info.length = length,
+            (Request::SnapshotBytes { offset, .. }, response)
+                if offset as usize >= valid_part_count * TARGET_MESSAGE_LENGTH =>
+            {
+                *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH.min((length - offset) as usize)]);
+            }
+            _ => {}
+        });
+    assert!(matches!(errors[..], [MessageError::Snapshot { .. }]), "{errors:?} after {part_count} parts");
+    probe.connect_peer(HONEST_PEER);
+    probe.serve_snapshot(HONEST_PEER, 0);
+    assert!(probe.has_caught_up());
+    part_count
+}
+
+#[test]
+fn download_with_an_inflated_length_ends_at_the_first_part() {
+    let part_counts = [0, 1].map(|valid_part_count| count_parts_until_rejection(Some(1 << 30), valid_part_count));
+    assert_eq!(part_counts, [PART_COUNT - 1; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a snapshot of the true length is verified only after its last part")]
+fn download_ends_at_the_first_invalid_part() {
+    let part_count = count_parts_until_rejection(None, 1);
+    assert!(part_count < PART_COUNT, "known issue: a snapshot of the true length is verified only after its last part");
 }
 
 /// Returns the length that is claimed by the first peer from which the node requests a part.
