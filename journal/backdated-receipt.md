@@ -20,3 +20,6 @@ longer than that lead and than 30 s. Three dishonest holders can now pass their 
 
 A producer and all three holders can backdate a receipt to a stall's start. Their block is the same as that of four honest operators who were cut off
 just after a real upload. No rule can refuse the one and keep the date of the other. `three_holders_cannot_backdate_a_receipt` is expected to fail.
+
+`deal_that_is_released_across_a_stall_keeps_its_first_time` builds the same block and requires the opposite result. Clocks in the votes would not separate the two, because
+the last blocks before a stall have no quorum's votes. Dating every such deal after the stall would close the gap, but each outage near a filing deadline would then make timely filings late.

@@ -21,3 +21,6 @@ of each final block. A node whose own clock is behind still reports that, since 
 
 What stays open: for up to four times the error, dates are later than the true time, and blocks and deadlines take a third longer. A receipt still proves that its file existed
 by its date, but `--as-of` with the true time omits the write. `first_blocks_after_a_correction_have_the_true_time` is expected to fail.
+
+No fix can keep both the true time and the order of dates. Receipts with the false date are signed and cannot be recalled. A later write with the true time would be dated before them,
+and `--as-of` would show a state that never existed.

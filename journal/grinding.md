@@ -13,3 +13,7 @@ None reaches 20%, because a witness can always prefer its own candidate or stay 
 a witness compute challenges in advance. Blocks give no weight, so receipts are unaffected.
 
 `grinding_fifth_of_the_weight_wins_under_a_quarter_of_the_blocks` is expected to fail.
+
+No rule reaches 20% while tickets decide the producer. The owner of the best ticket may be offline, so a witness must be free to sign a worse one, and nobody can prove that it
+had received the better one. A coalition thus wins more than its share of the heights that it witnesses, and its share of the others. Fixing the producer in advance
+removes the choice, and the lottery with it.
