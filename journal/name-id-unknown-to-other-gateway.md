@@ -1,10 +1,10 @@
-# Another gateway answers 200 for a failed name (partly open)
+# Another gateway answers 200 for a failed name
 
 Found by a model tester of the catalog fixes.
 
 - **Symptom.** The loser of two uploads with `replaces=none` got `409` from its own gateway, and a receipt from the other.
 - **Cause.** An unknown `name_id` counted as a success.
-- **Fix.** Half of the id is a keyed hash of the path. For an unknown id, a gateway gives the receipt only if the catalog lists the file under that path, and otherwise `404`.
-- **Open.** The catalog does not say which request listed a version, so an earlier version with the same bytes and path counts too.
-- **Tests.** `other_gateway_confirms_only_a_listed_name`, and the expected failure `earlier_version_does_not_confirm_a_later_name`.
-- **Cost.** One read of the catalog for an unknown id. After a key rotation, the ids of earlier successes get `404`.
+- **First fix.** The id had a keyed hash of the path, and any version of that path with the same bytes confirmed it. That included earlier versions, and a key rotation invalidated the ids.
+- **Fix.** The id has the series and the counter of its write, and a hash that binds them to the file. The catalog's record of the series shows whether its last write has applied. Readers add a success record for the other writes of a series, and for a failed guard whose path has the write's own content.
+- **Tests.** `earlier_version_does_not_confirm_a_later_name`, `other_gateway_confirms_only_a_listed_name`, `every_process_knows_which_writes_have_succeeded`.
+- **Cost.** One read of the catalog for an unknown id, and about 40 bytes for each write that overlaps another to its path. A resumed name is paid for even if a later request has listed the same bytes.

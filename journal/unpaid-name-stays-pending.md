@@ -7,6 +7,7 @@ the name is now checked against a current balance.
 Other payments can use that balance up after the 202. The receipt route answered for a file, so it could not fail one name without
 failing the others. Each name now has an id and, after a failure, a durable marker. A client that asks with that id gets 410.
 One that never does would take the file's receipt for its name's success, so its name still waits for a deposit.
+That client got 202 without end, and now gets 402 with the reason. Neither a receipt nor 410 would be true: the file is saved and the name is not.
 
 Tests: `further_name_that_the_account_cannot_pay_for_is_refused`.
 Cost: one read of the account for each upload of stored bytes.

@@ -147,7 +147,6 @@ measure_resume() {
     # The next run adopts the unpublished changes only once the killed process has released its lock.
     wait "$put_pid" || true
     measure_command "put, resumed" put tree
-    measure_command "put, with nothing left to do" put tree
     paid=$((initial_balance - $(get_balance)))
     echo "quoted $price credits, paid $paid"
     node_url=$(jq -r '.nodes[0].url' cluster.json)
@@ -158,6 +157,7 @@ measure_resume() {
     ((paid - catalog_price == file_price))
     # Above 30,000 files, the sizes of the catalog's commits depend on timing.
     ((number > 30000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
+    measure_command "put, with nothing left to do" put tree
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
 }

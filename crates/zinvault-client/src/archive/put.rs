@@ -3,6 +3,7 @@
 //! Run again, it skips readable files with a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
+mod confirmation;
 mod logged;
 
 use std::collections::HashSet;
@@ -21,7 +22,7 @@ use super::naming::{build_root, describe_local_file, has_other_shape, select_roo
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
-use crate::catalog::{Catalog, Change, Entry, PendingWrite, View};
+use crate::catalog::{Catalog, Change, Entry, PendingWrite, PutPaths, View};
 use crate::receipt::{Receipt, ReceiptForm};
 use crate::{ClientError, Content, UploadRequest};
 
@@ -80,8 +81,8 @@ struct Run {
     archive: Archive,
     catalog: Arc<Catalog>,
     uses_log: bool,
-    /// Set if an entry was pending at the start. It may replace a path, so no write in the log is skipped.
-    has_unsaved_entries: bool,
+    /// The paths of the current pass.
+    paths: Mutex<PutPaths>,
     options: PutOptions,
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
@@ -116,7 +117,7 @@ impl Archive {
             archive: self.clone(),
             catalog: catalog.clone(),
             uses_log,
-            has_unsaved_entries: catalog.get_local_view().has_unsaved_entries(),
+            paths: Mutex::default(),
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
@@ -130,9 +131,9 @@ impl Archive {
             let end_signal = SetOnce::new();
             tokio::join!(run.store_files(scan.clone(), &end_signal), run.publish_full_batches(&end_signal));
             progress.0.lock().is_publishing_catalog = true;
-            self.publish_catalog(options.timeout).await?;
+            run.publish_and_confirm(&scan).await?;
 
-            let revoked_roots = scan.roots.iter().filter(|root| root.claim.as_ref().is_some_and(|it| it.is_revoked()));
+            let revoked_roots = scan.roots.iter().filter(|root| root.is_revoked());
             let unlisted_paths = Vec::from_iter(revoked_roots.map(|root| root.path.clone()));
             if unlisted_paths.is_empty() {
                 break;
@@ -141,7 +142,9 @@ impl Archive {
             let result = self.prepare_scan(&unlisted_paths, options).await;
             (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
         }
-        if uses_log && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await {
+        if self.client.network().has_catalog_log()
+            && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await
+        {
             tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
         }
         let (counts, replaced_count) = (progress.get_counts(), run.replaced_count.load(Ordering::Relaxed));
@@ -349,6 +352,9 @@ impl Run {
         let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
         self.count_replacement(self.find_entry(&view, file).await, deal);
         let change = describe_local_file(&view, deal, path, &file.root).await;
+        if let Some(path) = path {
+            self.paths.lock().add_file(path.as_bytes(), deal.file_id, &change);
+        }
         apply_timeout(self.options.timeout, self.catalog.apply_change(change)).await
     }
 }

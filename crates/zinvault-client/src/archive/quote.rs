@@ -13,7 +13,7 @@ use super::naming::{build_local_write, describe_local_file, is_listed};
 use super::put::MAX_UNPUBLISHED_RECORDS;
 use super::scan::{Scan, ScanTotals, ScannedContent};
 use super::{Archive, ArchiveError, FileReport, IoContext, PutOptions};
-use crate::catalog::Draft;
+use crate::catalog::{Change, Draft, PutPaths};
 use crate::wire::{ErrorCode, WireError};
 use crate::{ClientError, FileDigest};
 
@@ -62,6 +62,7 @@ impl Archive {
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
         let (mut quote, mut new_file_ids, mut draft) = (Quote::default(), HashSet::new(), Draft::default());
+        let (mut paths, root_prefixes) = (PutPaths::default(), scan.list_root_prefixes());
         let (catalog, mut batches) =
             (self.catalog()?, scan.hash_files(self.receipts.clone()).chunks(MAX_CONCURRENT_QUOTES));
         let view = catalog.get_local_view();
@@ -89,19 +90,31 @@ impl Archive {
                     quote.price += deal.price;
                 }
                 let path = options.store_manifest.then_some(&content.archive_path);
+                let mut change = Change::default();
                 if !uses_log {
-                    draft.add_change(describe_local_file(&view, &deal, path, &root).await);
+                    change = describe_local_file(&view, &deal, path, &root).await;
                 } else if let (write, _) = build_local_write(&view, path, deal.file_id, &root).await
-                    && (view.has_unsaved_entries() || !is_listed(&view, &write, &deal).await)
+                    && !is_listed(&view, &write, &deal).await
                 {
                     quote.manifest_price += self.client.quote_write(&catalog, &write, is_new_file)?;
+                    continue;
                 }
+                if let Some(path) = path {
+                    paths.add_file(path.as_bytes(), deal.file_id, &change);
+                }
+                draft.add_change(change);
             }
             if draft.count_records() > MAX_UNPUBLISHED_RECORDS {
                 quote.manifest_price += catalog.quote_draft(std::mem::take(&mut draft)).await?;
             }
         }
-        if uses_log && quote.manifest_price > 0 {
+        let confirmations = paths.build_confirmations(&view, &root_prefixes).await?;
+        let needs_entry = draft.count_records() == 0 && catalog.needs_confirmation_entry(&confirmations);
+        match needs_entry {
+            true => quote.manifest_price += catalog.quote_standalone_entry(confirmations)?,
+            false => draft.add_change(confirmations),
+        }
+        if needs_entry || uses_log && quote.manifest_price > 0 {
             quote.manifest_price += catalog.quote_compaction().await?;
         }
         quote.manifest_price += catalog.quote_draft(draft).await?;

@@ -77,7 +77,7 @@ impl Archive {
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
         self.restore_content(entry, output_directory, writer).await?;
-        let mut receipts = match self.client.list_receipts(entry.digest.file_id, Some(self.account.id)).await {
+        let mut receipts = match self.client.wait_for_receipts(entry.digest.file_id, self.account.id).await {
             // Another account's published manifest lists that account's files.
             Err(ClientError::NotFound { file_id }) => vec![self.client.get_receipt(file_id, None).await?],
             result => result?,

@@ -76,7 +76,20 @@ fn get_identity(metadata: &Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }
 
+impl Root {
+    /// Returns whether another local path has taken its name.
+    pub fn is_revoked(&self) -> bool {
+        self.claim.as_ref().is_some_and(|claim| claim.is_revoked())
+    }
+}
+
 impl Scan {
+    /// Lists the name of each root, with a final slash for a directory.
+    pub fn list_root_prefixes(&self) -> Vec<Vec<u8>> {
+        let get_suffix = |root: &Root| if root.path.is_dir() { &b"/"[..] } else { &[] };
+        self.roots.iter().map(|root| [root.name.as_bytes(), get_suffix(root)].concat()).collect()
+    }
+
     /// Creates a scan without roots.
     pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));

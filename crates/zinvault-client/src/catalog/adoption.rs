@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::confirmation::{Confirmation, find_confirmation};
 use super::outbox::Batch;
 use super::records::{BUCKET_SECTION, INTENT_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
 use super::snapshot::Snapshot;
@@ -60,6 +61,10 @@ async fn list_overridden_times(sources: &Sources, key: &[u8]) -> Vec<u64> {
         times.push(split_time(&value).0);
     }
     times
+}
+
+async fn find_name_confirmation(sources: &Sources, key: &[u8]) -> Option<Confirmation> {
+    Box::pin(find_confirmation(sources, key.strip_prefix(&[NAME_SECTION])?)).await
 }
 
 /// Builds the record of the version or the deletion that accompanies a name's record.
@@ -127,7 +132,10 @@ impl View {
         let mut guards = Vec::new();
         for record in records {
             if needs_guard(record) {
-                let times = list_overridden_times(&self.sources, &record.0).await;
+                let mut times = list_overridden_times(&self.sources, &record.0).await;
+                if !times.is_empty() {
+                    times.extend(find_name_confirmation(&self.sources, &record.0).await.map(|it| it.time_ms));
+                }
                 guards.push(build_guard_record(&record.0, times.into_iter().max().unwrap_or(0)));
             }
         }
@@ -145,7 +153,10 @@ impl Catalog {
         let (view, mut conflict_times) = (self.build_view(Arc::new(snapshot.clone()), Vec::new()), HashMap::new());
         for GuardedRecord { record, observed_time_ms } in guarded_records {
             let times = list_overridden_times(&view.sources, &record.0).await.into_iter();
-            conflict_times.extend(times.filter(|&time_ms| time_ms > observed_time_ms).min().map(|it| (record, it)));
+            let confirmation = find_name_confirmation(&view.sources, &record.0).await;
+            let content_time_ms = confirmation.filter(|it| it.time_ms > observed_time_ms).map(|it| it.content_time_ms);
+            let conflict_time_ms = times.filter(|&time_ms| time_ms > observed_time_ms).min().or(content_time_ms);
+            conflict_times.extend(conflict_time_ms.map(|time_ms| (record, time_ms)));
         }
         let (tables, result) = (self.outbox.list_tables(), view.check_complete());
         let mut adopted = self.outbox.adopted.lock();

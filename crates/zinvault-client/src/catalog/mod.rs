@@ -7,6 +7,7 @@ mod adoption;
 mod commit_content;
 mod compaction;
 mod condition;
+mod confirmation;
 mod history;
 mod intent;
 mod log;
@@ -21,7 +22,6 @@ mod publish;
 mod records;
 mod relisting;
 mod renewal;
-mod replacement_marker;
 mod series;
 mod snapshot;
 mod store;
@@ -34,7 +34,7 @@ mod write;
 mod writer;
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -46,6 +46,7 @@ use zinvault_ledger::catalog_log::{CommitMark, LogPosition};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 
 pub use condition::{Condition, EtagSet};
+pub(crate) use confirmation::PutPaths;
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
 use manifest_terms::TermCache;
 pub(crate) use name_claim::NameClaim;
@@ -60,6 +61,7 @@ use tree::{BlockReader, Secret, Sources, Table};
 pub(crate) use uploads::Catalogs;
 pub use uploads::Repetition;
 pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, compute_next_time, is_at_or_below};
+pub use write::outcome::WriteId;
 pub use write::{Guard, Naming, StampedWrite, Write};
 pub use writer::PendingWrite;
 
@@ -82,7 +84,6 @@ pub struct Catalog {
     reader: Arc<BlockReader>,
     terms: Arc<TermCache>,
     outbox: Arc<Outbox>,
-    marker_directory: Option<Arc<Path>>,
     snapshot: Mutex<Arc<Snapshot>>,
     /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
     last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
@@ -122,7 +123,6 @@ impl Catalog {
             compaction: compaction::Trigger::new(store.time_unit()),
             store,
             reader: Arc::new(reader),
-            marker_directory: directory.as_ref().map(|path| path.join("replacements").into()),
             outbox: Outbox::open(directory)?,
             snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
             last_refresh: Default::default(),
@@ -140,11 +140,6 @@ impl Catalog {
     /// Returns the id of the account.
     pub fn account_id(&self) -> AccountId {
         self.account.id
-    }
-
-    /// Computes a hash of `message` that only a holder of the account's key can compute.
-    pub fn compute_keyed_hash(&self, message: Vec<u8>) -> [u8; 32] {
-        blake3::derive_key("zinvault catalog keyed hash", &self.secret.encrypt_entry(message))
     }
 
     /// Returns the number of unpublished records.
@@ -199,6 +194,11 @@ impl Catalog {
         self.build_view(self.snapshot.lock().clone(), tables)
     }
 
+    /// Like [`Catalog::get_local_view`], unless that state lacks a write that this process has acknowledged.
+    pub fn find_view_with_own_writes(&self) -> Option<View> {
+        Some(self.get_local_view()).filter(|view| view.snapshot.height >= self.min_height.load(Ordering::Relaxed))
+    }
+
     /// Returns the earlier state, or the manifest, with the id `revision_id`.
     pub async fn fetch_revision_view(&self, revision_id: FileId) -> Result<View, ClientError> {
         // The current state has the secrets of earlier keys. A manifest of another account needs none.
@@ -217,8 +217,7 @@ impl Catalog {
     fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
         tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
-        let marker_directory = self.marker_directory.clone();
-        View { sources, snapshot, marker_directory, terms: self.terms.clone(), resolves_terms: false }
+        View { sources, snapshot, terms: self.terms.clone(), resolves_terms: false }
     }
 
     async fn refresh_snapshot(&self) -> Result<Arc<Snapshot>, ClientError> {

@@ -10,10 +10,12 @@
 //! | `F` file id, 2 | the proofs of the first receipt |
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
 //! | `I` time, nonce, name | whether the intent to replace content at and below that name is closed |
+//! | `K` range of paths | the state in which `put` has found them unchanged |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
 //! | `U` name | the origin that took the name while the catalog was incomplete |
 //! | `W` series | the counter of the series' last write, and its time if it was applied |
+//! | `W` series, counter | nothing; that write has succeeded |
 //! | `W` hash | nothing; the batch of changes with that hash is published |
 //!
 //! A value starts with a [`Rank`], which decides between concurrent writers.
@@ -38,6 +40,7 @@ pub(super) const CHARGE_SECTION: u8 = b'C';
 pub(super) const DELETION_SECTION: u8 = b'D';
 pub(super) const FILE_SECTION: u8 = b'F';
 pub(super) const INTENT_SECTION: u8 = b'I';
+pub(super) const CONFIRMATION_SECTION: u8 = b'K';
 pub(super) const NAME_SECTION: u8 = b'N';
 pub(super) const RENEWAL_SECTION: u8 = b'R';
 pub(super) const UNVERIFIED_NAME_SECTION: u8 = b'U';

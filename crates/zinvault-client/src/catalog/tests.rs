@@ -1,6 +1,7 @@
 //! Catalogs of several processes over one store in memory.
 
 mod adoption;
+mod confirmation;
 mod history;
 mod log;
 mod model;

@@ -277,7 +277,11 @@ impl Catalog {
             let view = self.build_view(view.snapshot, Vec::new());
             let is_listed = match &stamped.write.naming {
                 Some(Naming { path: None, .. }) => view.has_deal(deal).await && view.has_path(&deal.file_id).await,
-                Some(naming) => view.has_upload(deal, naming).await && !view.needs_new_time(stamped).await,
+                Some(naming) => {
+                    view.has_upload(deal, naming).await
+                        && !view.needs_new_time(stamped).await
+                        && (!write.is_resumed || view.has_successful_write(&stamped.get_id()).await)
+                }
                 None => view.has_deal(deal).await,
             };
             is_listed && stamped.write.change.is_empty() && view.check_complete().is_ok()

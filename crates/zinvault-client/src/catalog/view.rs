@@ -1,7 +1,6 @@
 //! Queries of a catalog.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
@@ -29,7 +28,6 @@ const PREFETCH_FACTOR: usize = 8;
 pub struct View {
     pub(super) snapshot: Arc<Snapshot>,
     pub(super) sources: Sources,
-    pub(super) marker_directory: Option<Arc<Path>>,
     pub(super) terms: Arc<TermCache>,
     /// See [`View::with_manifest_terms`].
     pub(super) resolves_terms: bool,
@@ -145,11 +143,6 @@ impl View {
     /// Like [`View::check_complete`], but accepts a head or manifest that is unreadable, which may be permanent.
     pub fn check_runs_readable(&self) -> Result<(), ClientError> {
         self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
-    }
-
-    /// Returns whether the ledger has recorded a catalog entry that is not saved yet.
-    pub(crate) fn has_unsaved_entries(&self) -> bool {
-        self.snapshot.ledger_log.unsaved_count > 0
     }
 
     /// Fails if the account had a catalog, and the network has dropped all of it.
@@ -287,7 +280,6 @@ impl View {
             Some(path) => {
                 let Some(entry) = self.find_entry(path).await else { return false };
                 is_unchanged(&entry, deal, &naming.attributes)
-                    && !self.has_replacement_marker(&entry)
                     && !Box::pin(self.has_open_intent(&entry)).await
                     && self.check_complete().is_ok()
             }

@@ -1,11 +1,13 @@
 //! A write: the content of one catalog entry, and the rule by which every reader turns it into records.
 
 pub(super) mod order;
+pub(super) mod outcome;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Height;
 
+use super::confirmation::{Confirmation, find_confirmation};
 use super::records::{
     DELETION_SECTION, FILE_SECTION, NAME_SECTION, NONCE_LENGTH, WRITE_SECTION, build_key, decode_value,
 };
@@ -154,6 +156,16 @@ impl StampedWrite {
         }
         time_ms.min(position_time_ms)
     }
+
+    /// Finds a confirmation of `path` after the start of this guarded or resumed write, whose own time is `time_ms`.
+    async fn find_later_confirmation(&self, sources: &Sources, path: &[u8], time_ms: u64) -> Option<Confirmation> {
+        find_confirmation(sources, path).await.filter(|confirmation| match &self.write.guard {
+            None => confirmation.time_ms > time_ms,
+            // The guard of a `put` has the time of the whole state that it has read. Others have that of the path.
+            Some(guard) if self.write.get_start_time().is_some() => confirmation.time_ms > guard.time_ms,
+            Some(_) => (1..=confirmation.observed_height).contains(&self.stamp.series_id.height),
+        })
+    }
 }
 
 /// The plaintext of a catalog entry.
@@ -186,6 +198,7 @@ impl LogEntry {
         {
             // A superseded write counts as the version just before the one that superseded it.
             if let Some(version_time_ms) = last_time_ms.filter(|_| last_counter > *counter).map(|time_ms| time_ms - 1) {
+                change.add_success(*series_id, *counter);
                 entry
                     .iter()
                     .for_each(|it| change.add_version(it.digest.file_id, it.digest.size, &it.path, version_time_ms));
@@ -198,15 +211,25 @@ impl LogEntry {
         }
         if let Some(guard) = &write.guard
             && let Some(value) = sources.get_value(build_key(NAME_SECTION, &guard.path)).await
-            && split_time(&value).0 > guard.time_ms
+            && (split_time(&value).0 > guard.time_ms
+                || Box::pin(self.stamped.find_later_confirmation(sources, &guard.path, time_ms)).await.is_some())
         {
+            if entry.zip(Entry::decode(&guard.path, &value)).is_some_and(|(own, current)| own.digest == current.digest)
+            {
+                change.add_success(*series_id, *counter);
+            }
             change.add_record(series_id.to_key(), (*counter).into(), 0, &None::<u64>);
             return change;
         }
-        let later_times = match leaf {
+        let mut later_times = match leaf {
             Some(leaf) => self.find_later_changes(sources, leaf, time_ms, &mut change).await,
             None => Default::default(),
         };
+        for path in Vec::from_iter(write.list_paths().filter(|_| write.get_time_limit().is_some())) {
+            if let Some(confirmation) = Box::pin(self.stamped.find_later_confirmation(sources, path, time_ms)).await {
+                later_times.insert(path, confirmation.content_time_ms.min(time_ms + 1));
+            }
+        }
         let get_path_time = |path: &[u8]| later_times.get(path).map_or(time_ms, |later_time_ms| later_time_ms - 1);
         if let Some(entry) = entry {
             change.set_entry(&Entry { modified_at_ms: get_path_time(&entry.path), ..entry });
@@ -217,7 +240,11 @@ impl LogEntry {
         }
         let time_ms = write.list_paths().map(get_path_time).max().unwrap_or(time_ms);
         change.add_record(series_id.to_key(), (*counter).into(), 0, &Some(time_ms));
-        superseded_ids.iter().for_each(|id| change.add_record(id.to_key(), u32::MAX.into(), 0, &Some(time_ms)));
+        change.keep_last_success(*series_id, last_write);
+        for id in superseded_ids {
+            change.keep_last_success(*id, id.find_last_write(sources).await);
+            change.add_record(id.to_key(), u32::MAX.into(), 0, &Some(time_ms));
+        }
         change
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use zinvault_ledger::catalog_log::MAX_ENTRY_BYTES;
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::Credits;
 
 use super::publish::Purpose;
 use super::series::{SeriesTable, WriteState};
@@ -29,6 +30,8 @@ const OPTIONAL_ENTRY_TIME_UNITS: u32 = 30;
 /// A write that has begun. Later writes of the process to the same path supersede it.
 pub struct PendingWrite {
     pub(super) stamped: StampedWrite,
+    /// Set if an earlier process has stamped the write, and may have given its id to a client.
+    pub(super) is_resumed: bool,
     /// Set while an entry may be on its way to the log.
     is_in_flight: AtomicBool,
     series: Arc<Mutex<SeriesTable>>,
@@ -133,9 +136,10 @@ impl Catalog {
     /// Gives `write` its place among the process's writes, without any I/O.
     pub fn begin_write(&self, mut write: Write) -> PendingWrite {
         let log_time_ms = self.store.estimate_log_time();
-        let clock_ms = self.snapshot.lock().get_clock();
+        let snapshot = self.snapshot.lock().clone();
+        let (clock_ms, final_height) = (snapshot.get_clock(), snapshot.height.max(self.store.get_final_height()));
         write.set_start_time(log_time_ms.unwrap_or_else(crate::time::get_current_time_ms).max(clock_ms + 1));
-        let (height, mut series) = (log_time_ms.map_or(0, |_| self.store.get_final_height()), self.series.lock());
+        let (height, mut series) = (log_time_ms.map_or(0, |_| final_height), self.series.lock());
         let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
         let state = series.count_write(&stamped, Some(stamped.stamp.counter));
         let mut write = self.track_write(stamped, state, blocking_writes);
@@ -146,7 +150,9 @@ impl Catalog {
     /// Continues a write of an earlier process. It takes effect at most once.
     pub fn resume_write(&self, stamped: StampedWrite) -> PendingWrite {
         let state = self.series.lock().count_write(&stamped, None);
-        self.track_write(stamped, state, Vec::new())
+        let mut write = self.track_write(stamped, state, Vec::new());
+        write.is_resumed = true;
+        write
     }
 
     fn track_write(
@@ -158,6 +164,7 @@ impl Catalog {
         let (series, store) = (self.series.clone(), self.store.clone());
         PendingWrite {
             stamped,
+            is_resumed: false,
             is_in_flight: false.into(),
             series,
             store,
@@ -185,6 +192,11 @@ impl Catalog {
     pub(super) fn measure_entry(&self, mut write: Write) -> Result<u64, ClientError> {
         write.set_start_time(0);
         Ok(self.encrypt_entry(StampedWrite { write, ..Default::default() }, None)?.len() as u64)
+    }
+
+    /// Computes the price of a standalone entry with `change`.
+    pub(crate) fn quote_standalone_entry(&self, change: Change) -> Result<Credits, ClientError> {
+        Ok(self.store.compute_entry_price(self.measure_entry(change.into())?))
     }
 
     /// Builds the entry that is about to be sent for `write`.

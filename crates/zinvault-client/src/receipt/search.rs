@@ -14,6 +14,8 @@ use crate::wire::ChainProofRequest;
 use crate::{Client, ClientError};
 
 const MAX_CONCURRENT_VERIFICATIONS: usize = 16;
+/// Bounds the wait for the blocks that confirm a saved file.
+const MAX_TIME_UNITS_PER_CONFIRMATION: u32 = 3;
 
 /// Where the proofs of a saved deal come from.
 enum ProofSource {
@@ -78,6 +80,23 @@ impl Client {
         account_id: Option<AccountId>,
     ) -> Result<Vec<Receipt>, ClientError> {
         self.search_receipts(file_id, account_id, usize::MAX).await?.into_receipts(file_id)
+    }
+
+    /// Like [`Client::list_receipts`], for a file in a catalog. Its entry is visible k blocks before its receipt.
+    pub(crate) async fn wait_for_receipts(
+        &self,
+        file_id: FileId,
+        account_id: AccountId,
+    ) -> Result<Vec<Receipt>, ClientError> {
+        let (network, start_time) = (self.network(), tokio::time::Instant::now());
+        let timeout = MAX_TIME_UNITS_PER_CONFIRMATION * network.confirmation_depth() as u32 * network.time_unit();
+        loop {
+            let search = self.search_receipts(file_id, Some(account_id), usize::MAX).await?;
+            if !search.receipts.is_empty() || search.error.is_some() || start_time.elapsed() > timeout {
+                return search.into_receipts(file_id);
+            }
+            tokio::time::sleep(network.time_unit() / 5).await;
+        }
     }
 
     /// Like [`Client::list_receipts`], but omits a first receipt that lies in an unreadable part of the catalog.

@@ -89,6 +89,7 @@ async fn wait_for_file(
             || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);
         if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
             if parameters.name_id.is_none() && timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
+                services.uploads.pending_names.check_names_paid(&file_id, &account_id)?;
                 return Ok(build_pending_response(file_id, upload.get_progress()));
             }
             return match upload.result.get() {

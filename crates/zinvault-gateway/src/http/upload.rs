@@ -1,6 +1,7 @@
 //! `POST /v1/files`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::State;
@@ -8,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
-use zinvault_client::catalog::{ArchivePath, Catalog, Guard, Write};
+use zinvault_client::catalog::{ArchivePath, Catalog, Guard, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
 use zinvault_client::wire::{ErrorCode, WireError};
@@ -22,6 +23,8 @@ use crate::accounts::QUOTE_TIMEOUT;
 use crate::uploads::{Commitment, Listing, ListingReceiver, Submission, build_name_taken_error, build_write};
 
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
+/// How long an upload with `replaces` waits for the catalog.
+const REPLACES_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(default)]
@@ -115,7 +118,8 @@ async fn accept_upload(
 
 /// Returns the guard for `replaces`, and the name's current file if that is another one.
 ///
-/// Uploads are accepted during an outage. Without a readable catalog, only the pending names are checked.
+/// During an outage, the last known state can accept an upload, because its guard detects any later change. That
+/// state cannot refuse one.
 async fn evaluate_replaces(
     catalog: &Catalog,
     parameters: &Parameters,
@@ -126,15 +130,26 @@ async fn evaluate_replaces(
         let message = format!("`replaces` needs `name`, and must be a file id or `none`; it is {replaces:?}");
         return Err(WireError::new(ErrorCode::BadRequest, message));
     };
-    let find_entry = async {
-        let view = catalog.get_recent_view().await;
-        Some(view.find_guarded_entry(name.as_bytes()).await).filter(|_| view.check_complete().is_ok())
+    let evaluate_in = async |view: View| {
+        let (entry, guard) = view.find_guarded_entry(name.as_bytes()).await;
+        let current_id = entry.filter(|it| !it.is_expired(get_current_time_ms())).map(|it| it.digest.file_id);
+        view.check_complete().map(|()| (Some(guard), current_id.filter(|_| current_id != expected_id)))
     };
-    let Ok(Some((entry, guard))) = tokio::time::timeout(QUOTE_TIMEOUT, find_entry).await else {
-        return Ok((None, None));
+    let evaluate_in_last_state = async {
+        tokio::time::sleep(QUOTE_TIMEOUT).await;
+        let result = evaluate_in(catalog.find_view_with_own_writes()?).await;
+        result.ok().filter(|(_, unexpected_id)| unexpected_id.is_none())
     };
-    let current_id = entry.filter(|entry| !entry.is_expired(get_current_time_ms())).map(|entry| entry.digest.file_id);
-    Ok((Some(guard), current_id.filter(|_| current_id != expected_id)))
+    let evaluation = async {
+        tokio::select! {
+            Ok(result) = async { evaluate_in(catalog.get_recent_view().await).await } => Some(result),
+            Some(result) = evaluate_in_last_state => Some(result),
+            else => None,
+        }
+    };
+    let message = "cannot check `replaces`, because the account's catalog is unreachable";
+    let result = tokio::time::timeout(REPLACES_TIMEOUT, evaluation).await;
+    result.ok().flatten().ok_or_else(|| WireError::new(ErrorCode::Unavailable, message))
 }
 
 /// Ignores the types that HTTP clients send when their user states none.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
 use zinvault_client::catalog::{Attributes, Catalog, Naming, PendingWrite, Repetition, StampedWrite, Write};
 use zinvault_client::receipt::Receipt;
-use zinvault_client::wire::WireError;
+use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::FileId;
@@ -140,15 +140,14 @@ impl Listing {
         if is_free { Ok(()) } else { Err(refusal) }
     }
 
-    /// Adds the write's name to `names`, if it has one. `metadata` is that of its spool record.
+    /// Adds the write's name to `names`, if it has one.
     pub(super) fn register_name(
         &self,
         names: &PendingNames,
-        metadata: &[u8],
         file_id: FileId,
     ) -> Result<Option<PendingName>, WireError> {
         let Some(path) = self.get_path().map(Vec::from) else { return Ok(None) };
-        let id = compute_name_id(&self.catalog, metadata, &path);
+        let id = compute_name_id(&self.write.as_stamped().get_id(), &file_id);
         let request = NameRequest { account_id: self.catalog.account_id(), path, file_id };
         names.insert_name(id, request, self.is_exclusive).map(Some)
     }
@@ -163,10 +162,12 @@ impl Listing {
         if self.catalog.finish_upload(&self.write, receipt, repetition).await? {
             return Ok(!self.catalog.is_preempted(&self.write).await?);
         }
-        let Some(path) = self.get_path().filter(|_| self.is_durable_with_guard()) else { return Ok(false) };
+        if !self.is_durable_with_guard() {
+            return Ok(false);
+        }
         let view = self.catalog.get_recent_view().await;
-        let has_content = view.find_entry(path).await.is_some_and(|it| it.digest.file_id == receipt.entry().file_id);
-        view.check_complete().map(|()| has_content)
+        let has_succeeded = view.has_successful_write(&self.write.as_stamped().get_id()).await;
+        view.check_complete().map(|()| has_succeeded)
     }
 
     fn remove_name(&mut self) {
@@ -228,6 +229,7 @@ impl Listing {
             let is_paid = is_sender && !client.network().has_catalog_log();
             if !(is_paid && is_durable) {
                 let (is_refused, error) = (matches!(error, ClientError::Refused(_)), WireError::from(error));
+                name.filter(|_| error.code == ErrorCode::InsufficientBalance).inspect(|name| name.mark_unpaid());
                 let is_told =
                     std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.clone())).is_ok();
                 if !is_paid && (is_told || is_refused && name.is_some_and(PendingName::is_polled)) {
@@ -295,6 +297,22 @@ mod tests {
         apply_write(&restarted, &begin_write(&restarted), 2).await;
         apply_write(&restarted, &Listing::resume(&restarted, &metadata).write, 1).await;
         assert_eq!(read_size(&restarted).await, 2);
+    }
+
+    #[tokio::test]
+    async fn name_id_outlasts_a_key_rotation() {
+        let (store, account) = (Arc::<MemoryStore>::default(), AccountKey::new(Keyring::from_seed(&[1; 32]), None));
+        let new_account = AccountKey::new(Keyring::from_seed(&[2; 32]), Some(account.id));
+        let [old, new] =
+            [&account, &new_account].map(|it| Arc::new(Catalog::open(store.clone(), it.clone(), None).unwrap()));
+        let (listing, _) = Listing::new(old.clone(), begin_write(&old), Commitment::Durable);
+        let (names, file_id, metadata) =
+            (PendingNames::default(), MemoryStore::build_deal(1).file_id, listing.encode_metadata());
+        let name_id = listing.register_name(&names, file_id).unwrap().unwrap().id;
+        apply_write(&old, &listing.write, 1).await;
+        old.rotate_key(&new_account.keyring).await.unwrap();
+        assert!(super::super::names::has_name(&new, name_id, &file_id).await.unwrap());
+        assert_eq!(Listing::resume(&new, &metadata).register_name(&names, file_id).unwrap().unwrap().id, name_id);
     }
 
     #[tokio::test]

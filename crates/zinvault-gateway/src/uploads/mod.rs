@@ -133,10 +133,8 @@ impl Uploads {
                     unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
                     stage_timer: StageTimer::start(),
                 };
-                let metadata = &record.attributes.metadata;
-                let listing = Listing::resume(&uploads.catalogs[&account_id], metadata);
-                let name =
-                    listing.register_name(&uploads.pending_names, metadata, file_id).map_err(io::Error::other)?;
+                let listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
+                let name = listing.register_name(&uploads.pending_names, file_id).map_err(io::Error::other)?;
                 if name.as_ref().is_some_and(|name| uploads.failure_keys.lock().contains(&(name.id, account_id))) {
                     uploads.spool.release_record(record);
                 } else {
@@ -231,7 +229,7 @@ impl Uploads {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
         let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata());
-        let name = listing.register_name(&self.pending_names, &metadata, digest.file_id)?;
+        let name = listing.register_name(&self.pending_names, digest.file_id)?;
         let (name_id, has_separate_name) =
             (name.as_ref().map(|name| name.id), is_paid || listing.is_durable_with_guard());
         // A separate task, so that a disconnect cannot leave a spool record without an upload.

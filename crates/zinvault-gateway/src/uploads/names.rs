@@ -8,14 +8,13 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use zinvault_client::ClientError;
-use zinvault_client::catalog::Catalog;
+use zinvault_client::catalog::{Catalog, WriteId};
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::Uploads;
 
-const NONCE_BYTES: usize = 16;
 const MAX_CACHED_NAMES: usize = 65_536;
 
 /// Identifies the name of one upload request, also after a restart.
@@ -31,6 +30,7 @@ pub(super) struct NameRequest {
 struct NameState {
     request: NameRequest,
     is_polled: AtomicBool,
+    is_unpaid: AtomicBool,
     end_signal: SetOnce<()>,
 }
 
@@ -57,29 +57,24 @@ impl ListedNames {
     }
 }
 
-/// Computes the id from the `metadata` of a spool record, which has a unique stamp.
-pub(super) fn compute_name_id(catalog: &Catalog, metadata: &[u8], path: &[u8]) -> NameId {
-    bind_path(catalog, Hash(blake3::derive_key("zinvault gateway name id", metadata)), path)
+/// Returns `write_id`, followed by part of a hash that binds it to `file_id`.
+pub(super) fn compute_name_id(write_id: &WriteId, file_id: &FileId) -> NameId {
+    let mut id = blake3::derive_key("zinvault gateway name id", &[&write_id[..], &file_id.0].concat());
+    id[..write_id.len()].copy_from_slice(write_id);
+    Hash(id)
 }
 
-/// Replaces the second half of `id` by a hash of `path`. The hash is keyed, so that no request can test a guessed path.
-fn bind_path(catalog: &Catalog, mut id: NameId, path: &[u8]) -> NameId {
-    let hash = catalog.compute_keyed_hash([&id.0[..NONCE_BYTES], path].concat());
-    id.0[NONCE_BYTES..].copy_from_slice(&hash[NONCE_BYTES..]);
-    id
-}
-
-async fn has_name(catalog: &Catalog, id: NameId, file_id: &FileId) -> Result<bool, ClientError> {
+pub(super) async fn has_name(catalog: &Catalog, id: NameId, file_id: &FileId) -> Result<bool, ClientError> {
+    let Some(write_id) = id.0.first_chunk().filter(|it| compute_name_id(it, file_id) == id) else { return Ok(false) };
     let view = catalog.fetch_view().await?;
-    let versions = view.find_file(file_id).await.unwrap_or_default().versions;
-    if versions.iter().any(|version| bind_path(catalog, id, &version.path) == id) {
+    if view.has_successful_write(write_id).await {
         return Ok(true);
     }
     view.check_complete().map(|()| false)
 }
 
 impl Uploads {
-    /// Fails unless the name `id` has succeeded here, or a catalog lists `file_id` as a version of its path.
+    /// Fails unless the name `id` of `file_id` has succeeded, here or at another gateway.
     pub async fn check_name_listed(
         &self,
         id: NameId,
@@ -123,9 +118,29 @@ impl PendingNames {
         if is_exclusive && states.values().any(|state| is_conflict(&state.request)) {
             return Err(build_name_taken_error());
         }
-        let state = Arc::new(NameState { request, is_polled: false.into(), end_signal: SetOnce::new() });
+        let state = Arc::new(NameState {
+            request,
+            is_polled: false.into(),
+            is_unpaid: false.into(),
+            end_signal: SetOnce::new(),
+        });
         states.insert(id, state.clone());
         Ok(PendingName { id, state, names: self.clone() })
+    }
+
+    /// Fails if a name of `file_id` waits for a deposit to `account_id`.
+    pub fn check_names_paid(&self, file_id: &FileId, account_id: &AccountId) -> Result<(), WireError> {
+        let is_unpaid = |NameState { request, is_unpaid, .. }: &NameState| {
+            (&request.file_id, &request.account_id) == (file_id, account_id) && is_unpaid.load(Ordering::Relaxed)
+        };
+        if self.0.lock().values().any(|state| is_unpaid(state)) {
+            let message = format!(
+                "file {file_id} is saved, but one of its names waits for a deposit to account {account_id}; \
+                 pass `name_id` for the result of one name"
+            );
+            return Err(WireError::new(ErrorCode::InsufficientBalance, message));
+        }
+        Ok(())
     }
 
     /// Waits until the name is no longer pending, and notes that a client reads its result.
@@ -137,6 +152,11 @@ impl PendingNames {
 }
 
 impl PendingName {
+    /// Notes that the account's balance does not cover the name.
+    pub fn mark_unpaid(&self) {
+        self.state.is_unpaid.store(true, Ordering::Relaxed);
+    }
+
     /// Returns whether a failure would reach a client. Others would take the file's receipt for a success.
     pub fn is_polled(&self) -> bool {
         self.state.is_polled.load(Ordering::Relaxed)

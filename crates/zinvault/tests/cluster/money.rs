@@ -96,6 +96,10 @@ fn further_name_that_the_account_cannot_pay_for_is_refused() {
     wait_until("a low balance", devnet.get_intervals(60), || devnet.get_balance() == 2000);
     let responses = ["second&wait=false", "third&wait=false"].map(|name| send_upload(&devnet, name));
     let locations = responses.map(|it| format!("{}&wait_ms=120000", it.headers()["location"].to_str().unwrap()));
+    let location_without_name = locations[0].split('&').next().unwrap();
+    wait_until("a request without `name_id` reports the unpaid name", devnet.get_intervals(240), || {
+        devnet.build_get(location_without_name).send().unwrap().status() == 402
+    });
     for _ in 0..2 {
         let mut statuses = locations.each_ref().map(|it| devnet.build_get(it).send().unwrap().status());
         statuses.sort();

@@ -2,11 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
+use rustix::process::Signal;
+use zinvault::devnet::processes::signal_if_running;
 use zinvault_client::archive::{Archive, PutOptions, PutProgress, PutSummary};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client, Progress};
 
 use crate::harness::{Devnet, compute_file_id, wait_until};
+use crate::names::name_ids::{get_name_status, start_named_upload};
 use crate::records_office::{run_as_first_client, write_file};
 
 /// What happens to the `put` once its deal is recorded.
@@ -85,6 +88,30 @@ fn only_a_successful_put_replaces_a_concurrent_write() {
             scope.spawn(move || check_concurrent_write(devnet, name, fault));
         }
     });
+}
+
+#[test]
+fn put_of_unchanged_content_outlasts_earlier_uploads() {
+    let mut devnet = Devnet::start("--operators 4");
+    let start_upload =
+        |devnet: &Devnet, content| start_named_upload(devnet, &[("name", "land/deed")], content).unwrap();
+    write_file(&devnet.get_path("land/deed"), b"deed");
+    run_as_first_client(&devnet, "put land");
+    let listing = run_as_first_client(&devnet, "ls");
+
+    (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
+    let ids = start_upload(&devnet, b"spooled");
+    signal_if_running(&devnet.cluster.gateways[0], Signal::STOP).unwrap();
+    (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
+    run_as_first_client(&devnet, "put land");
+    devnet.crash_and_restart_gateway();
+    assert_eq!(get_name_status(&devnet, 0, &ids), 200);
+    assert_eq!(run_as_first_client(&devnet, "ls"), listing);
+
+    // This one is saved after the `put` has read the catalog, and before its confirmation.
+    let save_upload = || assert_eq!(get_name_status(&devnet, 0, &start_upload(&devnet, b"delayed")), 200);
+    assert_eq!(put_file(&devnet, "land", Fault::None, save_upload).unwrap().replaced_count, 1);
+    assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"deed")]);
 }
 
 #[test]

@@ -57,14 +57,16 @@ fn interrupted_put_costs_the_quote_and_the_key_alone_restores_the_tree() {
     wait_until("deals are paid", devnet.get_intervals(90), || devnet.get_balance() < initial_balance);
     child.kill().unwrap();
     assert!(!child.wait().unwrap().success());
-    for _ in 0..2 {
+    let mut expected_balance = initial_balance;
+    let mut assert_put_price = |price: &Value| {
         assert_eq!(run_as_first_client(&devnet, "put records").len(), 105);
-        assert_eq!(
-            run_as_first_client(&devnet, "balance")[0]["balance"],
-            initial_balance - quote["price"].as_u64().unwrap()
-        );
-    }
-    assert_eq!(run_as_first_client(&devnet, "put records --dry-run --receipt-dir none")[0]["price"], 0);
+        expected_balance -= price.as_u64().unwrap();
+        assert_eq!(run_as_first_client(&devnet, "balance")[0]["balance"], expected_balance);
+    };
+    assert_put_price(&quote["price"]);
+    let quote = &run_as_first_client(&devnet, "put records --dry-run --receipt-dir none")[0];
+    assert!(quote["new_file_count"] == 0 && quote["price"].as_u64() < Some(1_500), "one small entry: {quote}");
+    assert_put_price(&quote["price"]);
 
     let ClientConfig { genesis, key_file, .. } = ClientConfig::read_file(config_path).unwrap();
     let new_config_path = devnet.get_path("key-only.toml");
@@ -141,4 +143,12 @@ fn renewal_extends_the_term_at_the_quoted_price() {
     let (receipt_path, checkpoint_path) =
         (renewed["receipt_path"].as_str().unwrap(), devnet.get_path("checkpoint.json"));
     run_command(&[&"verify", &receipt_path, &"--genesis", &devnet.cluster.genesis, &"--checkpoint", &checkpoint_path]);
+}
+
+#[test]
+fn restore_waits_for_the_receipt_of_a_listed_file() {
+    let devnet = Devnet::start("--operators 4 --set confirmation_depth=32");
+    devnet.start_upload(b"deed");
+    wait_until("the file is listed", devnet.get_intervals(240), || !run_as_first_client(&devnet, "ls").is_empty());
+    assert_eq!(run_as_first_client(&devnet, "restore --output restored")[0]["file_id"], compute_file_id(b"deed"));
 }

@@ -21,13 +21,6 @@ impl Run {
         let mut write = self.catalog.begin_write(write);
         let is_name_taken = |entry: &Entry| entry.digest.file_id != file_id && is_foreign(entry, &file.root);
         let attached_write = Some(&write).filter(|_| !old_entry.as_ref().is_some_and(is_name_taken));
-        let create_marker = |old_entry: Option<Entry>| async move {
-            match old_entry {
-                Some(entry) if entry.digest.file_id != file_id => self.catalog.create_replacement_marker(&entry).await,
-                _ => Ok(()),
-            }
-        };
-        create_marker(old_entry.clone()).await?;
         let receipt = self.obtain_receipt(file, progress, attached_write).await?;
         let mut is_attached = self.catalog.is_attached(&write, &receipt);
         if let Err(error) = check_unchanged(file).await {
@@ -42,14 +35,13 @@ impl Run {
                 claim.mark_revoked();
                 break;
             }
-            let may_skip = !is_attached && !self.has_unsaved_entries;
-            let is_skipped = may_skip && is_listed(&view, &write.as_stamped().write, receipt.entry()).await;
-            if is_skipped
-                || apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Write)).await?
-            {
-                if let Some(entry) = old_entry.as_ref().filter(|_| !is_skipped) {
-                    self.catalog.remove_replacement_marker(entry).await;
+            if !is_attached && is_listed(&view, &write.as_stamped().write, receipt.entry()).await {
+                if let Some(path) = path {
+                    self.paths.lock().add_file(path.as_bytes(), file_id, &Change::default());
                 }
+                break;
+            }
+            if apply_timeout(timeout, self.catalog.finish_upload(&write, &receipt, Repetition::Write)).await? {
                 self.count_replacement(old_entry, receipt.entry());
                 break;
             }
@@ -57,7 +49,6 @@ impl Run {
             let (next_write, entry) = build_local_write(&view, path, file_id, &file.root).await;
             view.check_complete()?;
             (write, old_entry, is_attached) = (self.catalog.begin_write(next_write), entry, false);
-            create_marker(old_entry.clone()).await?;
         }
         self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await
     }

@@ -410,33 +410,6 @@ async fn intent_of_a_postponed_change_stays_open() {
     }
 }
 
-/// Returns the listing after a `put` of the unchanged content, and then the entry of an earlier `put`.
-async fn put_before_late_entry(is_same_directory: bool) -> String {
-    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-    fixture.publish_file("a", &make_deal(1)).await;
-    let killed = fixture.open_catalog_in(&directory);
-    let (entry, guard) = killed.fetch_view().await.unwrap().find_entry_with_state_guard(b"a").await;
-    let write = killed.begin_write(Write { guard, ..Naming { path: Some("a".into()), ..Naming::default() }.into() });
-    killed.create_replacement_marker(&entry.unwrap()).await.unwrap();
-    let later = if is_same_directory { fixture.open_catalog_in(&directory) } else { fixture.open_catalog() };
-    add_file(&later, "a", &make_deal(1)).await;
-    later.publish_changes().await.unwrap();
-    killed.apply_write(&write, Some(make_deal(2))).await.unwrap();
-    fixture.describe_catalog().await
-}
-
-#[tokio::test]
-async fn entry_in_flight_does_not_replace_a_later_put_of_the_unchanged_content() {
-    assert_eq!(put_before_late_entry(true).await, "a=1");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an entry in flight is unknown in another directory")]
-async fn entry_in_flight_does_not_replace_a_later_put_from_another_directory() {
-    let listing = put_before_late_entry(false).await;
-    assert_eq!(listing, "a=1", "known issue: an entry in flight is unknown in another directory");
-}
-
 #[tokio::test]
 async fn resumed_write_recognizes_its_entry_after_an_earlier_guarded_write() {
     let fixture = Fixture::new();

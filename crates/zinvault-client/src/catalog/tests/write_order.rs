@@ -7,13 +7,13 @@ use super::*;
 use crate::wire::StoredEntry;
 
 /// Makes the next reading of the clock later than all times so far.
-fn advance_clock() {
+pub(super) fn advance_clock() {
     std::thread::sleep(Duration::from_millis(20));
 }
 
 impl Fixture {
     /// Puts the entry of `write` in a block, and leaves it unsaved.
-    fn record_entry(&self, catalog: &Catalog, write: &PendingWrite, number: u64) -> StoredEntry {
+    pub(super) fn record_entry(&self, catalog: &Catalog, write: &PendingWrite, number: u64) -> StoredEntry {
         let bytes = catalog.start_entry(write, Some(make_deal(number))).unwrap();
         let mut state = self.store.0.lock();
         state.height += 1;
@@ -21,7 +21,7 @@ impl Fixture {
         MemoryStore::build_entry(0, bytes.into(), state.height)
     }
 
-    fn save_entry(&self, entry: StoredEntry) {
+    pub(super) fn save_entry(&self, entry: StoredEntry) {
         let mut state = self.store.0.lock();
         let deal_index = state.entries.len() as u32;
         state.height += 1;
@@ -31,7 +31,7 @@ impl Fixture {
         log.locations.push(LogLocation::new(0, deal_index));
     }
 
-    async fn count_versions(&self, number: u64) -> usize {
+    pub(super) async fn count_versions(&self, number: u64) -> usize {
         let view = self.open_catalog().fetch_view().await.unwrap();
         view.find_file(&make_deal(number).file_id).await.unwrap_or_default().versions.len()
     }
@@ -171,21 +171,6 @@ async fn resumed_write_of_unchanged_content_is_skipped_only_once_it_has_applied(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a spooled upload replaces the content that a later put has confirmed")]
-async fn spooled_upload_does_not_replace_a_later_put_of_the_unchanged_content() {
-    let fixture = Fixture::new();
-    fixture.publish_file("a", &make_deal(1)).await;
-    advance_clock();
-    let gateway = fixture.open_catalog();
-    let spooled = gateway.begin_write(build_write("a")).to_resumable();
-    advance_clock();
-    fixture.publish_file("a", &make_deal(1)).await;
-    gateway.apply_write(&gateway.resume_write(spooled), Some(make_deal(2))).await.unwrap();
-    let listing = fixture.describe_catalog().await;
-    assert_eq!(listing, "a=1", "known issue: a spooled upload replaces the content that a later put has confirmed");
-}
-
-#[tokio::test]
 async fn resumed_write_follows_the_earlier_requests_of_its_process() {
     for has_guard in [false, true] {
         let (fixture, mut deletion) = (Fixture::new(), Change::default());
@@ -201,5 +186,28 @@ async fn resumed_write_follows_the_earlier_requests_of_its_process() {
         assert!(crashed.apply_write(&earlier, None).await.unwrap());
         restarted.apply_write(&restarted.resume_write(spooled), Some(make_deal(2))).await.unwrap();
         fixture.assert_listing("a=2").await;
+    }
+}
+
+#[tokio::test]
+async fn every_process_knows_which_writes_have_succeeded() {
+    for has_log in [true, false] {
+        let fixture = Fixture::with_log(has_log);
+        let (catalog, restarted) = (fixture.open_catalog(), fixture.open_catalog());
+        write_file(&catalog, "a", 1).await;
+        let guard = Some(catalog.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+        let [loser, equal_loser] =
+            [(); 2].map(|()| catalog.begin_write(Write { guard: guard.clone(), ..build_write("a") }));
+        let [first, unsent, superseded, last] = [(); 4].map(|()| catalog.begin_write(build_write("a")));
+        for (write, number) in [(&first, 2), (&loser, 1), (&equal_loser, 2), (&last, 3), (&superseded, 4)] {
+            catalog.apply_write(write, Some(make_deal(number))).await.unwrap();
+        }
+        let _resumed = restarted.resume_write(last.to_resumable());
+        write_file(&restarted, "a", 5).await;
+        fixture.assert_listing("a=5").await;
+        let view = fixture.open_catalog().fetch_view().await.unwrap();
+        let ids = [first, superseded, last, equal_loser, loser, unsent].map(|write| write.as_stamped().get_id());
+        let results = futures::future::join_all(ids.iter().map(|id| view.has_successful_write(id))).await;
+        assert_eq!(results, [true, true, true, true, false, false]);
     }
 }

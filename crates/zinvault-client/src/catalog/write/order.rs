@@ -6,6 +6,7 @@
 //! | key | value |
 //! | --- | --- |
 //! | `O` 0, block time | the time of the commit in that block |
+//! | `O` 0, block time + 1, time | the time of an entry with confirmations, which also follows the entries of its block |
 //! | `O` 1, path | the height, start time, series and time of the path's last recorded write |
 //!
 //! These records are kept only if the account has an unsaved entry.
@@ -16,7 +17,8 @@ use zinvault_ledger::deal::DealEntry;
 
 use super::{LogEntry, SeriesId};
 use crate::catalog::Change;
-use crate::catalog::records::{NAME_SECTION, build_key, decode_value};
+use crate::catalog::confirmation::find_confirmation;
+use crate::catalog::records::{CONFIRMATION_SECTION, NAME_SECTION, build_key, decode_value};
 use crate::catalog::tree::{Sources, split_time};
 
 pub const ORDER_SECTION: u8 = b'O';
@@ -38,7 +40,7 @@ impl Change {
 }
 
 impl LogEntry {
-    /// Finds the paths that a write or commit recorded after `leaf` has changed, each with the time of that change.
+    /// Finds the paths that a write or commit recorded after `leaf` has changed or confirmed, each with the time of its content.
     /// Adds the entry's own order records, for `time_ms`, to `change`.
     pub(super) async fn find_later_changes(
         &self,
@@ -48,6 +50,10 @@ impl LogEntry {
         change: &mut Change,
     ) -> HashMap<&[u8], u64> {
         let (stamp, write, mut later_times) = (&self.stamped.stamp, &self.stamped.write, HashMap::new());
+        if write.change.0.iter().any(|(key, _)| key.first() == Some(&CONFIRMATION_SECTION)) {
+            let name = [(leaf.recorded_at_ms + 1).to_be_bytes(), time_ms.to_be_bytes()].concat();
+            change.add_record(build_order_key(COMMIT_TAG, &name), time_ms, 0, &());
+        }
         let Some(start_time) = write.get_start_time().map(u64::to_be_bytes) else { return later_times };
         let runs = sources.runs.iter().filter(|run| run.order.max_height >= leaf.height).copied().collect();
         let (recent_sources, mut commit_times) = (Sources { runs, ..sources.clone() }, Vec::new());
@@ -70,6 +76,11 @@ impl LogEntry {
                 && commit_times.contains(&split_time(&value).0)
             {
                 later_times.insert(path, split_time(&value).0);
+            } else if !commit_times.is_empty()
+                && let Some(confirmation) = Box::pin(find_confirmation(sources, path)).await
+                && commit_times.contains(&confirmation.time_ms)
+            {
+                later_times.insert(path, confirmation.content_time_ms);
             } else {
                 change.add_record(key, leaf.height, 0, &(start_time, stamp.series_id, time_ms));
             }

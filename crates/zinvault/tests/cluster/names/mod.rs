@@ -3,7 +3,7 @@
 mod checker;
 mod measurements;
 mod model;
-mod name_ids;
+pub mod name_ids;
 mod recorder;
 mod s3_client;
 

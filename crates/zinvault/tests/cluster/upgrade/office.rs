@@ -80,11 +80,16 @@ impl Office {
             assert!(std::fs::read(&path).unwrap() == original, "{} differs", path.display());
         }
         let get_balance = || run_command(&[&"balance", &"--config", config])[0]["balance"].clone();
-        run_command(&[&"put", tree, &"--receipt-dir", &devnet.get_path("new-receipts"), &"--config", config]);
-        assert_eq!(get_balance(), self.balance, "storing the same tree again costs nothing");
+        let receipt_directory = devnet.get_path("new-receipts");
+        let quote =
+            &run_command(&[&"put", tree, &"--dry-run", &"--receipt-dir", &receipt_directory, &"--config", config])[0];
+        assert!(quote["new_file_count"] == 0 && quote["price"] == quote["manifest_price"], "{quote}");
+        run_command(&[&"put", tree, &"--receipt-dir", &receipt_directory, &"--config", config]);
+        let balance = self.balance.as_u64().unwrap() - quote["price"].as_u64().unwrap();
+        assert_eq!(get_balance(), balance, "storing the same tree again costs only its confirmation");
         std::fs::write(tree.join("new"), "stored after the upgrade").unwrap();
         run_command(&[&"put", tree, &"--receipt-dir", &devnet.get_path("receipts"), &"--config", config]);
-        assert!(get_balance().as_u64() < self.balance.as_u64());
+        assert!(get_balance().as_u64() < Some(balance));
         assert_eq!(run_command(&[&"ls", &"--config", config]).len(), self.files.len() + 1);
     }
 }

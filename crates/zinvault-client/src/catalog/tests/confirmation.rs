@@ -1,0 +1,127 @@
+//! A `put` of unchanged content, and the writes that began before it but reach the catalog after it.
+
+use super::log::build_write;
+use super::write_order::advance_clock;
+use super::*;
+
+fn build_local_naming(path: &str) -> Naming {
+    Naming { path: Some(path.into()), attributes: Attributes { origin: Origin::LocalPath(1), ..Attributes::default() } }
+}
+
+impl Fixture {
+    /// Stores file 1 at `paths` as `put` does, from a new process.
+    async fn put_files(&self, root: &str, paths: &[&str]) {
+        advance_clock();
+        let (catalog, mut put_paths) = (self.open_catalog(), PutPaths::default());
+        let view = catalog.fetch_view().await.unwrap();
+        for path in paths {
+            let change = view.describe_upload(&make_deal(1), build_local_naming(path)).await;
+            put_paths.add_file(path.as_bytes(), make_deal(1).file_id, &change);
+            catalog.apply_change(change).await.unwrap();
+        }
+        catalog.confirm_paths(&put_paths, &[root.into()]).await.unwrap();
+        catalog.publish_changes().await.unwrap();
+        advance_clock();
+    }
+
+    fn spool_upload(&self, path: &str) -> StampedWrite {
+        advance_clock();
+        self.open_catalog().begin_write(build_write(path)).to_resumable()
+    }
+
+    async fn resume_upload(&self, spooled: StampedWrite, number: u64) {
+        let gateway = self.open_catalog();
+        gateway.apply_write(&gateway.resume_write(spooled), Some(make_deal(number))).await.unwrap();
+    }
+
+    async fn list_versions(&self, number: u64) -> Vec<PathVersion> {
+        self.open_catalog().fetch_view().await.unwrap().find_file(&make_deal(number).file_id).await.unwrap().history
+    }
+}
+
+#[tokio::test]
+async fn spooled_upload_does_not_replace_a_later_put_of_the_unchanged_content() {
+    for has_log in [true, false] {
+        let fixture = Fixture::with_log(has_log);
+        fixture.put_files("a", &["a"]).await;
+        let (spooled, versions) = (fixture.spool_upload("a"), fixture.list_versions(1).await);
+        fixture.put_files("a", &["a"]).await;
+        fixture.resume_upload(spooled, 2).await;
+        fixture.assert_listing("a=1").await;
+        assert_eq!(fixture.list_versions(1).await, versions);
+        assert!(fixture.list_versions(2).await[0].modified_at_ms < versions[0].modified_at_ms);
+        fixture.resume_upload(fixture.spool_upload("a"), 3).await;
+        fixture.assert_listing("a=3").await;
+    }
+}
+
+#[tokio::test]
+async fn put_of_a_directory_confirms_only_its_own_files() {
+    let fixture = Fixture::new();
+    fixture.put_files("d/", &["d/a", "d/b", "d/bb", "d/c", "d/e"]).await;
+    fixture.put_files("d0", &["d0"]).await;
+    let spooled = ["d/a", "d/b", "d/bb", "d/d", "d/d", "d/e", "d0"].map(|path| fixture.spool_upload(path));
+    fixture.put_files("d/", &["d/a", "d/bb", "d/c", "d/e", "d/f"]).await;
+    for (write, number) in spooled.into_iter().zip(2..) {
+        fixture.resume_upload(write, number).await;
+    }
+    fixture.assert_listing("d/a=1 d/b=3 d/bb=1 d/c=1 d/d=6 d/e=1 d/f=1 d0=8").await;
+}
+
+#[tokio::test]
+async fn entry_in_flight_does_not_replace_a_later_put_of_the_unchanged_content() {
+    for is_put in [true, false] {
+        let fixture = Fixture::new();
+        let writer = fixture.open_catalog();
+        let begin_write = async || {
+            let view = writer.fetch_view().await.unwrap();
+            let guard = match is_put {
+                true => view.find_entry_with_state_guard(b"a").await.1,
+                false => Some(view.find_guarded_entry(b"a").await.1),
+            };
+            writer.begin_write(Write {
+                guard,
+                accepted_at_ms: is_put.then(|| compute_next_time(None)),
+                ..build_write("a")
+            })
+        };
+        fixture.put_files("a", &["a"]).await;
+        let earlier_write = begin_write().await;
+        fixture.put_files("a", &["a"]).await;
+        assert!(!writer.apply_write(&earlier_write, Some(make_deal(2))).await.unwrap());
+        fixture.assert_listing("a=1").await;
+        assert!(writer.apply_write(&begin_write().await, Some(make_deal(3))).await.unwrap());
+        fixture.assert_listing("a=3").await;
+    }
+}
+
+#[tokio::test]
+async fn entry_that_is_saved_late_does_not_replace_a_later_put_of_the_unchanged_content() {
+    for (paths, expected) in [(&["d/a"][..], "d/a=1"), (&["d/a", "d/b"], "d/a=1 d/b=1")] {
+        let fixture = Fixture::new();
+        let killed = fixture.open_catalog();
+        fixture.put_files("d/", &["d/a"]).await;
+        let entry = fixture.record_entry(&killed, &killed.begin_write(build_write("d/a")), 2);
+        fixture.put_files("d/", paths).await;
+        fixture.compact_log().await;
+        fixture.save_entry(entry);
+        fixture.assert_listing(expected).await;
+        assert_eq!(fixture.count_versions(2).await, 1);
+    }
+}
+
+#[tokio::test]
+async fn killed_put_without_a_log_replaces_only_an_earlier_put_of_the_unchanged_content() {
+    let (fixture, directory) = (Fixture::with_log(false), tempfile::tempdir().unwrap());
+    for _ in 0..2 {
+        fixture.put_files("d/", &["d/a", "d/b"]).await;
+    }
+    let killed = fixture.open_catalog_in(&directory);
+    for path in ["d/a", "d/b"] {
+        add_file(&killed, path, &make_deal(2)).await;
+    }
+    drop(killed);
+    fixture.put_files("d/", &["d/a"]).await;
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    fixture.assert_listing("d/a=1 d/b=2").await;
+}
