@@ -17,6 +17,8 @@ use crate::{NodeContext, run_blocking};
 
 /// Bounds the blocks that are processed again after a crash.
 const FLUSH_INTERVAL_BLOCKS: u32 = 30;
+/// Blocks outlast a short `retained_block_count` in memory and until the next snapshot, so this many are always tried.
+const MIN_SCANNED_BLOCK_COUNT: u64 = 4096;
 
 pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let entry_count = context.metrics.register_gauge("file_index_entries", "Deals in the file index");
@@ -48,6 +50,7 @@ pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Re
 fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height: Height) {
     let (cursor, final_height) = (&context.catalog.processed_height, view.finalized.block.height);
     let oldest_height = context.chain_store.find_retention_start(cursor.load(Ordering::SeqCst), &view.finalized.state);
+    let oldest_height = oldest_height.min(final_height.saturating_sub(MIN_SCANNED_BLOCK_COUNT));
     let mut heights = cursor.load(Ordering::SeqCst).max(oldest_height) + 1..=final_height;
     let mut lengths = SavedLengths::default();
     if let Some(indexed) = context.catalog.subscribe().borrow().as_ref() {
@@ -164,5 +167,34 @@ async fn run_periodically(
             tracing::warn!(%error, "cannot write the file index");
             tokio::time::sleep(context.time_unit() * FLUSH_INTERVAL_BLOCKS).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_consensus::{ChainBlock, ChainPoint};
+    use zinvault_ledger::parameters::Parameters;
+
+    use super::*;
+    use crate::SealerFixture;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn proofs_are_stored_when_more_blocks_become_final_at_once_than_are_retained() {
+        let mut fixture = SealerFixture::start(Parameters::dev(), 1);
+        let (context, volume_id) = (fixture.get_context().clone(), fixture.volume_id);
+        assert_eq!(context.config.storage.retained_block_count.get(), 1);
+        let batch = fixture.build_upload(b"saved");
+        let mut blocks = vec![fixture.chain.produce_block(vec![batch])];
+        blocks.extend(fixture.chain.run_until(|state| state.is_idle()));
+        let recent_blocks =
+            Vec::from_iter(blocks.into_iter().map(|it| ChainBlock::new(Arc::new(it.block), it.batches, it.applied)));
+        let block = recent_blocks.last().unwrap().to_ref();
+        let tip = ChainPoint { block, signed_header: None, state: fixture.chain.state.clone() };
+        let view =
+            ChainView { finalized: tip.clone(), tip, recent_blocks, ..ChainView::clone(&context.chain.get_view()) };
+
+        process_new_blocks(&context, &view, 0);
+        let volume = context.replicas.get_volume(volume_id).unwrap();
+        assert_eq!(volume.map_or(0, |volume| volume.list_stored_proofs().count()), 1);
     }
 }

@@ -47,7 +47,8 @@ impl SealerFixture {
 
         let config = format!(
             "genesis = 'genesis.json'\nkey_file = 'node.key'\ndata_dir = 'data'\noperator_id = '{operator_id}'\n\
-             http_listen = '127.0.0.1:0'\n[p2p]\nlisten = '127.0.0.1:0'\n[threads]\nsealing = {sealing_thread_count}\n"
+             http_listen = '127.0.0.1:0'\n[p2p]\nlisten = '127.0.0.1:0'\n[threads]\nsealing = {sealing_thread_count}\n\
+             [storage]\nretained_block_count = 1\n"
         );
         std::fs::write(directory.path().join("node.toml"), config).unwrap();
         std::fs::write(directory.path().join("genesis.json"), chain.genesis.to_json()).unwrap();
