@@ -1,5 +1,6 @@
 //! A file, its receipt and its history outlive the blocks that recorded them, on every node.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -71,36 +72,96 @@ fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks(
     assert_eq!(history["source_count"], 1);
 }
 
+/// Makes the next start of node `index` prune all blocks that it can.
+fn set_header_copy_count(devnet: &Devnet, index: usize, copy_count: usize) {
+    let path = &devnet.cluster.nodes[index].config;
+    let mut config = NodeConfig::read_file(path).unwrap();
+    (config.storage.archive, config.storage.retained_block_count) = (false, std::num::NonZeroU64::MIN);
+    config.storage.header_copy_count = copy_count.try_into().unwrap();
+    write_toml_file(path, &config).unwrap();
+}
+
+/// Four nodes, of which only the keepers still have the header of block 5.
+struct OldHeaderNetwork {
+    devnet: Devnet,
+    parent_hash: zinvault_ledger::Hash,
+}
+
+fn fetch_parent_hash(devnet: &Devnet) -> Option<zinvault_ledger::Hash> {
+    devnet.get_node_json(0, "/v1/blocks/5")?["parent_hash"].as_str()?.parse().ok()
+}
+
+impl OldHeaderNetwork {
+    fn start(copy_count: usize) -> Self {
+        let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=2000");
+        (0..4).for_each(|index| set_header_copy_count(&devnet, index, copy_count));
+        devnet.resume_network();
+        let timeout = devnet.get_intervals(400);
+        let parent_hash = poll_until(devnet.get_intervals(90), || fetch_parent_hash(&devnet)).unwrap();
+        wait_until("every node has pruned the block", timeout, || {
+            let has_blocks =
+                |index: usize| devnet.cluster.nodes[index].data_dir.join("chain/blocks/000000000000").exists();
+            (0..4).all(|index| devnet.get_tip_height(index) > 12 && !has_blocks(index))
+        });
+        let network = Self { devnet, parent_hash };
+        wait_until("only the keepers have the header", timeout, || network.list_copies().len() == copy_count);
+        network
+    }
+
+    fn get_chain_path(&self, index: usize, name: &str) -> PathBuf {
+        self.devnet.cluster.nodes[index].data_dir.join("chain").join(name)
+    }
+
+    /// Maps each node that has the header to the offset of its `parent_hash`.
+    fn list_copies(&self) -> BTreeMap<usize, u64> {
+        BTreeMap::from_iter((0..4).filter_map(|index| {
+            let content = std::fs::read(self.get_chain_path(index, "headers")).unwrap();
+            Some((index, content.windows(32).position(|it| it == self.parent_hash.0)? as u64))
+        }))
+    }
+
+    fn damage_copy(&self, index: usize, offset: u64) {
+        let file = std::fs::File::options().write(true).open(self.get_chain_path(index, "headers")).unwrap();
+        file.write_all_at(&[0; 32], offset).unwrap();
+    }
+}
+
 #[test]
 #[ignore = "long run"]
 #[should_panic(expected = "known issue: an old header is lost once all its keepers delete it")]
 fn old_header_outlasts_its_deletion_by_its_keepers() {
-    let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=2000");
-    for node in &devnet.cluster.nodes {
-        let mut config = NodeConfig::read_file(&node.config).unwrap();
-        (config.storage.archive, config.storage.retained_block_count) = (false, std::num::NonZeroU64::MIN);
-        config.storage.header_copy_count = std::num::NonZeroUsize::MIN;
-        write_toml_file(&node.config, &config).unwrap();
-    }
-    devnet.resume_network();
-    let fetch_parent_hash = || devnet.get_node_json(0, "/v1/blocks/5")?["parent_hash"].as_str()?.parse().ok();
-    let parent_hash: zinvault_ledger::Hash = poll_until(devnet.get_intervals(90), fetch_parent_hash).unwrap();
-    let list_copies = || {
-        Vec::from_iter(devnet.cluster.nodes.iter().filter_map(|node| {
-            let path = node.data_dir.join("chain/headers");
-            Some((std::fs::read(&path).unwrap().windows(32).position(|it| it == parent_hash.0)?, path))
-        }))
-    };
-    wait_until("every node has pruned the block", devnet.get_intervals(400), || {
-        let has_blocks = |index: usize| devnet.cluster.nodes[index].data_dir.join("chain/blocks/000000000000").exists();
-        (0..4).all(|index| devnet.get_tip_height(index) > 12 && !has_blocks(index))
-    });
-    wait_until("only the keeper has the header", devnet.get_intervals(400), || list_copies().len() == 1);
-    for (offset, path) in list_copies() {
-        std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 32], offset as u64).unwrap();
-    }
-    let served_hash = poll_until(devnet.get_intervals(10), fetch_parent_hash);
+    let network = OldHeaderNetwork::start(1);
+    network.list_copies().into_iter().for_each(|(index, offset)| network.damage_copy(index, offset));
+    let served_hash = poll_until(network.devnet.get_intervals(10), || fetch_parent_hash(&network.devnet));
     assert!(served_hash.is_some(), "known issue: an old header is lost once all its keepers delete it");
+}
+
+#[test]
+#[ignore = "long run"]
+fn damaged_and_deleted_copies_of_an_old_header_are_replaced() {
+    let mut network = OldHeaderNetwork::start(2);
+    let (copies, timeout) = (network.list_copies(), network.devnet.get_intervals(90));
+    for (&index, &offset) in &copies {
+        network.damage_copy(index, offset);
+        wait_until("the keeper restores its header", timeout, || network.list_copies().contains_key(&index));
+    }
+
+    // A check may have sampled the damaged page, so all nodes start again without kept segments.
+    let all_indices = [0, 1, 2, 3];
+    network.devnet.kill_nodes(&all_indices);
+    for (index, offset) in network.list_copies() {
+        std::fs::remove_file(network.get_chain_path(index, "kept-segments")).unwrap();
+        if copies.contains_key(&index) {
+            // The second keeper now deletes the segment, and stays a voter.
+            set_header_copy_count(&network.devnet, index, 1);
+        } else {
+            network.damage_copy(index, offset);
+        }
+    }
+    network.devnet.restart_nodes(&all_indices);
+    wait_until("another voter keeps the header", timeout, || {
+        network.list_copies().keys().any(|index| !copies.contains_key(index))
+    });
 }
 
 /// Posts `request` to one node, and returns `None` unless it succeeds.

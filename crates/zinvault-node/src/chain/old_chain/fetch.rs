@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_net::{MAX_BODY_LENGTH, Protocol};
@@ -19,10 +19,12 @@ use super::use_store;
 use crate::NodeContext;
 use crate::chain::messages::BackfillRequest;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Later ranks are asked too, up to this multiple of `header_copy_count`, because former keepers delete nothing.
 const ASKED_RANK_FACTOR: usize = 4;
 const RANDOM_PEER_COUNT: usize = 2;
+/// A background fetch ends with this many other operators. A former keeper may have a late rank by now, or none.
+const FALLBACK_OPERATOR_COUNT: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::chain) enum Urgency {
@@ -40,7 +42,8 @@ fn list_peers(context: &NodeContext, request: BackfillRequest, urgency: Urgency)
         }
     };
     let copy_count = context.config.storage.header_copy_count.get();
-    let keepers = Keepers::new(&context.chain.get_view().finalized.state);
+    let state = context.chain.get_view().finalized.state.clone();
+    let keepers = Keepers::new(&state);
     let mut ranked = Vec::from_iter(keepers.rank_peers(segment).take(ASKED_RANK_FACTOR.saturating_mul(copy_count)));
     for group in ranked.chunks_mut(copy_count) {
         group.shuffle(&mut rand::rng());
@@ -49,6 +52,12 @@ fn list_peers(context: &NodeContext, request: BackfillRequest, urgency: Urgency)
     let mut peers: VecDeque<_> = ranked.into_iter().filter(|peer| *peer != context.network.local_key()).collect();
     for &peer in context.network.list_peers().choose_multiple(&mut rand::rng(), RANDOM_PEER_COUNT) {
         if urgency == Urgency::OnDemand { peers.push_back(peer) } else { peers.push_front(peer) }
+    }
+    if urgency == Urgency::Background {
+        let operators = state.list_operators().filter(|operator| !operator.is_suspended);
+        let other_peers = (operators.map(|operator| operator.keys.transport_key))
+            .filter(|peer| *peer != context.network.local_key() && !peers.contains(peer));
+        peers.extend(other_peers.choose_multiple(&mut rand::rng(), FALLBACK_OPERATOR_COUNT));
     }
     peers
 }

@@ -33,11 +33,20 @@ impl Keepers {
         Self(candidates.collect())
     }
 
+    pub fn contains_peer(&self, peer: PublicKey) -> bool {
+        self.0.iter().any(|candidate| candidate.peer == peer)
+    }
+
     /// Lists all voters in the order of their ranks.
     pub fn rank_peers(&self, segment: Segment) -> impl Iterator<Item = PublicKey> {
         let mut candidates = Vec::from_iter(&self.0);
         candidates.sort_by_cached_key(|candidate| candidate.compute_score(segment));
         candidates.into_iter().map(|candidate| candidate.peer)
+    }
+
+    /// Lists the voters that rank before `peer`.
+    pub fn list_predecessors(&self, segment: Segment, peer: PublicKey) -> Vec<PublicKey> {
+        self.rank_peers(segment).take_while(|other| *other != peer).collect()
     }
 
     /// Returns a test of whether `peer` has one of the first `copy_count` ranks. With no more voters, every node passes.

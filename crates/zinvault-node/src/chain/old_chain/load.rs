@@ -1,7 +1,7 @@
 //! Brings pages of headers, their roots and finality proofs into the chain store, and verifies them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -128,16 +128,14 @@ pub(in crate::chain) async fn fill_page_roots(
     Ok(())
 }
 
-/// Completes the headers of the pages `indices`, which fit one response. Their roots must be stored.
-pub(super) async fn fill_pages(context: &Arc<NodeContext>, indices: Range<u64>, urgency: Urgency) -> Result<()> {
-    let (first, last) = ((indices.start * PAGE_LENGTH).max(1), indices.end * PAGE_LENGTH - 1);
-    let is_complete = use_store(context, move |_, store| {
-        Ok((first..=last).all(|height| matches!(store.read_header(height), Ok(Some(_)))))
-    });
-    if is_complete.await? {
-        return Ok(());
-    }
-    let store_pages = move |context: &Arc<NodeContext>, headers: &[SignedHeader]| {
+/// The genesis has no header.
+pub(super) fn get_page_heights(indices: &Range<u64>) -> RangeInclusive<Height> {
+    (indices.start * PAGE_LENGTH).max(1)..=indices.end * PAGE_LENGTH - 1
+}
+
+/// Verifies `headers`, in descending order, against the stored roots of the pages `indices`.
+pub(super) fn verify_pages(context: &NodeContext, indices: Range<u64>, headers: &[SignedHeader]) -> Result<()> {
+    let (first, last) = get_page_heights(&indices).into_inner();
         let (store, expected_count) = (&context.chain_store, last + 1 - first);
         ensure!(headers.len() as u64 == expected_count, "got {} headers, expected {expected_count}", headers.len());
         let genesis_hash = (indices.start == 0).then_some(context.network_id);
@@ -148,7 +146,21 @@ pub(super) async fn fill_pages(context: &Arc<NodeContext>, indices: Range<u64>, 
         }
         let checks = Vec::from_iter(headers.iter().map(|signed| signed.to_signature_check(&context.network_id)));
         ensure!(verify_signatures(&checks), "a header from height {first} to {last} has an invalid signature");
-        Ok(headers.iter().try_for_each(|signed| store.write_old_header(signed))?)
+    Ok(())
+}
+
+/// Completes the headers of the pages `indices`, which fit one response. Their roots must be stored.
+pub(super) async fn fill_pages(context: &Arc<NodeContext>, indices: Range<u64>, urgency: Urgency) -> Result<()> {
+    let (first, last) = get_page_heights(&indices).into_inner();
+    let is_complete = use_store(context, move |_, store| {
+        Ok((first..=last).all(|height| matches!(store.read_header(height), Ok(Some(_)))))
+    });
+    if is_complete.await? {
+        return Ok(());
+    }
+    let store_pages = move |context: &Arc<NodeContext>, headers: &[SignedHeader]| {
+        verify_pages(context, indices, headers)?;
+        Ok(headers.iter().try_for_each(|signed| context.chain_store.write_old_header(signed))?)
     };
     fetch_items(context, BackfillRequest::Headers { first, last }, urgency, store_pages).await
 }

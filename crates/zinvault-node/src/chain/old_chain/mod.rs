@@ -3,6 +3,7 @@
 //! Each segment of them has a few keepers among the voters. Every node keeps the accumulator nodes over pages of headers, so it
 //! can fetch any page or proof from a keeper when a request needs it, and verify it.
 
+mod checks;
 mod fetch;
 mod keepers;
 mod load;

@@ -1,15 +1,20 @@
-//! Completes the old segments that this node is a keeper of, and deletes the others.
+//! Completes and heals the old segments that this node is a keeper of, and deletes the others.
 //!
 //! A node never deletes a segment that it has once kept. New voters thus only add copies, and cannot displace any.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::state::State;
-use zinvault_store::chain::{Segment, SegmentKind};
+use zinvault_store::chain::{ChainReader, ChainStore, Segment, SegmentKind};
 
+use super::checks::has_enough_copies;
 use super::keepers::Keepers;
 use super::load::{PAGE_LENGTH, fill_pages};
 use super::{Urgency, fill_page_roots, fill_proofs, read_final_headers, use_store};
@@ -33,59 +38,179 @@ pub(in crate::chain) async fn find_recent_start(context: &Arc<NodeContext>, stat
     .await
 }
 
-/// Makes a pass whenever another segment has become old.
+/// Makes a pass whenever another segment has become old or a voter has left, and otherwise checks one segment.
 pub(in crate::chain) async fn retain_segments(context: Arc<NodeContext>) -> Result<()> {
-    let (mut completed_height, mut failure_count) = (0, 0u32);
+    let (mut completed_height, mut completed_voter_ids) = (0, BTreeSet::new());
+    let (mut failure_count, mut retry_time) = (0u32, Instant::now());
+    let mut unchecked_segments = Vec::new();
     loop {
-        tokio::time::sleep(context.time_unit() * (1 << failure_count.min(6))).await;
+        tokio::time::sleep(context.time_unit()).await;
         let Ok(state) = context.require_synced().map(|view| view.finalized.state.clone()) else { continue };
         let height = find_recent_start(&context, &state).await?;
+        if height == 0 {
+            continue;
+        }
+        let keepers = Arc::new(Keepers::new(&state));
+        let voter_ids = BTreeSet::from_iter(state.voters().voters.iter().map(|voter| voter.operator_id));
+        drop(state);
         let fetched_count = &context.old_chain.fetched_count;
-        if height == 0 || (height == completed_height && fetched_count.load(Ordering::Relaxed) < MAX_FETCHED_COUNT) {
+        let is_pass_due = height != completed_height
+            || !completed_voter_ids.is_subset(&voter_ids)
+            || fetched_count.load(Ordering::Relaxed) >= MAX_FETCHED_COUNT;
+        if !is_pass_due || Instant::now() < retry_time {
+            if let Err(error) = check_next_segment(&context, &keepers, height, &mut unchecked_segments).await {
+                tracing::warn!("cannot complete an old segment below height {height}: {error:#}");
+            }
             continue;
         }
         fetched_count.store(0, Ordering::Relaxed);
-        match run_pass(&context, Arc::new(Keepers::new(&state)), height).await {
-            Ok(()) => (completed_height, failure_count) = (height, 0),
+        match run_pass(&context, &keepers, height).await {
+            Ok(()) => (completed_height, completed_voter_ids, failure_count) = (height, voter_ids, 0),
             Err(error) => {
                 failure_count = failure_count.saturating_add(1);
+                retry_time = Instant::now() + context.time_unit() * (1 << failure_count.min(6));
                 tracing::warn!("cannot complete this node's share of the chain below height {height}: {error:#}");
             }
         }
     }
 }
 
+/// What this node does for one old segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It has completed the segment.
+    Keeper,
+    /// It has one of the first `header_copy_count` ranks, and must still complete the segment.
+    NewKeeper,
+    /// It has one of as many further ranks, and keeps the segment if too few voters before it do.
+    Auditor,
+}
+
+/// Finds the first segment of each kind that is not old.
+async fn find_end_segments(context: &Arc<NodeContext>, end_height: Height) -> Result<[Segment; 2]> {
+    use_store(context, move |context, store| {
+        let header = read_final_headers(context, [end_height].into()).remove(&end_height);
+        let end_set_id = header.context("the header is unavailable")?.get_set_id(context.parameters());
+        Ok([store.get_segment(SegmentKind::Headers, end_height), store.get_segment(SegmentKind::Proofs, end_set_id)])
+    })
+    .await
+}
+
+/// Lists those of the segments `indices` for which this node has a role.
+async fn list_roles(
+    context: &Arc<NodeContext>,
+    keepers: &Arc<Keepers>,
+    kind: SegmentKind,
+    indices: Range<u64>,
+) -> Result<Vec<(Segment, Role)>> {
+    let keepers = keepers.clone();
+    use_store(context, move |context, store| {
+        let (peer, copy_count) = (context.network.local_key(), context.config.storage.header_copy_count.get());
+        let is_keeper = keepers.build_filter(peer, copy_count);
+        let is_keeper_or_auditor = keepers.build_filter(peer, copy_count.saturating_mul(2));
+        let (kept_indices, is_voter) = (store.list_kept_segments(kind)?, keepers.contains_peer(peer));
+        let find_role = |segment: Segment| {
+            if kept_indices.contains(&segment.index) {
+                Some(Role::Keeper)
+            } else if !is_keeper_or_auditor(segment) {
+                None
+            } else if is_keeper(segment) {
+                Some(Role::NewKeeper)
+            } else {
+                is_voter.then_some(Role::Auditor)
+            }
+        };
+        let segments = indices.map(|index| Segment { kind, index });
+        Ok(Vec::from_iter(segments.filter_map(|segment| Some((segment, find_role(segment)?)))))
+    })
+    .await
+}
+
 /// A segment that no peer supplies does not delay the others.
-async fn run_pass(context: &Arc<NodeContext>, keepers: Arc<Keepers>, end_height: Height) -> Result<()> {
-    let read_header = use_store(context, move |context, _| {
-        read_final_headers(context, [end_height].into()).remove(&end_height).context("the header is unavailable")
-    });
-    let end_set_id = read_header.await?.get_set_id(context.parameters());
+async fn run_pass(context: &Arc<NodeContext>, keepers: &Arc<Keepers>, end_height: Height) -> Result<()> {
     let mut result = Ok(());
-    for (kind, end_key) in [(SegmentKind::Headers, end_height), (SegmentKind::Proofs, end_set_id)] {
-        let (end, keepers) = (context.chain_store.get_segment(kind, end_key), keepers.clone());
-        let new_segments = use_store(context, move |context, store| {
-            let copy_count = context.config.storage.header_copy_count.get();
-            let (is_keeper, kept_indices) =
-                (keepers.build_filter(context.network.local_key(), copy_count), store.list_kept_segments(kind)?);
-            let indices = (0..end.index).filter(|index| !kept_indices.contains(index));
-            Ok(Vec::from_iter(indices.map(|index| Segment { kind, index }).filter(|&segment| is_keeper(segment))))
+    for end in find_end_segments(context, end_height).await? {
+        let mut roles = list_roles(context, keepers, end.kind, 0..end.index).await?;
+        // An auditor checks the keepers before it deletes its own copy.
+        let due_roles = use_store(context, move |_, store| {
+            roles.retain(|&(segment, role)| role == Role::NewKeeper || role == Role::Auditor && is_stored(store, segment));
+            Ok(roles)
         });
         let mut spared_keys = Vec::new();
-        for segment in new_segments.await?.into_iter().rev() {
-            if let Err(error) = keep_segment(context, segment).await {
+        for (segment, role) in due_roles.await?.into_iter().rev() {
+            if let Err(error) = maintain_segment(context, keepers, segment, role).await {
                 // The parts that this node has may be the last copies.
                 spared_keys.push(context.chain_store.get_segment_keys(segment));
                 result = Err(error);
             }
         }
-        if kind == SegmentKind::Headers {
+        if end.kind == SegmentKind::Headers {
             let used_pages = context.old_chain.used_pages.lock();
             spared_keys.extend(used_pages.iter().map(|index| index * PAGE_LENGTH..(index + 1) * PAGE_LENGTH));
         }
         use_store(context, move |_, store| Ok(store.delete_segments_before(end, &spared_keys)?)).await?;
     }
     result
+}
+
+/// Returns whether `store` has the last item of `segment`.
+fn is_stored(store: &ChainStore, segment: Segment) -> bool {
+    let key = store.get_segment_keys(segment).end - 1;
+    match segment.kind {
+        SegmentKind::Headers => matches!(store.read_header(key), Ok(Some(_))),
+        SegmentKind::Proofs => matches!(store.read_finality_proof(key), Ok(Some(_))),
+    }
+}
+
+/// Takes one of `unchecked_segments`. Each round has a random order, so that frequent restarts leave none out.
+async fn check_next_segment(
+    context: &Arc<NodeContext>,
+    keepers: &Arc<Keepers>,
+    end_height: Height,
+    unchecked_segments: &mut Vec<Segment>,
+) -> Result<()> {
+    if unchecked_segments.is_empty() {
+        for end in find_end_segments(context, end_height).await? {
+            let roles = list_roles(context, keepers, end.kind, 0..end.index).await?;
+            unchecked_segments.extend(roles.into_iter().map(|(segment, _)| segment));
+        }
+        unchecked_segments.shuffle(&mut rand::rng());
+    }
+    let Some(Segment { kind, index }) = unchecked_segments.pop() else { return Ok(()) };
+    match list_roles(context, keepers, kind, index..index + 1).await?.pop() {
+        Some((segment, role)) => maintain_segment(context, keepers, segment, role).await,
+        None => Ok(()),
+    }
+}
+
+async fn maintain_segment(context: &Arc<NodeContext>, keepers: &Keepers, segment: Segment, role: Role) -> Result<()> {
+    let list_predecessors = || keepers.list_predecessors(segment, context.network.local_key());
+    match role {
+        Role::Keeper => heal_segment(context, segment).await,
+        Role::Auditor if has_enough_copies(context, segment, list_predecessors()).await => Ok(()),
+        Role::Auditor | Role::NewKeeper => keep_segment(context, segment).await,
+    }
+}
+
+/// Fetches the damaged or missing parts of a kept segment. It asks for one at a time, since a peer may lack others.
+async fn heal_segment(context: &Arc<NodeContext>, segment: Segment) -> Result<()> {
+    let keys = context.chain_store.get_segment_keys(segment);
+    let mut indices = match segment.kind {
+        SegmentKind::Proofs => Vec::from_iter(keys),
+        SegmentKind::Headers => {
+            fill_page_roots(context, keys.clone(), Urgency::Background).await?;
+            Vec::from_iter(keys.start / PAGE_LENGTH..keys.end / PAGE_LENGTH)
+        }
+    };
+    // A part that no peer has ends the round, and must not hide the same others every time.
+    indices.shuffle(&mut rand::rng());
+    for index in indices {
+        match segment.kind {
+            SegmentKind::Proofs => fill_proofs(context, index..index + 1, Urgency::Background).await?,
+            SegmentKind::Headers => fill_pages(context, index..index + 1, Urgency::Background).await?,
+        }
+    }
+    Ok(())
 }
 
 async fn keep_segment(context: &Arc<NodeContext>, segment: Segment) -> Result<()> {
