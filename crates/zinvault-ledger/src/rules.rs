@@ -121,6 +121,10 @@ define_rules! {
     pub attests_standbys: bool = false => false => true;
     /// Whether a new volume gets a third standby if the archive's storage factor allows it.
     pub(crate) has_extra_standbys: bool = false => false => true;
+    /// Whether a volume gets one more standby while a holder's report of another has not led to a dismissal.
+    pub(crate) supplements_reported_standbys: bool = false => false => true;
+    /// A volume that draws more standbys than this beyond its first ones closes, and keeps its former ones as sources.
+    pub(crate) max_standby_redraws: u32 = u32::MAX => u32::MAX => 3;
     /// Whether the end of a full disk also concerns the operator's standby copies of closed volumes.
     pub(crate) restores_standbys_after_full_disks: bool = false => false => true;
     /// Whether a standby that lapses or is dismissed is paid up to `grace_ms` earlier.

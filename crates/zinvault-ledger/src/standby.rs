@@ -203,12 +203,22 @@ impl Volume {
     /// Counts the standbys that the volume should have. Every node has the founding file.
     pub(crate) fn count_required_standbys(&self, parameters: &Parameters) -> usize {
         let is_exempt = self.is_founding() || self.is_shard() || self.is_protected_by_parity();
-        let extra_count = usize::from(self.has_extra_standby && self.parity.coverage.is_none());
+        // The other two holders may be shielding the reported standby.
+        let is_disputed = parameters.rules().supplements_reported_standbys
+            && self.list_good_standbys(0).any(|standby| !standby.reports.is_empty());
+        let extra_count =
+            usize::from(self.has_extra_standby && self.parity.coverage.is_none()) + usize::from(is_disputed);
         if is_exempt || parameters.protocol_version() == 1 {
             0
         } else {
             parameters.standby_count as usize + extra_count
         }
+    }
+
+    /// Returns whether so many standbys were drawn that the holders may be evicting honest ones to get their own.
+    pub(crate) fn has_excessive_standby_draws(&self, parameters: &Parameters) -> bool {
+        let initial_count = parameters.standby_count as u32 + u32::from(self.has_extra_standby);
+        self.standbys.assignment_count.saturating_sub(initial_count) > parameters.rules().max_standby_redraws
     }
 
     /// Lists the active standbys, and the lapsed ones that still have time to catch up.

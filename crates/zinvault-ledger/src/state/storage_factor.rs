@@ -7,7 +7,9 @@ use crate::volume::Volume;
 
 /// The `standby_count` of the networks in which a volume can have one more.
 const BASE_STANDBY_COUNT: u64 = 2;
-/// Extra standbys never raise the stored bytes above this percentage of the clients' bytes.
+/// From this many operators on, a tenth of them can have all five copies, so every new volume gets an extra standby.
+const LARGE_NETWORK_OPERATOR_COUNT: usize = 50;
+/// In smaller networks, extra standbys never raise the stored bytes above this percentage of the clients' bytes.
 const MAX_STORAGE_PERCENT: i128 = 360;
 
 impl Volume {
@@ -24,10 +26,11 @@ impl Volume {
 }
 
 impl State {
-    /// Returns whether the parity of older volumes has saved the space for an extra standby of the new `volume`.
+    /// Returns whether the new `volume` needs an extra standby, or the parity of older ones has saved the space for it.
     pub(crate) fn allows_extra_standby(&self, volume: &Volume) -> bool {
         self.rules().has_extra_standbys
             && self.parameters().standby_count == BASE_STANDBY_COUNT
-            && self.index.storage_margin + volume.compute_storage_margin(self.parameters()) > 0
+            && (self.index.storage_margin + volume.compute_storage_margin(self.parameters()) > 0
+                || self.list_operators().nth(LARGE_NETWORK_OPERATOR_COUNT - 1).is_some())
     }
 }

@@ -120,6 +120,7 @@ impl Transition<'_> {
             || self.now_ms() >= volume.opened_ms + parameters.volume_age_ms
             || volume.holders().iter().any(is_unwritable)
             || self.lacks_standby_for_uploads(volume)
+            || volume.has_excessive_standby_draws(parameters)
     }
 
     fn remove_volume(&mut self, mut volume: Volume) {

@@ -22,6 +22,8 @@ const TIMEOUT_RATE_FACTOR: u64 = 16;
 const GRACE_UNITS: u64 = 3;
 /// The most standbys that stay as sources although they do not count.
 const MAX_INACTIVE_COUNT: usize = 2;
+/// The same after excessive draws. It covers all standbys that the volume has when they become excessive.
+const MAX_RETAINED_COUNT: usize = 6;
 /// After this many dismissals a volume's next one takes all three holders, or two could draw until they get their own.
 const MAX_MAJORITY_DISMISSALS: u8 = 2;
 /// A report costs this fraction of `demand_deposit`.
@@ -219,8 +221,15 @@ impl Transition<'_> {
         self.remove_standbys(volume, |standby| required_count == 0 || holder_ids.contains(&standby.operator_id));
         let is_replaced = volume.list_protecting_standbys().count() >= required_count;
         let mut inactive = Vec::from_iter(volume.standbys.copies.iter().filter(|standby| !standby.covers(0)));
-        inactive.sort_by_key(|standby| std::cmp::Reverse(standby.version.sealed_chunk_count));
-        let surplus = inactive.iter().skip(if is_replaced { 0 } else { MAX_INACTIVE_COUNT });
+        let retained_count = if volume.has_excessive_standby_draws(self.parameters) {
+            // The earliest copies stay, because the holders decide which later ones count.
+            inactive.sort_by_key(|standby| standby.version.sealed_chunk_count == 0);
+            inactive.iter().take(MAX_RETAINED_COUNT).filter(|it| it.version.sealed_chunk_count > 0).count()
+        } else {
+            inactive.sort_by_key(|standby| std::cmp::Reverse(standby.version.sealed_chunk_count));
+            if is_replaced { 0 } else { MAX_INACTIVE_COUNT }
+        };
+        let surplus = inactive.iter().skip(retained_count);
         let surplus_ids = Vec::from_iter(surplus.map(|standby| standby.operator_id));
         self.remove_standbys(volume, |standby| surplus_ids.contains(&standby.operator_id));
         for index in 0..volume.standbys.copies.len() {

@@ -134,3 +134,13 @@ fn new_volumes_get_a_third_standby_for_as_long_as_storage_stays_under_3_6_times(
     assert_eq!(old_counts, [2; 40]);
     assert!(new_counts.contains(&3) && new_counts.ends_with(&[2]), "the standby counts are {new_counts:?}");
 }
+
+#[test]
+fn first_file_of_an_archive_outlasts_the_loss_of_a_tenth_of_fifty_operators() {
+    let copy_counts = [49, 50].map(|operator_count| {
+        let mut network = start_network(build_parameters(), operator_count, 0);
+        let (volume_id, holder_ids) = save_file(&mut network, 1 << 20);
+        holder_ids.len() + get_volume(&network, volume_id).list_protecting_standbys().count()
+    });
+    assert_eq!(copy_counts, [5, 6]);
+}

@@ -22,6 +22,7 @@ mod repair;
 mod repair_windows;
 mod salvage;
 mod seals;
+mod standby_collusion;
 mod standbys;
 mod storage_estimate;
 mod support;

@@ -43,6 +43,20 @@ fn chain_outlives_the_founding_file_and_then_every_client_file() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: paid junk gives tickets")]
+fn paid_random_bytes_give_no_tickets() {
+    let mut chain = start_chain_with(build_parameters(), 4);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let [holder_id, ..] = get_volume(&chain, volume_id).holder_ids();
+    let mut junk = [0; 3_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut junk);
+    let upload = chain.build_upload(derive_account_id(0), volume_id, &junk);
+    include_batch(&mut chain, upload);
+    let has_ticket = chain.state.list_ticket_ranges(&holder_id).iter().any(|range| range.volume_id == volume_id);
+    assert!(!has_ticket, "known issue: paid junk gives tickets");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the founding file wins blocks after its term")]
 fn no_block_is_won_while_no_paid_file_is_stored() {
     let mut chain = start_chain_with(Parameters { retention_ms: 60_000, ..build_parameters() }, 4);

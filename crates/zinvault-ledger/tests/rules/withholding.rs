@@ -440,6 +440,18 @@ fn holder_that_drops_withheld_chunks_gets_no_confirmation_and_no_pay() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: two fifths of the custodians shield a holder")]
+fn holder_that_drops_withheld_chunks_fails_although_half_of_the_custodians_lie() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let obligation = fixture.wait_for_scan();
+    let (public_part, ids) = (fixture.build_answer(&obligation, SECOND_FILE), fixture.list_confirmer_ids());
+    let answer = fixture.add_confirmations(&obligation, public_part, &ids[..ids.len() / 2]);
+    let result = fixture.check_batch(&fixture.sign_confirmed_answer(answer));
+    assert!(result.is_err(), "known issue: two fifths of the custodians shield a holder");
+}
+
+#[test]
 fn minority_of_custodians_neither_shields_a_cheater_nor_fails_an_honest_holder() {
     let mut fixture = Fixture::new();
     fixture.withhold_first_file();
