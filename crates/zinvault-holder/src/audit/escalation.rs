@@ -65,7 +65,7 @@ impl Escalation {
         let (state, own_id) = (context.tip(), context.operator_id);
         self.streaks.retain(|(volume_id, holder_id), _| {
             let volume = state.get_volume(*volume_id);
-            volume.is_some_and(|it| it.find_replica(holder_id).and(it.find_replica(&own_id)).is_some())
+            volume.is_some_and(|it| it.find_replica(holder_id).and(it.find_recorded_version(&own_id)).is_some())
         });
         self.suspect_ids.retain(|id| {
             let has_volumes = state.list_operator_volumes(id).next().is_some();

@@ -110,7 +110,7 @@ struct WatchedReplica {
 /// Plans one operator's spot checks.
 pub(crate) struct SpotChecks {
     rng: ChaCha20Rng,
-    /// The other replicas of the operator's volumes.
+    /// The other replicas of the operator's volumes. A standby has them too, since three holders can excuse each other.
     replicas: BTreeMap<ReplicaKey, WatchedReplica>,
     /// The keys of `replicas` by `next_check_ms`.
     schedule: BTreeSet<(u64, ReplicaKey)>,
@@ -145,7 +145,7 @@ impl SpotChecks {
                 self.schedule.remove(&(previous.next_check_ms, *key));
             }
             let volume = view.tip.state.get_volume(volume_id);
-            let Some(volume) = volume.filter(|volume| volume.find_replica(&own_id).is_some()) else { continue };
+            let Some(volume) = volume.filter(|it| it.find_recorded_version(&own_id).is_some()) else { continue };
             for replica in volume.replicas.iter().filter(|replica| replica.operator_id != own_id) {
                 let key = (volume_id, replica.operator_id);
                 let previous = previous_replicas.get(&key);
