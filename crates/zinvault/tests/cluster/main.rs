@@ -35,6 +35,7 @@ mod restart;
 mod round_trip;
 mod slow_uplink;
 mod standbys;
+mod unrecorded;
 mod upgrade;
 mod upload_path;
 mod withholding;

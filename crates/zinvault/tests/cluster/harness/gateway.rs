@@ -79,8 +79,12 @@ impl Devnet {
 
     /// Fetches a counter of a node's metrics. Returns `None` if the node is down or lacks it.
     pub fn get_counter(&self, node_index: usize, name: &str) -> Option<u64> {
+        self.get_metric(node_index, &format!("{name}_total"))
+    }
+
+    pub fn get_metric(&self, node_index: usize, name: &str) -> Option<u64> {
         let url = format!("{}/metrics", self.cluster.nodes[node_index].process.url);
-        let (metrics, prefix) = (self.http.get(url).send().ok()?.text().ok()?, format!("zinvault_{name}_total "));
+        let (metrics, prefix) = (self.http.get(url).send().ok()?.text().ok()?, format!("zinvault_{name} "));
         metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
     }
 
