@@ -1,5 +1,6 @@
 //! Operators that handle uploads correctly and work against repair and audits.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::Rng;
@@ -8,8 +9,12 @@ use zinvault_holder::audit::CheckFailure;
 use zinvault_holder::sealing::TaskKind;
 use zinvault_holder::{Action as HolderAction, Event};
 use zinvault_ledger::batch::{Batch, MAX_HEARTBEAT_REQUESTS};
+use zinvault_ledger::codec::hash_value;
+use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::operator::{Operator, OperatorProfile};
-use zinvault_ledger::records::{AccountAction, AccountRecord, AuditDemand, OperatorAction, OperatorRecord, Signed};
+use zinvault_ledger::records::{
+    AccountAction, AccountRecord, AuditDemand, OperatorAction, OperatorRecord, SealBatch, SealRecord, Signed,
+};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::build_profile;
 
@@ -19,6 +24,8 @@ use crate::world::{NodeIndex, World, make_signer, trust_batch};
 const ROUND_INTERVAL_MS: u64 = 10_000;
 /// The time after its first repair from which a member with [`Stalling::Late`] stalls.
 const LATE_STALL_DELAY_MS: u64 = 300_000;
+/// False progress covers a volume in this many rounds, which is about the lowest rate that others yield to.
+const FALSE_PROGRESS_ROUND_COUNT: u64 = 38;
 
 /// Which repairs a member accepts and never seals.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,6 +41,7 @@ struct Member {
     stalling: Stalling,
     declared_rate: u64,
     first_repair_ms: Option<u64>,
+    stalled_volume_ids: BTreeSet<VolumeId>,
 }
 
 /// Each member lies about its rate, stalls repairs, neither serves nor attests those of others, floods demands and
@@ -41,6 +49,8 @@ struct Member {
 pub struct Saboteurs {
     indices: Range<NodeIndex>,
     members: Vec<Member>,
+    /// Whether the members send seal records for the repairs that they stall.
+    pub records_false_progress: bool,
 }
 
 impl Saboteurs {
@@ -55,9 +65,10 @@ impl Saboteurs {
                 stalling: [Stalling::All, Stalling::Repeated, Stalling::Late][choice % 3],
                 declared_rate: [1 << 48, node.sealing_rate, node.sealing_rate / 2][choice / 3],
                 first_repair_ms: None,
+                stalled_volume_ids: BTreeSet::new(),
             }
         };
-        Self { members: indices.clone().map(create_member).collect(), indices }
+        Self { members: indices.clone().map(create_member).collect(), indices, records_false_progress: false }
     }
 }
 
@@ -95,6 +106,23 @@ fn build_records(state: &State, operator: &Operator, member: &Member, random: &m
     )
 }
 
+/// Builds a record of further progress for each repair that `member` stalls. None completes its copy.
+fn build_false_progress(state: &State, operator: &Operator, member: &Member) -> Batch {
+    let build_record = |&volume_id: &VolumeId| {
+        let volume = state.get_volume(volume_id)?;
+        let (prefix, version) =
+            (volume.prefix, volume.find_replica(&operator.id).filter(|it| !it.is_holder())?.version);
+        let sealed_chunk_count = version.sealed_chunk_count + prefix.chunk_count.div_ceil(FALSE_PROGRESS_ROUND_COUNT);
+        let (previous_root, replica_root) = (version.replica_root, hash_value("false-progress", &version));
+        let record = SealRecord { volume_id, prefix, sealed_chunk_count, previous_root, replica_root };
+        (sealed_chunk_count < prefix.chunk_count).then_some(record)
+    };
+    let records = member.stalled_volume_ids.iter().filter_map(build_record).collect();
+    let body =
+        SealBatch { operator_id: operator.id, challenge: state.latest_challenge(), records, attestations: Vec::new() };
+    Batch::Seals(Signed { body, signer: make_signer(operator.keys.signing_key) })
+}
+
 impl Actor for Saboteurs {
     fn handle_timer(&mut self, world: &mut World, token: u64) {
         for (index, member) in self.indices.clone().zip(&self.members) {
@@ -102,7 +130,10 @@ impl Actor for Saboteurs {
             let state = &view.tip.state;
             let operator = world.nodes[index].operator_id.and_then(|operator_id| state.get_operator(&operator_id));
             let records = operator.and_then(|operator| build_records(state, operator, member, &mut world.random));
-            for batch in records.into_iter().flatten().map(trust_batch).filter(|it| state.check_batch(it).is_ok()) {
+            let false_progress =
+                operator.filter(|_| self.records_false_progress).map(|it| build_false_progress(state, it, member));
+            let batches = records.into_iter().flatten().chain(false_progress);
+            for batch in batches.map(trust_batch).filter(|it| state.check_batch(it).is_ok()) {
                 world.call_engine(index, |engine, now_ms| drop(engine.submit_batch(now_ms, batch)));
             }
         }
@@ -137,6 +168,7 @@ impl Actor for Saboteurs {
         let cause = || "the member refuses".to_owned();
         let failure = match action {
             HolderAction::StartSealing { task, .. } if is_suppressed => {
+                self.members[index - self.indices.start].stalled_volume_ids.insert(task.volume_id);
                 Event::SealingFinished { volume_id: task.volume_id, result: Err(cause()) }
             }
             HolderAction::RunSpotCheck { check, .. } if is_suppressed => {

@@ -147,7 +147,7 @@ impl Actor for MassFailure {
 pub(super) enum Hindrance {
     None,
     Reorgs,
-    Sabotage,
+    Sabotage { records_false_progress: bool },
 }
 
 pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: Hindrance) -> Metrics {
@@ -160,10 +160,11 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: 
     }
     let mut simulation = start_under_load(config, &load);
     let mut saboteur_count = 0;
-    if let Hindrance::Sabotage = hindrance {
+    if let Hindrance::Sabotage { records_false_progress } = hindrance {
         let share = options.attacker_weight.unwrap_or(0.25).min(0.5);
         saboteur_count = (simulation.world.config.operator_count as f64 * share) as usize;
-        let saboteurs = Saboteurs::new(&mut simulation.world, 0..saboteur_count);
+        let mut saboteurs = Saboteurs::new(&mut simulation.world, 0..saboteur_count);
+        saboteurs.records_false_progress = records_false_progress;
         simulation.add_actor(saboteurs);
     }
     simulation.run_for(FAILURE_TIME_MS);

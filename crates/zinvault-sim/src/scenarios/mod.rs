@@ -49,6 +49,8 @@ pub enum Scenario {
     MassFailureReorgs,
     /// A tenth vanishes while a quarter lies about its rates, stalls repairs, floods demands and keeps 80% of its chunks
     MassFailureSabotage,
+    /// The same, and the saboteurs record false progress for the repairs that they stall
+    MassFailureFalseProgress,
     /// 20% of the weight uploads, steers, withholds and replays its own paid junk, on 30 nodes
     JunkMining,
     /// 20% of the weight, with unlimited CPU, abuses its turns as witness, on 30 nodes
@@ -214,7 +216,10 @@ impl Scenario {
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
             Self::MassFailure => mass_failure::run_mass_failure(seed, options, Hindrance::None),
             Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Hindrance::Reorgs),
-            Self::MassFailureSabotage => mass_failure::run_mass_failure(seed, options, Hindrance::Sabotage),
+            Self::MassFailureSabotage | Self::MassFailureFalseProgress => {
+                let records_false_progress = matches!(self, Self::MassFailureFalseProgress);
+                mass_failure::run_mass_failure(seed, options, Hindrance::Sabotage { records_false_progress })
+            }
             Self::JunkMining => attacks::run_junk_mining(seed, options),
             Self::Grinding => attacks::run_grinding(seed, options),
             Self::DoubleSigning => finality::run_double_signing(seed, options),
