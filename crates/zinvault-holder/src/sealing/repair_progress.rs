@@ -69,6 +69,12 @@ impl RepairProgress {
             || self.list_leaders(context, volume).iter().any(|leader| !volume.is_fully_attested(leader))
     }
 
+    /// Returns whether as many replacements as the volume needs have attested copies. Unlike progress, that is checked.
+    pub fn is_repaired_by_others(&self, context: &Context, volume: &Volume) -> bool {
+        let finished = self.list_leaders(context, volume).into_iter().filter(|leader| volume.is_fully_attested(leader));
+        finished.count() >= volume.count_outgoing_holders().max(1)
+    }
+
     /// Returns whether as many replacements as the volume needs are ahead of this operator.
     pub fn is_redundant(&self, context: &Context, volume_id: VolumeId) -> bool {
         let volume = context.tip().get_volume(volume_id);

@@ -78,20 +78,36 @@ impl Scheduler {
         volume_ids.any(|id| !self.backoffs.contains_key(&id) && !self.progress.is_redundant(context, id))
     }
 
+    /// Finds the failed repair that should decode its volume next, and whether another replacement seems to do that.
+    ///
+    /// That one's progress may be false, so such a volume is only last in the order, and waits for the needed repairs.
+    fn find_next_decoding(&self, context: &Context) -> Option<(VolumeId, bool)> {
+        let tasks = self.waiting_tasks.iter().chain(self.running_tasks.values().map(|running| &running.task));
+        let rank_task = |task: &SealingTask| {
+            let failure_count = self.backoffs.get(&task.volume_id)?.decoding_failure_count;
+            let volume = find_decodable_volume(context, task)?;
+            let is_speculative = self.progress.is_decoded_by_other(context, volume);
+            if is_speculative
+                && (self.progress.is_repaired_by_others(context, volume) || self.runs_needed_repair(context))
+            {
+                return None;
+            }
+            let rank = rank_decoding(volume, &context.operator_id);
+            Some((failure_count, task.kind.is_background(), is_speculative, rank, volume.id))
+        };
+        let startable_tasks = tasks.filter(|task| !(task.kind.is_background() && self.is_repairing()));
+        startable_tasks
+            .filter_map(rank_task)
+            .min()
+            .map(|(.., is_speculative, _, volume_id)| (volume_id, is_speculative))
+    }
+
     /// Selects the failed repair whose retry may decode its volume. That reads a whole parity group, so one runs at a time.
     fn select_decoding_retry(&self, context: &Context) -> Option<VolumeId> {
         if self.running_tasks.values().any(|running| running.is_decoding_retry) {
             return None;
         }
-        let tasks = self.waiting_tasks.iter().chain(self.running_tasks.values().map(|running| &running.task));
-        let rank_task = |task: &SealingTask| {
-            let failure_count = self.backoffs.get(&task.volume_id)?.decoding_failure_count;
-            let volume =
-                find_decodable_volume(context, task).filter(|it| !self.progress.is_decoded_by_other(context, it))?;
-            Some((failure_count, task.kind.is_background(), rank_decoding(volume, &context.operator_id), volume.id))
-        };
-        let startable_tasks = tasks.filter(|task| !(task.kind.is_background() && self.is_repairing()));
-        startable_tasks.filter_map(rank_task).min().map(|(.., volume_id)| volume_id)
+        self.find_next_decoding(context).map(|(volume_id, _)| volume_id)
     }
 
     /// Replaces the waiting tasks by those of the tip, and cancels the running ones that left the chain.
@@ -106,6 +122,8 @@ impl Scheduler {
         self.backoffs.retain(|volume_id, _| has_task(*volume_id));
         self.finished_targets.retain(|volume_id, _| has_task(*volume_id));
         let (is_repairing, runs_needed_repair) = (self.is_repairing(), self.runs_needed_repair(context));
+        let has_needed_work =
+            runs_needed_repair || self.find_next_decoding(context).is_some_and(|(_, is_speculative)| !is_speculative);
         for (&volume_id, running) in &mut self.running_tasks {
             running.is_of_current_round = false;
             context.push_action(Action::RetainVersions { volume_id, tip_height: context.tip().height() });
@@ -115,7 +133,10 @@ impl Scheduler {
             let is_preempted = if running.task.kind.is_background() {
                 is_repairing
             } else if running.is_decoding_retry {
-                context.tip().get_volume(volume_id).is_some_and(|it| self.progress.is_decoded_by_other(context, it))
+                context.tip().get_volume(volume_id).is_some_and(|volume| {
+                    self.progress.is_repaired_by_others(context, volume)
+                        || has_needed_work && self.progress.is_decoded_by_other(context, volume)
+                })
             } else {
                 runs_needed_repair && running.task.kind.is_repair() && self.progress.is_redundant(context, volume_id)
             };

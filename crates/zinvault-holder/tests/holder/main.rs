@@ -2,6 +2,7 @@
 
 mod attestations;
 mod audits;
+mod decoding;
 mod ingest;
 mod plans;
 mod sealing;

@@ -32,8 +32,9 @@ pub(super) async fn has_enough_copies(context: &Arc<NodeContext>, segment: Segme
 
 /// A proof is verified only against its own voters, since its header may be old too. Nothing is stored.
 async fn check_copy(context: &Arc<NodeContext>, peer: PublicKey, kind: SegmentKind, key: u64) -> Result<()> {
-    let send_request =
-        |request: BackfillRequest| context.network.request(peer, Protocol::Sync, codec::encode(&request), REQUEST_TIMEOUT);
+    let send_request = |request: BackfillRequest| {
+        context.network.request(peer, Protocol::Sync, codec::encode(&request), REQUEST_TIMEOUT)
+    };
     if kind == SegmentKind::Headers {
         let indices = key / PAGE_LENGTH..key / PAGE_LENGTH + 1;
         let (first, last) = get_page_heights(&indices).into_inner();

@@ -136,16 +136,16 @@ pub(super) fn get_page_heights(indices: &Range<u64>) -> RangeInclusive<Height> {
 /// Verifies `headers`, in descending order, against the stored roots of the pages `indices`.
 pub(super) fn verify_pages(context: &NodeContext, indices: Range<u64>, headers: &[SignedHeader]) -> Result<()> {
     let (first, last) = get_page_heights(&indices).into_inner();
-        let (store, expected_count) = (&context.chain_store, last + 1 - first);
-        ensure!(headers.len() as u64 == expected_count, "got {} headers, expected {expected_count}", headers.len());
-        let genesis_hash = (indices.start == 0).then_some(context.network_id);
-        let hashes = genesis_hash.into_iter().chain(headers.iter().rev().map(|signed| signed.header.compute_hash()));
-        for (index, root) in indices.zip(merkle::compute_subtree_roots(&Vec::from_iter(hashes), PAGE_LEVEL)) {
-            let expected = store.read_history_node(NodeId { level: PAGE_LEVEL, index })?;
-            ensure!(Some(root) == expected, "page {index} has root {root}, expected {expected:?}");
-        }
-        let checks = Vec::from_iter(headers.iter().map(|signed| signed.to_signature_check(&context.network_id)));
-        ensure!(verify_signatures(&checks), "a header from height {first} to {last} has an invalid signature");
+    let (store, expected_count) = (&context.chain_store, last + 1 - first);
+    ensure!(headers.len() as u64 == expected_count, "got {} headers, expected {expected_count}", headers.len());
+    let genesis_hash = (indices.start == 0).then_some(context.network_id);
+    let hashes = genesis_hash.into_iter().chain(headers.iter().rev().map(|signed| signed.header.compute_hash()));
+    for (index, root) in indices.zip(merkle::compute_subtree_roots(&Vec::from_iter(hashes), PAGE_LEVEL)) {
+        let expected = store.read_history_node(NodeId { level: PAGE_LEVEL, index })?;
+        ensure!(Some(root) == expected, "page {index} has root {root}, expected {expected:?}");
+    }
+    let checks = Vec::from_iter(headers.iter().map(|signed| signed.to_signature_check(&context.network_id)));
+    ensure!(verify_signatures(&checks), "a header from height {first} to {last} has an invalid signature");
     Ok(())
 }
 

@@ -133,7 +133,9 @@ async fn run_pass(context: &Arc<NodeContext>, keepers: &Arc<Keepers>, end_height
         let mut roles = list_roles(context, keepers, end.kind, 0..end.index).await?;
         // An auditor checks the keepers before it deletes its own copy.
         let due_roles = use_store(context, move |_, store| {
-            roles.retain(|&(segment, role)| role == Role::NewKeeper || role == Role::Auditor && is_stored(store, segment));
+            roles.retain(|&(segment, role)| {
+                role == Role::NewKeeper || role == Role::Auditor && is_stored(store, segment)
+            });
             Ok(roles)
         });
         let mut spared_keys = Vec::new();
