@@ -14,3 +14,15 @@ None removes the harm. The signers hold all six copies of the shards, so they ca
 The same holds for any six operators that the ledger draws as holders.
 
 Test, expected to fail: `wrong_shards_protect_nothing_even_if_all_signers_agree` in `zinvault-ledger`.
+
+## What the coalition gains
+
+Calculated for a quarter of the capacity and 2,500 groups. The coalition destroys a file only where it also has all three holders of a member.
+
+| way | groups with a lost file |
+| --- | --- |
+| It has all copies of three of a group's 18 volumes, and the shards are right. | 6.5 |
+| It has the six signers, after forcing redraws, and all copies of one member. | 0.8 |
+
+A perfect check of the encoding changes neither row, since in the second the signers can record right shards and delete them with the member.
+Holders that are drawn apart from the signers add a second set of six that can do the same. So no check was built.

@@ -33,8 +33,8 @@ Any header may be needed: a receipt shows seven consecutive ones, and each audit
 ## Costs
 
 A request for an old receipt takes one more round trip between nodes, and possibly a new connection. A history needs a page of
-17 KB for nearly every event, 32 at a time. Nothing audits the keepers: an operator that deletes its segments saves 1.3 GB a
-year and is not noticed.
+17 KB for nearly every event, 32 at a time. An operator that deletes its segments saves 1.3 GB a year. It is
+[replaced](unchecked-header-keepers.md), but has no penalty.
 
 An audit alone cannot help. Headers are public and unsealed, so a keeper can fetch the challenged page from another, and fails only once the last copy is gone.
 A fix needs headers in sealed, paid volumes, which was not built. `old_header_outlasts_its_deletion_by_its_keepers` is expected to fail.

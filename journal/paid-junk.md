@@ -12,4 +12,4 @@ Found by a model's comparison of the promises with the manual.
 - **Why saved files give tickets.** With upload tickets alone, the chain would stop when uploads do, and with it audits, repairs and the k blocks
   that confirm the last receipts. A new deal also needs a block before it gives a ticket. A fix needs another source of blocks, which would be tied to no file at all.
 
-Nothing was built, and there is no expected-failure test. The `junk-mining` scenario bounds the gain.
+Nothing was built. `paid_random_bytes_give_no_tickets` in `zinvault-ledger` is expected to fail. The `junk-mining` scenario bounds the gain.

@@ -10,4 +10,5 @@ record, so a file's history lacks them.
 | Clients' audits | `audit` would have to send a demand, which needs a key and a deposit, and shares a budget of 100 in 200 s with all accounts. |
 | Healing | The replica root does not change, so nobody can verify that it happened. A new record would be the holder's own word, which it can omit. |
 
-Nothing was built, and there is no expected-failure test.
+Nothing was built. These tests are expected to fail: `passed_spot_checks_are_recorded` in `zinvault-holder`, and the three cluster tests in `unrecorded`,
+of which two are long runs.
