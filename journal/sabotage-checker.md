@@ -21,7 +21,4 @@ Cost: a new peer protocol, more buffers during a decoding, and more scan audits 
 Tests: `mass_failure_is_repaired_in_time_although_a_quarter_sabotages` in `zinvault-sim`, `peers_share_the_decoding_and_cannot_corrupt_or_fail_it` in
 `zinvault-node`, and the cluster test `shard_holders_decode_stripes_for_a_repair_that_no_holder_serves`.
 
-## Still open
-
-A repair yields to a replacement whose seal records advance, and those are not checked until the copy is complete. False ones can defer a
-volume's decoding by about seven minutes. No simulated saboteur sends them, and no test shows it.
+The yielding let [false progress](false-progress-defers-decoding.md) defer a decoding.

@@ -11,4 +11,4 @@ record, so a file's history lacks them.
 | Healing | The replica root does not change, so nobody can verify that it happened. A new record would be the holder's own word, which it can omit. |
 
 Nothing was built. These tests are expected to fail: `passed_spot_checks_are_recorded` in `zinvault-holder`, and the three cluster tests in `unrecorded`,
-of which two are long runs.
+of which one is a long run.

@@ -36,7 +36,6 @@ fn history_shows_the_audit_of_a_client() {
 }
 
 #[test]
-#[ignore = "long run"]
 #[should_panic(expected = "known issue: the healing of a copy is not recorded")]
 fn history_shows_the_healing_of_a_copy() {
     let (devnet, file_id, holders) = start_with_file();
