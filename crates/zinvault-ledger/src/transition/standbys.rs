@@ -221,14 +221,15 @@ impl Transition<'_> {
         self.remove_standbys(volume, |standby| required_count == 0 || holder_ids.contains(&standby.operator_id));
         let is_replaced = volume.list_protecting_standbys().count() >= required_count;
         let mut inactive = Vec::from_iter(volume.standbys.copies.iter().filter(|standby| !standby.covers(0)));
-        let retained_count = if volume.has_excessive_standby_draws(self.parameters) {
+        let mut retained_count = if is_replaced { 0 } else { MAX_INACTIVE_COUNT };
+        if volume.has_excessive_standby_draws(self.parameters) {
             // The earliest copies stay, because the holders decide which later ones count.
             inactive.sort_by_key(|standby| standby.version.sealed_chunk_count == 0);
-            inactive.iter().take(MAX_RETAINED_COUNT).filter(|it| it.version.sealed_chunk_count > 0).count()
+            let copy_count = inactive.partition_point(|standby| standby.version.sealed_chunk_count > 0);
+            retained_count = copy_count.clamp(retained_count, MAX_RETAINED_COUNT);
         } else {
             inactive.sort_by_key(|standby| std::cmp::Reverse(standby.version.sealed_chunk_count));
-            if is_replaced { 0 } else { MAX_INACTIVE_COUNT }
-        };
+        }
         let surplus = inactive.iter().skip(retained_count);
         let surplus_ids = Vec::from_iter(surplus.map(|standby| standby.operator_id));
         self.remove_standbys(volume, |standby| surplus_ids.contains(&standby.operator_id));
