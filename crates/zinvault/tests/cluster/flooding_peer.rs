@@ -1,5 +1,6 @@
 //! Mock peers flood one node of the test's network, on every topic and protocol, while uploads continue.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -27,6 +28,11 @@ const FILE_SIZE: usize = 30_000;
 const CONCURRENT_REQUEST_COUNT: u64 = 32;
 const MESSAGES_PER_MILLISECOND: u64 = 8;
 const MAX_MEMORY_GROWTH_MIB: u64 = 128;
+const MIN_REQUEST_COUNT: u64 = 1_001;
+const FLOOD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Shared by all malformed messages. Generating each one would use up the CPU time of the peers' two threads.
+static MALFORMED_SUFFIX: LazyLock<Vec<u8>> = LazyLock::new(|| generate_content(0, 512 << 10));
 
 #[derive(Debug, Clone, Copy)]
 enum Channel {
@@ -40,7 +46,8 @@ type BodyBuilder = fn(Channel, u64) -> Vec<u8>;
 
 /// Builds up to 512 KiB of random bytes after a valid format version.
 fn build_malformed_body(_: Channel, sequence: u64) -> Vec<u8> {
-    [encode(&u8::MAX), generate_content(sequence, 16 << (sequence % 16))].concat()
+    let suffix = &MALFORMED_SUFFIX[16..16 << (sequence % 16)];
+    [&encode(&u8::MAX), &generate_content(sequence, 16), suffix].concat()
 }
 
 /// Builds a message that decodes and is no offense, so that the node must handle it and cannot ban its sender.
@@ -189,7 +196,13 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     peers.into_iter().for_each(|peer| drop(runtime.spawn(peer.flood_node(node_key))));
     // One upload in each interval keeps the chain at its full pace.
     let (mut file_ids, mut max_memory_mib) = (Vec::new(), 0);
-    for seed in 0..UPLOAD_COUNT {
+    // The peers' rate depends on their CPU time, so the uploads and the measurements last until the node has had the flood.
+    let is_flood_incomplete = || {
+        get_counter(&devnet, "bans") < list_channels().count() as u64
+            || get_counter(&devnet, "received_requests") < MIN_REQUEST_COUNT
+    };
+    let is_due = |seed: &u64| *seed < UPLOAD_COUNT || (started_at.elapsed() < FLOOD_TIMEOUT && is_flood_incomplete());
+    for seed in (0..).take_while(is_due) {
         file_ids.push(devnet.start_upload(&generate_content(seed, FILE_SIZE)));
         max_memory_mib = max_memory_mib.max(measure_memory_mib());
     }
@@ -207,5 +220,5 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     println!("{summary}");
     assert!(elapsed <= devnet.get_intervals(2 * block_count as u32), "{summary}");
     assert!(max_memory_mib <= start_memory_mib + MAX_MEMORY_GROWTH_MIB, "{summary}");
-    assert!(ban_count >= list_channels().count() as u64 && request_count > 1_000, "{summary}");
+    assert!(ban_count >= list_channels().count() as u64 && request_count >= MIN_REQUEST_COUNT, "{summary}");
 }

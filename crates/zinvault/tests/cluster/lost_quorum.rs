@@ -16,20 +16,23 @@ fn verify_receipt(devnet: &Devnet, receipt: &Value) {
     run_command(&[&"verify", &path, &"--genesis", &devnet.cluster.genesis]);
 }
 
-fn restart_survivors(devnet: &mut Devnet, lost: &[usize], survivors: &[usize]) {
+/// Restarts from the survivors' highest final block, or with `is_base_uncertified` from their highest tip.
+fn restart_survivors(devnet: &mut Devnet, lost: &[usize], survivors: &[usize], is_base_uncertified: bool) {
     devnet.kill_nodes(lost);
     let list_statuses = || survivors.iter().map(|&index| devnet.get_node_json(index, "/v1/status").unwrap());
     wait_until("all survivors wait for a quorum", devnet.get_intervals(90), || {
         list_statuses().all(|status| status["pause_reason"].as_str().is_some_and(|reason| reason.contains("votes")))
     });
 
-    let base = list_statuses().max_by_key(|status| status["finalized_height"].as_u64()).unwrap();
-    let (height, hash): (u64, Hash) =
-        (base["finalized_height"].as_u64().unwrap(), from_value(base["finalized_hash"].clone()).unwrap());
+    let [height_key, hash_key] =
+        if is_base_uncertified { ["tip_height", "tip_hash"] } else { ["finalized_height", "finalized_hash"] };
+    let base = list_statuses().max_by_key(|status| status[height_key].as_u64()).unwrap();
+    let (height, hash): (u64, Hash) = (base[height_key].as_u64().unwrap(), from_value(base[hash_key].clone()).unwrap());
     let lost_ids =
         Vec::from_iter(lost.iter().map(|&index| devnet.cluster.nodes[index].operator_id.unwrap().to_string()));
     let restart = format!(
-        "[[chain.restarts]]\nbase = {{ height = {height}, hash = \"{hash}\" }}\nlost_operators = {lost_ids:?}\n"
+        "[[chain.restarts]]\nbase = {{ height = {height}, hash = \"{hash}\" }}\nlost_operators = {lost_ids:?}\n\
+         is_base_uncertified = {is_base_uncertified}\n"
     );
     devnet.kill_nodes(survivors);
     for path in survivors.iter().map(|&index| &devnet.cluster.nodes[index].config) {
@@ -47,7 +50,7 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
     let holders = devnet.list_holders(&old_receipt);
     let lost = [holders[0], holders[1], (0..7).find(|index| !holders.contains(index)).unwrap()];
     let survivors: Vec<_> = (0..7).filter(|index| !lost.contains(index)).collect();
-    restart_survivors(&mut devnet, &lost, &survivors);
+    restart_survivors(&mut devnet, &lost, &survivors, false);
 
     verify_receipt(&devnet, &devnet.save_file(&generate_content(2, 100)));
     wait_until("the old file has three copies on survivors", devnet.get_intervals(90), || {
@@ -58,11 +61,25 @@ fn survivors_restart_from_the_last_final_block_and_keep_receipts_and_files() {
 }
 
 #[test]
+fn survivors_restart_from_an_uncertified_block() {
+    let mut devnet = Devnet::start("--operators 6");
+    let old_receipt = devnet.save_file(&generate_content(1, 100));
+    restart_survivors(&mut devnet, &[4, 5], &[0, 1, 2, 3], true);
+    verify_receipt(&devnet, &devnet.save_file(&generate_content(2, 100)));
+    verify_receipt(&devnet, &old_receipt);
+}
+
+#[test]
 fn clients_follow_a_third_of_the_weight_once_the_genesis_file_lists_its_restart() {
     let mut devnet = Devnet::start("--operators 6");
     let old_receipt = devnet.save_file(&generate_content(1, 1_000));
     let survivors = &devnet.list_holders(&old_receipt)[..2];
-    restart_survivors(&mut devnet, &Vec::from_iter((0..6).filter(|index| !survivors.contains(index))), survivors);
+    restart_survivors(
+        &mut devnet,
+        &Vec::from_iter((0..6).filter(|index| !survivors.contains(index))),
+        survivors,
+        false,
+    );
     let get_set_hashes = || devnet.get_node_json(survivors[0], "/v1/status")?.get("restart_set_hashes").cloned();
     let set_hashes = poll_until(devnet.get_intervals(90), get_set_hashes).expect("the survivors finalize no block");
 
