@@ -172,6 +172,15 @@ fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: 
     Naming { path: path.map(|path| path.as_bytes().into()), attributes: Attributes { origin, ..Attributes::default() } }
 }
 
+/// Returns whether `entry`, which a file at `path` contradicts, is from an earlier state of the tree of `root`.
+///
+/// One local path can be stored under several chosen names, so only a contradiction inside such a name shows that.
+fn is_from_earlier_shape(entry: &Entry, path: &[u8], root: &Root) -> bool {
+    let has_local_name = root.claim.is_some() || root.name.as_path().file_name() == Some(&get_base_name(&root.path));
+    let min_length = root.name.as_bytes().len() + usize::from(!has_local_name);
+    entry.attributes.origin == root.origin && entry.path.len().min(path.len()) >= min_length
+}
+
 /// Builds the change that lists `deal` at `path`. It deletes the names of `root` that the tree's new shape contradicts.
 pub(super) async fn describe_local_file(
     view: &View,
@@ -182,7 +191,7 @@ pub(super) async fn describe_local_file(
     let (mut change, mut old_entry) = (Change::default(), None);
     if let Some(path) = path.map(ArchivePath::as_bytes) {
         let entries = list_contradicted_entries(view, path).await;
-        for entry in entries.into_iter().filter(|entry| entry.attributes.origin == root.origin) {
+        for entry in entries.into_iter().filter(|entry| is_from_earlier_shape(entry, path, root)) {
             change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
         }
         old_entry = view.find_entry(path).await;

@@ -170,6 +170,17 @@ fn concurrent_puts_of_one_name_hide_no_file() {
 }
 
 #[test]
+fn chosen_name_deletes_no_other_name_of_the_same_local_file() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("scan"), b"page");
+    for name in ["cases/17", "cases/17/answer", "cases"] {
+        run_as_first_client(&devnet, &format!("put scan --as {name}"));
+    }
+    assert_eq!(list_field(&run_as_first_client(&devnet, "ls"), "path"), ["cases", "cases/17", "cases/17/answer"]);
+    assert_command_fails(&devnet, "put scan --as cases/18/", "ends in a slash");
+}
+
+#[test]
 fn file_replaces_a_directory_whose_deletions_exceed_an_entry() {
     let devnet = Devnet::start("--operators 4");
     (0..400).for_each(|index| write_file(&devnet.get_path(&format!("scans/{index:0100}")), b"page"));

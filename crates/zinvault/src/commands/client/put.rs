@@ -38,6 +38,9 @@ pub struct Arguments {
 pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
     let Arguments { paths, archive, payment, root_name, no_manifest } = arguments;
     ensure!(root_name.is_none() || paths.len() == 1, "--as needs exactly one PATH, but {} were given", paths.len());
+    if let Some(name) = root_name.as_ref().filter(|name| name.as_os_str().as_bytes().ends_with(b"/")) {
+        ensure!(!paths[0].is_file(), "--as needs the whole path of a file, but {name:?} ends in a slash");
+    }
     let root_name = root_name.map(|name| ArchivePath::new(name.components().as_path().as_os_str().as_bytes().into()));
     let root_name = root_name.transpose().context("invalid value of --as")?;
     archive
