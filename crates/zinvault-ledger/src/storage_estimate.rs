@@ -17,9 +17,10 @@ const AUDIT_HIT_COUNT: u64 = 128;
 const EXTRA_HITS_PER_RANGE: u64 = 2;
 /// The time constant of the moving average, in audits.
 const AVERAGED_AUDIT_COUNT: u64 = 8;
-/// The limit and the time constant of [`LongTermEstimate`]. The limit is seven standard deviations below the mean.
-const MIN_LONG_TERM_PPM: u64 = 970_000;
-const LONG_TERM_AUDIT_COUNT: u64 = 256;
+/// The limits and the time constants of the averages in [`LongTermEstimate`]. Each limit is about seven standard
+/// deviations below the mean.
+const MIN_LONG_TERM_PPMS: [u64; 2] = [970_000, 992_000];
+const LONG_TERM_AUDIT_COUNTS: [u64; 2] = [256, 4_096];
 /// A range counts for at most this multiple of its length, which bounds the gain from a lucky or ground key.
 const MAX_RANGE_ESTIMATE_FACTOR: u64 = 16;
 
@@ -100,35 +101,42 @@ fn compute_discounted_amount(amount: u64, stored_ppm: u64) -> u64 {
     multiply_divide(amount, (2 * stored_ppm).saturating_sub(PARTS_PER_MILLION), PARTS_PER_MILLION)
 }
 
-/// A slower average, which shows a smaller missing part. It leaves out unanswered ranges, so an outage does not lower it.
+/// Slower averages, which show smaller missing parts. They leave out unanswered ranges, so an outage does not lower them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct LongTermEstimate {
     /// In millionths of a ppm, since one range can weigh less than a ppm.
-    stored_ppt: u64,
+    averages_ppt: [u64; 2],
 }
 
 impl Default for LongTermEstimate {
     fn default() -> Self {
-        Self { stored_ppt: PARTS_PER_MILLION * PARTS_PER_MILLION }
+        Self { averages_ppt: [PARTS_PER_MILLION * PARTS_PER_MILLION; 2] }
     }
 }
 
 impl LongTermEstimate {
-    /// Returns the part of its claimed chunks that the operator has.
+    /// Returns the part of its claimed chunks that the operator has: the average that reduces its pay, or else the faster.
     pub fn get_stored_ppm(&self) -> u64 {
-        self.stored_ppt / PARTS_PER_MILLION
+        self.find_deficient_ppm().unwrap_or(self.averages_ppt[0] / PARTS_PER_MILLION)
+    }
+
+    /// Finds the lowest of the averages that are below their limits.
+    fn find_deficient_ppm(&self) -> Option<u64> {
+        let averages_ppm = self.averages_ppt.into_iter().map(|ppt| ppt / PARTS_PER_MILLION);
+        averages_ppm.zip(MIN_LONG_TERM_PPMS).filter_map(|(ppm, min_ppm)| (ppm < min_ppm).then_some(ppm)).min()
     }
 
     /// Averages in one answered range of an audit of `audited_chunk_count` chunks.
     pub fn record_range(&mut self, range_length: u64, audited_chunk_count: u64, range_ppm: u64) {
         let counted_length = range_length.min(audited_chunk_count);
-        let weigh_value = |ppt| multiply_divide(ppt, counted_length, audited_chunk_count * LONG_TERM_AUDIT_COUNT);
-        self.stored_ppt = self.stored_ppt - weigh_value(self.stored_ppt) + weigh_value(range_ppm * PARTS_PER_MILLION);
+        for (average_ppt, audit_count) in self.averages_ppt.iter_mut().zip(LONG_TERM_AUDIT_COUNTS) {
+            let weigh_value = |ppt| multiply_divide(ppt, counted_length, audited_chunk_count * audit_count);
+            *average_ppt = *average_ppt - weigh_value(*average_ppt) + weigh_value(range_ppm * PARTS_PER_MILLION);
+        }
     }
 
     /// Like [`StorageEstimate::discount_amount`].
     pub fn discount_amount(&self, amount: u64) -> u64 {
-        let stored_ppm = self.get_stored_ppm();
-        if stored_ppm < MIN_LONG_TERM_PPM { compute_discounted_amount(amount, stored_ppm) } else { amount }
+        self.find_deficient_ppm().map_or(amount, |stored_ppm| compute_discounted_amount(amount, stored_ppm))
     }
 }

@@ -5,6 +5,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use zinvault_ledger::ids::{AccountId, Credits, Height};
 use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor};
+use zinvault_ledger::version::ProtocolVersion;
 
 use crate::transport::CallError;
 use crate::{Client, ClientError};
@@ -19,6 +20,8 @@ const MAX_CONCURRENT_BLOCKS: usize = 8;
 struct BlockDocument {
     finalized: bool,
     pruned: bool,
+    /// Nodes of earlier releases omit it.
+    protocol_version: Option<ProtocolVersion>,
     records: Vec<Value>,
 }
 
@@ -79,23 +82,50 @@ impl Client {
         Ok(false)
     }
 
-    /// Searches the retained blocks, newest first, for the height and amount of a withdrawal. The result is one node's word.
+    async fn fetch_block_document(&self, height: Height) -> Result<BlockDocument, ClientError> {
+        let path = &format!("/v1/blocks/{height}");
+        let hedge = self.light_client.hedge_across_nodes(|node| async move {
+            let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
+            block.finalized.then_some(block).ok_or(CallError::from_invalid("the block is not final"))
+        });
+        hedge.get_first_response(&format!("block {height}")).await
+    }
+
+    /// Finds the last block up to `max_height` that has protocol version 1 or is pruned, or else returns 0.
+    ///
+    /// The steps back double, so that the search needs no header that is much older than the retained blocks.
+    async fn find_last_version1_height(&self, max_height: Height) -> Result<Height, ClientError> {
+        let (mut heights, mut step) = (0..max_height + 1, 1);
+        while heights.start + 1 < heights.end {
+            let height = heights.end.saturating_sub(step).max(heights.start.midpoint(heights.end));
+            let block = self.fetch_block_document(height).await?;
+            if block.pruned || block.protocol_version == Some(1) {
+                heights.start = height;
+            } else {
+                (heights.end, step) = (height, step.saturating_mul(2));
+            }
+        }
+        Ok(heights.start)
+    }
+
+    /// Searches the retained blocks of protocol version 1, newest first, for the height and amount of a withdrawal.
+    /// The result is one node's word.
     pub async fn find_recent_withdrawal(
         &self,
         account_id: AccountId,
         reference: &str,
     ) -> Result<Option<(Height, Credits)>, ClientError> {
-        let fetch_block = async |height: Height| {
-            let path = &format!("/v1/blocks/{height}");
-            let hedge = self.light_client.hedge_across_nodes(|node| async move {
-                let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
-                block.finalized.then_some(block).ok_or(CallError::from_invalid("the block is not final"))
-            });
-            hedge.get_first_response(&format!("block {height}")).await.map(|block| (height, block))
-        };
-        let last_height = self.light_client.get_recent_final_block().await.height;
+        if self.network().parameters().protocol_version() > 1 {
+            return Ok(None);
+        }
+        let is_upgraded = self.light_client.fetch_state_version().await? > 1;
+        let mut last_height = self.light_client.get_recent_final_block().await.height;
         self.wait_until_state_is_visible().await;
+        if is_upgraded {
+            last_height = self.find_last_version1_height(last_height).await?;
+        }
         let heights = futures::stream::iter((1..=last_height).rev().take(MAX_SEARCHED_BLOCK_COUNT));
+        let fetch_block = async |height| self.fetch_block_document(height).await.map(|block| (height, block));
         let mut blocks = heights.map(fetch_block).buffered(MAX_CONCURRENT_BLOCKS);
         while let Some((height, block)) = blocks.try_next().await?.filter(|(_, block)| !block.pruned) {
             if let Some(amount) = block.find_withdrawal(&account_id.to_string(), reference) {

@@ -113,10 +113,17 @@ fn long_term_estimate_finds_a_missing_twentieth_and_spares_honest_holders() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a holder keeps its pay with 99% of its chunks")]
 fn holder_that_drops_a_hundredth_loses_pay_within_a_year() {
     let audit_index = find_long_term_discount(&[2_000], 99, 365 * AUDITS_PER_DAY, &mut StdRng::seed_from_u64(4));
-    assert!(audit_index.is_some(), "known issue: a holder keeps its pay with 99% of its chunks");
+    assert!(audit_index.is_some());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a holder keeps its pay with 99.5% of its chunks")]
+fn holder_that_drops_half_a_percent_loses_pay_within_ten_years() {
+    let mut estimate = LongTermEstimate::default();
+    (0..3_650 * AUDITS_PER_DAY).for_each(|_| estimate.record_range(2_000, 2_000, 995_000));
+    assert!(estimate.discount_amount(1_000) < 1_000, "known issue: a holder keeps its pay with 99.5% of its chunks");
 }
 
 fn build_audit_parameters() -> Parameters {

@@ -17,12 +17,13 @@ use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{AccountId, FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::{AppendedDeals, Outcome};
 use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::version::ProtocolVersion;
 use zinvault_seal::Hash;
 use zinvault_wire::{ErrorCode, WireError};
 
 use crate::{NodeContext, report_store_error, run_blocking};
 
-/// Block 0 has no parent, producer or ticket.
+/// Block 0 has no parent, producer, protocol version or ticket.
 #[derive(Default, Serialize)]
 struct BlockDocument<'a> {
     height: Height,
@@ -30,6 +31,7 @@ struct BlockDocument<'a> {
     parent_hash: Option<Hash>,
     timestamp_ms: u64,
     producer_id: Option<OperatorId>,
+    protocol_version: Option<ProtocolVersion>,
     depth: u64,
     finalized: bool,
     /// The node has only the header, so `ticket` is null and `records` is empty.
@@ -152,6 +154,7 @@ fn describe_header(header: &Header) -> BlockDocument<'static> {
         parent_hash: Some(header.parent_hash),
         timestamp_ms: header.timestamp_ms,
         producer_id: Some(header.producer_id),
+        protocol_version: Some(header.protocol_version),
         ..BlockDocument::default()
     }
 }

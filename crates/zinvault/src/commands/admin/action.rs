@@ -52,12 +52,10 @@ pub fn submit_built_action(
                     Some(unlisted) => unlisted,
                     None => unlisted.insert(load()?),
                 };
-                is_applied = unlisted.is_applied(client, *amount, entry.nonce).await?;
+                is_applied = unlisted.is_applied(client, *amount, entry.nonce).await?
+                    || already_applied && unlisted.is_in_recent_blocks(client, *amount, entry.nonce).await?;
                 if !is_applied && client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.is_none() {
-                    is_applied = already_applied && unlisted.is_in_recent_blocks(client, *amount, entry.nonce).await?;
-                    if !is_applied {
-                        unlisted.start_attempt(client, *amount, entry.nonce)?;
-                    }
+                    unlisted.start_attempt(client, *amount, entry.nonce)?;
                 }
             }
             // A killed command's pending record could revert the effect.

@@ -45,7 +45,6 @@ fn transfers_of_version_1_are_applied_once() {
 
 #[test]
 #[ignore = "needs the release of version 1 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
-#[should_panic(expected = "known issue: a withdrawal of version 1 is paid again")]
 fn withdrawal_of_version_1_is_recognized_after_the_upgrade_without_its_record() {
     let mut devnet = Devnet::start_with_binary(&get_old_binary(), "--operators 4");
     let config = devnet.cluster.clients[0].config.clone();
@@ -53,5 +52,5 @@ fn withdrawal_of_version_1_is_recognized_after_the_upgrade_without_its_record() 
     run_withdrawal();
     remove_withdrawal_records(&config);
     upgrade_nodes(&mut devnet);
-    assert_eq!(run_withdrawal()["already_applied"], true, "known issue: a withdrawal of version 1 is paid again");
+    assert_eq!(run_withdrawal()["already_applied"], true);
 }
