@@ -7,3 +7,11 @@ Test: `founder_without_a_copy_has_only_the_fallback_ticket`. Cost: the lottery i
 
 The late ticket cannot go, nor can the founding file's tickets end with its term. A deal and a repair each need a block first, so a chain without one readable, paid copy
 would never get another. `no_block_is_won_while_no_paid_file_is_stored` is expected to fail.
+
+Two other designs were examined and not built:
+
+- A block could take its ticket from a deal that it records itself. Its producer would choose that file after it has seen the challenge, which is the cheap
+  fake work that the lottery must exclude. And if no copy is readable, a repair from parity would wait for some client's upload instead of 15 minutes.
+- The ledger could renew the founding file from the producers' pool. That pool is empty exactly when no client pays, and a renewal for nothing changes only the name of the exception.
+
+The founders' starting weight has the same cause: before the first block no client's file is recorded, so weight from such files alone would leave no voter to certify it.

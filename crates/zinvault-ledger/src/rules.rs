@@ -127,7 +127,7 @@ define_rules! {
     pub(crate) max_standby_redraws: u32 = u32::MAX => u32::MAX => 3;
     /// Whether the end of a full disk also concerns the operator's standby copies of closed volumes.
     pub(crate) restores_standbys_after_full_disks: bool = false => false => true;
-    /// Whether a standby that lapses or is dismissed is paid up to `grace_ms` earlier.
+    /// Whether a standby is paid up to its lapse, or up to `grace_ms` before its dismissal.
     pub(crate) pays_failed_standbys: bool = false => false => true;
     /// Whether a standby may report the loss of its copy.
     pub accepts_standby_losses: bool = false => false => true;

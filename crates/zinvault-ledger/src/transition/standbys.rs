@@ -113,7 +113,8 @@ impl Transition<'_> {
 
     fn set_standby_status(&mut self, volume: &mut Volume, index: usize, status: StandbyStatus) {
         // Holders report a failure once it has lasted for `grace_ms`, so no check had failed before.
-        let checked_until_ms = self.now_ms().saturating_sub(self.parameters.grace_ms);
+        let unpaid_ms = if status == StandbyStatus::Dismissed { self.parameters.grace_ms } else { 0 };
+        let checked_until_ms = self.now_ms().saturating_sub(unpaid_ms);
         let Standby { operator_id, paid_until_ms, .. } = volume.standbys.copies[index];
         if self.state.rules().pays_failed_standbys
             && paid_until_ms < checked_until_ms

@@ -360,3 +360,16 @@ fn deal_that_is_released_across_a_stall_keeps_its_first_time() {
     assert!(has_release(&run_until_resolved(&mut chain, appended.volume_id)));
     assert_eq!(record_retry(&mut chain), appended.entries[0].recorded_at_ms);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a short outage freezes a slot")]
+fn short_outage_during_an_upload_freezes_no_slot() {
+    let mut chain = start_fast_chain();
+    let (volume_id, [offline_id, ..]) = record_upload(&mut chain, 3_000);
+    chain.offline_ids.insert(offline_id);
+    run_until_resolved(&mut chain, volume_id);
+    chain.offline_ids.clear();
+    chain.run_block(Vec::new());
+    let has_thawed = get_operator(&chain, offline_id).freeze.end_ms <= chain.state.ledger_time_ms();
+    assert!(has_thawed, "known issue: a short outage freezes a slot");
+}

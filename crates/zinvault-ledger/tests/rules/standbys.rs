@@ -9,7 +9,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{OperatorAction, SealRecord};
 use zinvault_ledger::standby::{Protection, StandbyStatus};
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::TestChain;
+use zinvault_ledger::test_utils::{TestChain, derive_account_id};
 
 use crate::support::*;
 
@@ -203,6 +203,23 @@ fn standby_that_is_dismissed_for_an_outage_keeps_its_accrued_pay() {
     let expected = get_volume(&chain, volume_id).holders()[0].escrow * paid_ms / 300_000;
     let payment = earnings - earlier_earnings;
     assert!(payment.abs_diff(expected) < expected / 10, "the payment is {payment}, expected about {expected}");
+}
+
+#[test]
+fn standby_that_misses_an_upload_keeps_its_accrued_pay() {
+    let is_paid = |version| {
+        let mut chain =
+            start_chain_with(Parameters { retention_ms: 300_000, ..build_parameters() }.to_version(version), 7);
+        let (volume_id, _) = save_upload(&mut chain, 20 << 10);
+        let standby_id = list_standby_ids(&chain, volume_id)[0];
+        chain.offline_ids.insert(standby_id);
+        let upload = chain.build_upload(derive_account_id(0), volume_id, b"filing");
+        include_batch(&mut chain, upload);
+        chain.run_until(|state| !state.get_volume(volume_id).unwrap().has_waiting_receipts());
+        assert!(!list_standby_ids(&chain, volume_id).contains(&standby_id));
+        get_operator(&chain, standby_id).storage_earnings > 0
+    };
+    assert_eq!([3, 4].map(is_paid), [false, true]);
 }
 
 #[test]

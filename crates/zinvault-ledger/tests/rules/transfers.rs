@@ -96,3 +96,13 @@ fn node_cannot_omit_or_alter_a_transfer() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a withdrawal of version 1 is paid again")]
+fn reference_of_a_version_1_withdrawal_is_refused_after_the_upgrade() {
+    let mut chain = start_chain_with(build_parameters().to_version1(), 4);
+    withdraw_credit(&mut chain, 0, "bank").unwrap();
+    chain.activate_next_version();
+    assert_eq!(chain.state.protocol_version(), 2);
+    assert!(withdraw_credit(&mut chain, 0, "bank").is_err(), "known issue: a withdrawal of version 1 is paid again");
+}
