@@ -84,7 +84,9 @@ impl Transition<'_> {
         let (live_weight, founder_weight) =
             (live_weights.iter().sum::<u64>(), self.parameters.compute_founder_weight());
         let required_weight = 3 * live_weights.iter().max().unwrap_or(&0);
-        live_weight >= 3 * founder_weight && (live_weight..live_weight + founder_weight).contains(&required_weight)
+        self.state.rules().keeps_online_founders
+            && live_weight >= 3 * founder_weight
+            && (live_weight..live_weight + founder_weight).contains(&required_weight)
     }
 
     /// Returns whether the voters that are not silent are a quorum once the starting weight of `lapsing` has gone.
