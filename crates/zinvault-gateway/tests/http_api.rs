@@ -5,6 +5,7 @@ mod mock_network;
 
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
 use reqwest::{Method, RequestBuilder, Response};
@@ -325,4 +326,32 @@ async fn latest_selects_the_receipt_of_a_renewal() {
         }
         fixture.restart_gateway().await;
     }
+}
+
+#[tokio::test]
+async fn known_receipt_does_not_replace_an_unreachable_earlier_or_later_one() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"renewed");
+    for behavior in [Behavior::WrongBytes, Behavior::Honest] {
+        fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+        fixture.network.set_behavior(HOLDERS, behavior);
+    }
+    assert_eq!(fixture.network.count_deals(), 2);
+    let build_request = |suffix| fixture.build_read(bytes, suffix).bearer_auth("first");
+    let body = expect_status(build_request("/receipt"), 200).await.bytes().await.unwrap();
+    let receipt = Network::from(&fixture.network.genesis).create_verifier().verify_json(&body).unwrap();
+    assert_eq!(receipt.entry().sequence, 0);
+
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
+    expect_error(build_request("/receipt"), 503, "unavailable").await;
+    expect_error(build_request("/receipt?latest=true"), 503, "unavailable").await;
+    expect_error(fixture.build_read(bytes, "/receipt"), 503, "unavailable").await;
+}
+
+#[tokio::test]
+async fn repeated_upload_does_not_wait_for_frozen_nodes() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Frozen);
+    // A single call to a frozen node takes 8 s.
+    expect_status(fixture.build_upload("first", "?wait_ms=0", bytes).timeout(Duration::from_secs(8)), 202).await;
 }

@@ -96,11 +96,11 @@ async fn wait_for_file(
                 // Another client may have renewed the file since.
                 Some(Ok(receipt)) if parameters.latest => {
                     let search = Box::pin(services.client.get_latest_receipt(file_id, Some(account_id))).await;
-                    let later_receipt = search.ok().filter(|it| it.entry().height > receipt.entry().height);
+                    let later_receipt = ignore_absence(search)?.filter(|it| it.entry().height > receipt.entry().height);
                     Ok(build_receipt_response(later_receipt.as_ref().unwrap_or(receipt)))
                 }
                 Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
-                    Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await)
+                    Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await
                 }
                 // The account may have stored the file through another client since.
                 Some(Err(_)) => match Box::pin(search_network()).await {
@@ -121,7 +121,7 @@ async fn wait_for_file(
     }
     let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
     if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
-        return Ok(Box::pin(prefer_earlier_receipt(&services.client, receipt, None)).await);
+        return Box::pin(prefer_earlier_receipt(&services.client, receipt, None)).await;
     }
     match (Box::pin(wait_for_network(&services.client, file_id, None, false, deadline)).await, uploads.last()) {
         (Err(ClientError::NotFound { .. }), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
@@ -129,12 +129,26 @@ async fn wait_for_file(
     }
 }
 
-/// Responds with the earliest receipt that the network supplies in time, or else with `known_receipt`.
-async fn prefer_earlier_receipt(client: &Client, known_receipt: &Receipt, account_id: Option<AccountId>) -> Response {
+/// Responds with the earliest receipt. If the search fails, only an account's first deal stands in for it.
+async fn prefer_earlier_receipt(
+    client: &Client,
+    known_receipt: &Receipt,
+    account_id: Option<AccountId>,
+) -> Result<Response, WireError> {
     let search = client.get_receipt(known_receipt.entry().file_id, account_id);
-    match tokio::time::timeout(2 * client.network().time_unit(), search).await {
-        Ok(Ok(receipt)) if receipt.entry().height < known_receipt.entry().height => build_receipt_response(&receipt),
-        _ => build_receipt_response(known_receipt),
+    let receipt = match known_receipt.entry().sequence {
+        0 => tokio::time::timeout(2 * client.network().time_unit(), search).await.ok().and_then(Result::ok),
+        _ => ignore_absence(search.await)?,
+    };
+    let earlier_receipt = receipt.filter(|it| it.entry().height < known_receipt.entry().height);
+    Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(known_receipt)))
+}
+
+/// Maps `NotFound` to `None`: the network has no deal once the term of a known receipt has ended.
+fn ignore_absence(search: Result<Receipt, ClientError>) -> Result<Option<Receipt>, ClientError> {
+    match search {
+        Err(ClientError::NotFound { .. }) => Ok(None),
+        search => search.map(Some),
     }
 }
 

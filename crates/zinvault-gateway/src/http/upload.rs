@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
+use tokio::time::Instant;
 use zinvault_client::catalog::{ArchivePath, Catalog, Guard, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::server::{convert_body_error, discard_body};
@@ -49,7 +50,7 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (parameters, Submission { upload, name_id, has_separate_name }, listing_receiver) =
+    let (deadline, Submission { upload, name_id, has_separate_name }, listing_receiver) =
         match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -59,13 +60,13 @@ pub(super) async fn post_file(
         };
     // These share the connection's read buffer, which a waiting request should not keep alive.
     drop((uri, headers, body));
-    let (file_id, deadline) = (upload.file_id, compute_deadline(parameters.wait_ms));
+    let file_id = upload.file_id;
     let wait_for_result = async {
         let receipt = upload.result.wait().await.clone()?;
         // The sender is dropped if the request has nothing to list.
         listing_receiver.await.unwrap_or(Ok(true))?.then_some(receipt).ok_or_else(build_name_taken_error)
     };
-    if parameters.wait
+    if let Some(deadline) = deadline
         && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
     {
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
@@ -87,12 +88,14 @@ pub(super) async fn post_file(
 }
 
 /// Makes every check that can refuse the upload, the cheapest first, and returns once the upload is durable.
+///
+/// The result begins with the deadline of a request that waits for its receipt.
 async fn accept_upload(
     services: &Services,
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Parameters, Submission, ListingReceiver), WireError> {
+) -> Result<(Option<Instant>, Submission, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
     let mut parameters: Parameters = parse_query(uri)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
@@ -113,7 +116,9 @@ async fn accept_upload(
     }
     let (mut listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
     listing.is_exclusive = parameters.replaces.is_some();
-    Ok((parameters, services.uploads.submit_upload(&account, received, listing).await?, listing_receiver))
+    let deadline = parameters.wait.then(|| compute_deadline(parameters.wait_ms));
+    let probe_timeout = deadline.map_or(QUOTE_TIMEOUT, |deadline| QUOTE_TIMEOUT.max(deadline - Instant::now()));
+    Ok((deadline, services.uploads.submit_upload(&account, received, listing, probe_timeout).await?, listing_receiver))
 }
 
 /// Returns the guard for `replaces`, and the name's current file if that is another one.

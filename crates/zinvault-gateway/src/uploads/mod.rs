@@ -208,15 +208,18 @@ impl Uploads {
     }
 
     /// Makes `body` durable and starts its upload, unless it has no name and joins a pending upload.
+    ///
+    /// See [`Upload::probe_copies`] for `probe_timeout`.
     pub async fn submit_upload(
         self: &Arc<Self>,
         account: &Account,
         ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
         listing: Listing,
+        probe_timeout: Duration,
     ) -> Result<Submission, WireError> {
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
         if let Some(upload) = &earlier_upload {
-            upload.probe_copies(&self.client, &account.key).await;
+            upload.probe_copies(&self.client, &account.key, probe_timeout).await;
         }
         let is_paid = match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
             Some(upload) if !listing.has_path() && upload.result.get().is_none() => {

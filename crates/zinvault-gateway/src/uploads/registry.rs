@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -72,9 +73,12 @@ impl Upload {
     }
 
     /// Tests whether a saved file is still readable, which its receipt does not show.
-    pub async fn probe_copies(&self, client: &Client, account: &Arc<AccountKey>) {
+    ///
+    /// After `timeout` it counts as unreadable. The upload that then starts reads it again before it pays.
+    pub async fn probe_copies(&self, client: &Client, account: &Arc<AccountKey>, timeout: Duration) {
         if let Some(Ok(receipt)) = self.result.get() {
-            let is_readable = client.is_deal_readable(receipt.saved().volume_id, receipt.entry(), account).await;
+            let probe = client.is_deal_readable(receipt.saved().volume_id, receipt.entry(), account);
+            let is_readable = tokio::time::timeout(timeout, probe).await.unwrap_or(false);
             self.is_unreadable.store(!is_readable, Ordering::Relaxed);
         }
     }

@@ -119,7 +119,8 @@ impl<'a> Session<'a> {
     ) -> S3Result<Entry> {
         pending.set_attributes(attributes.clone());
         let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
-        let upload = self.backend.services.uploads.submit_upload(self.account, received, listing);
+        let upload =
+            self.backend.services.uploads.submit_upload(self.account, received, listing, std::time::Duration::MAX);
         let upload = upload.await.map_err(to_s3_error)?.upload;
         let is_applied = listing_receiver.await.unwrap_or(Ok(false)).map_err(to_s3_error)?;
         let deal = *upload.result.wait().await.as_ref().map_err(|error| to_s3_error(error.clone()))?.entry();
