@@ -5,12 +5,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::withholding::OrderStatus;
 
 use super::OrderDocument;
 use crate::lookup::DealState;
+use crate::time::get_current_time_ms;
 use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// The most files whose access [`refresh_known_orders`] checks in one interval.
@@ -26,7 +27,9 @@ pub(crate) async fn refresh_known_orders(client: Weak<Client>, interval: Duratio
             file_ids = client.state.orders.list_files_with_withheld_deals();
         }
         let batch = file_ids.split_off(file_ids.len().saturating_sub(REFRESH_BATCH_LENGTH));
-        let checks = join_all(batch.into_iter().map(|file_id| client.check_read_access(file_id, None).boxed()));
+        let check_file =
+            |file_id| join(client.check_read_access(file_id, None), client.record_local_deals(file_id)).boxed();
+        let checks = join_all(batch.into_iter().map(check_file));
         // The checks record their verdicts. The timeout bounds how long this task keeps a dropped client alive.
         let _ = tokio::time::timeout(3 * interval, checks).await;
     }
@@ -47,7 +50,7 @@ impl Client {
         access.and(file)
     }
 
-    /// Fails if every deal for the file is withheld, and none belongs to `reader_id`.
+    /// Fails if every unexpired deal for the file is withheld, and none belongs to `reader_id`.
     ///
     /// If the ledger does not answer within a time unit, the last proven orders apply, since one holder alone must
     /// suffice for a read.
@@ -62,9 +65,10 @@ impl Client {
         }
     }
 
-    /// Fails if the file was withheld when the ledger last answered, unless the catalog of `reader_id` lists it.
+    /// Fails if the file was withheld when the ledger last answered, unless `reader_id` is known to have stored it.
     async fn check_known_orders(&self, file_id: FileId, reader_id: Option<AccountId>) -> Result<(), ClientError> {
-        if !self.state.orders.is_known_withheld(file_id) {
+        let orders = &self.state.orders;
+        if !orders.is_known_withheld(file_id) || reader_id.is_some_and(|id| orders.has_unexpired_deal(file_id, id)) {
             return Ok(());
         }
         if let Some(catalog) = reader_id.and_then(|id| self.catalogs.find_catalog(&id))
@@ -74,6 +78,28 @@ impl Client {
             return Ok(());
         }
         Err(ClientError::Unavailable(format!("file {file_id} was withheld, and no node proves its current orders")))
+    }
+
+    /// Verifies the receipts of the accounts with an open catalog, so that they can read the file during an outage.
+    async fn record_local_deals(&self, file_id: FileId) {
+        let deals = self.lookup.search_volumes(file_id, None, usize::MAX).await.deals;
+        let live_deals = deals.iter().filter(|deal| deal.is_live(get_current_time_ms()));
+        for account_id in BTreeSet::from_iter(live_deals.map(|deal| deal.entry.account_id)) {
+            if self.catalogs.find_catalog(&account_id).is_some()
+                && !self.state.orders.has_unexpired_deal(file_id, account_id)
+            {
+                let _ = self.record_latest_deal(file_id, account_id).await;
+            }
+        }
+    }
+
+    /// Records the latest receipt of `account_id`, and returns whether there is one.
+    async fn record_latest_deal(&self, file_id: FileId, account_id: AccountId) -> Result<bool, ClientError> {
+        match Box::pin(self.find_deal(file_id, Some(account_id))).await {
+            Ok(deal) => Ok(deal.receipt.inspect(|receipt| self.state.orders.record_deal(receipt.entry())).is_some()),
+            Err(ClientError::NotFound { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     async fn find_readable_deal(
@@ -86,14 +112,18 @@ impl Client {
         if let Some(order) = active_order.take_if(|_| reader_id.is_none()) {
             return Err(order.build_read_error());
         }
+        if reader_id.is_some_and(|id| self.state.orders.has_unexpired_deal(file_id, id)) {
+            return Ok(());
+        }
         let mut search = self.lookup.search_volumes(file_id, None, usize::MAX).await;
         let is_search_complete = search.index_error.is_none() && search.holder_error.is_none();
         let deals = search.deals.iter().filter(|deal| !matches!(deal.state, DealState::Voided));
         let account_ids = BTreeSet::from_iter(deals.map(|deal| deal.entry.account_id));
         let find_order = async |id| Ok::<_, ClientError>((id, self.find_active_order(file_id, id).await?));
-        let mut public_ids = Vec::new();
+        let (mut public_ids, now_ms) = (Vec::new(), get_current_time_ms());
         for (account_id, order) in try_join_all(account_ids.into_iter().map(find_order)).await? {
-            public_ids.extend(order.is_none().then_some(account_id));
+            let has_live_deal = search.deals.iter().any(|it| it.entry.account_id == account_id && it.is_live(now_ms));
+            public_ids.extend((order.is_none() && has_live_deal).then_some(account_id));
             active_order = active_order.or(order);
         }
         self.state.orders.retain_public_owner(file_id, |owner_id| public_ids.contains(owner_id) || !is_search_complete);
@@ -106,14 +136,16 @@ impl Client {
         }
         for account_id in public_ids.iter().copied().chain(reader_id) {
             // A holder can invent a deal, but not its receipt.
-            match self.find_receipt(file_id, Some(account_id)).await {
-                Ok(Some(_)) => {
-                    if public_ids.contains(&account_id) {
-                        self.state.orders.set_public_owner(file_id, account_id);
-                    }
+            match self.record_latest_deal(file_id, account_id).await {
+                Ok(true)
+                    if public_ids.contains(&account_id)
+                        && self.state.orders.has_unexpired_deal(file_id, account_id) =>
+                {
+                    self.state.orders.set_public_owner(file_id, account_id);
                     return Ok(());
                 }
-                Ok(None) | Err(ClientError::NotFound { .. }) => {}
+                Ok(true) if reader_id == Some(account_id) => return Ok(()),
+                Ok(_) => {}
                 Err(error) => search.holder_error = Some(error),
             }
         }

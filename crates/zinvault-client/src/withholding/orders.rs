@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, Height};
 use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{OrderScope, OrderStatus};
 
 use crate::ClientError;
 use crate::chain::{LightClient, list_distinct_keys, send_results};
+use crate::time::get_current_time_ms;
 use crate::transport::{Batcher, CallError, Node};
 use crate::wire::{ErrorCode, OrdersRequest, StateRequest};
 
@@ -20,6 +22,8 @@ pub(crate) struct OrderReader {
     batcher: Batcher<OrderScope, OrderStatus>,
     /// For files with withheld deals, an account whose deal was public at the last check.
     public_owner_ids: Mutex<BTreeMap<FileId, AccountId>>,
+    /// For the same files, the `expires_at_ms` of each account's latest verified receipt.
+    deal_expiries: Mutex<BTreeMap<(FileId, AccountId), u64>>,
 }
 
 struct OrderSource {
@@ -43,7 +47,7 @@ impl OrderReader {
             let (source, scopes) = (shared_source.clone(), list_distinct_keys(&batch));
             async move { send_results(batch, &scopes, source.fetch_statuses(&scopes).await) }
         });
-        Self { source, batcher, public_owner_ids: Mutex::default() }
+        Self { source, batcher, public_owner_ids: Mutex::default(), deal_expiries: Mutex::default() }
     }
 
     pub async fn read_status(&self, scope: OrderScope) -> Result<OrderStatus, ClientError> {
@@ -71,6 +75,18 @@ impl OrderReader {
         if !owner_ids.get(&file_id).is_some_and(predicate) {
             owner_ids.remove(&file_id);
         }
+    }
+
+    /// Records the deal of a verified receipt.
+    pub fn record_deal(&self, entry: &DealEntry) {
+        let mut expiries = self.deal_expiries.lock();
+        let expires_at_ms = expiries.entry((entry.file_id, entry.account_id)).or_default();
+        *expires_at_ms = entry.expires_at_ms.max(*expires_at_ms);
+    }
+
+    /// Returns whether [`Self::record_deal`] has recorded a deal of `account_id` for the file that has not expired.
+    pub fn has_unexpired_deal(&self, file_id: FileId, account_id: AccountId) -> bool {
+        self.deal_expiries.lock().get(&(file_id, account_id)).is_some_and(|&it| it > get_current_time_ms())
     }
 
     /// Lists the files that had withheld deals in their last proven status.

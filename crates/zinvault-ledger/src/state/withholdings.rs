@@ -113,9 +113,14 @@ impl State {
         self.globals.withholdings.orders.compute_root(self.protocol_version()) != Hash::ZERO
     }
 
+    /// Returns whether any account or the treasury withholds the file.
+    pub fn has_withheld_deals(&self, file_id: FileId) -> bool {
+        self.globals.withholdings.scope_counts.get(file_id).is_some()
+    }
+
     /// Returns whether the deal's account or the treasury withholds its file.
     pub fn is_withheld(&self, entry: &DealEntry) -> bool {
-        self.globals.withholdings.scope_counts.get(entry.file_id).is_some()
+        self.has_withheld_deals(entry.file_id)
             && self.was_withheld_since(entry.file_id, entry.account_id, self.height())
     }
 

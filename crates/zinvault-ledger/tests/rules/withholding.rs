@@ -570,3 +570,13 @@ fn shards_are_exempt_where_a_member_is_withheld() {
         assert!(exemption.list_public_ranges(0..SECOND_FILE.end).eq([SECOND_FILE]));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the ledger treats an expired deal for a withheld file as public")]
+fn expired_deal_of_another_account_is_withheld() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let entry = DealEntry { expires_at_ms: 0, ..fixture.get_entry(1) };
+    let is_withheld = fixture.chain.state.is_withheld(&entry);
+    assert!(is_withheld, "known issue: the ledger treats an expired deal for a withheld file as public");
+}

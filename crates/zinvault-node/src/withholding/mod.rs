@@ -99,6 +99,8 @@ impl Access {
                     || self.is_orphan(volume_id)
                     || self.missed_orders.is_any_missed(state)
             }
+            // A volume outlasts most of its deals, and an expired one must not keep a withheld file public.
+            _ if entry.expires_at_ms <= state.timestamp_ms() && state.has_withheld_deals(entry.file_id) => true,
             account_id => !self.is_public(entry.file_id, account_id),
         };
         let is_privileged = || match self.reader {
@@ -175,7 +177,7 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use zinvault_ledger::Hash;
-    use zinvault_ledger::batch::Batch;
+    use zinvault_ledger::batch::{Batch, VerifiedBatch};
     use zinvault_ledger::parameters::Parameters;
     use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring};
     use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
@@ -183,22 +185,27 @@ mod tests {
     use super::*;
     use crate::SealerFixture;
 
+    /// Builds the first account's order to withhold `file_id`.
+    fn build_order(fixture: &SealerFixture, file_id: FileId) -> VerifiedBatch {
+        let order = Order {
+            kind: OrderKind::Withhold,
+            file_id,
+            account_id: Some(derive_account_id(0)),
+            sequence: 0,
+            reason: "sealed".into(),
+        };
+        let keyring = derive_account_keyring(0);
+        let batch = WithholdingRecord::Order(order).sign_batch(fixture.chain.state.network_id(), &[&keyring]);
+        fixture.chain.verify_batch(batch)
+    }
+
     #[tokio::test(flavor = "multi_thread")]
     async fn staged_withheld_file_goes_only_to_the_custodians_of_its_volume() {
         let mut fixture = SealerFixture::start(Parameters::dev(), 1);
         let upload = fixture.build_upload(b"sealed filing");
         let Batch::Deals(batch) = upload.batch() else { panic!("expected a deal batch") };
         let (file_id, account_id, volume_id) = (batch.deals[0].deal.file_id, derive_account_id(0), fixture.volume_id);
-        let order = Order {
-            kind: OrderKind::Withhold,
-            file_id,
-            account_id: Some(account_id),
-            sequence: 0,
-            reason: "sealed".into(),
-        };
-        let keyring = derive_account_keyring(0);
-        let batch = WithholdingRecord::Order(order).sign_batch(fixture.chain.state.network_id(), &[&keyring]);
-        let order = fixture.chain.verify_batch(batch);
+        let (order, keyring) = (build_order(&fixture, file_id), derive_account_keyring(0));
         let view = fixture.build_view(&[&order, &upload], Hash::ZERO);
         let state = &view.tip.state;
         let get_custodian = |volume_id| {
@@ -214,6 +221,26 @@ mod tests {
         ] {
             let access = Access { view: view.clone(), ..Access::new(fixture.get_context(), reader) };
             assert_eq!(access.may_read_staged(requested_id, file_id, account_id), expected, "{reader:?}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn expired_deal_of_another_account_does_not_keep_a_withheld_file_public() {
+        let mut fixture = SealerFixture::start(Parameters::dev(), 1);
+        let (file_id, other_id, volume_id) = (Hash::ZERO, derive_account_id(1), fixture.volume_id);
+        let order = build_order(&fixture, file_id);
+        let view = fixture.build_view(&[&order], Hash::ZERO);
+        let now_ms = view.tip.state.timestamp_ms();
+        let founding_entry = fixture.get_context().genesis.list_founding_deals().into_iter().next().unwrap().entries[0];
+        for (file_id, expires_at_ms, reader, expected) in [
+            (file_id, now_ms + 1, Reader::Public, Ok(())),
+            (file_id, now_ms, Reader::Public, Err(Refusal::Withheld)),
+            (file_id, now_ms, Reader::Account(other_id), Ok(())),
+            (founding_entry.file_id, now_ms, Reader::Public, Ok(())),
+        ] {
+            let entry = DealEntry { file_id, account_id: other_id, expires_at_ms, ..founding_entry };
+            let access = Access { view: view.clone(), ..Access::new(fixture.get_context(), reader) };
+            assert_eq!(access.check_chunks(volume_id, &entry, 0..1), expected, "{reader:?}, {entry:?}");
         }
     }
 }

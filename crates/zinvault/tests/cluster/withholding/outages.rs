@@ -152,3 +152,20 @@ fn gateway_without_the_ledger_refuses_only_files_that_were_last_withheld() {
         statuses == [200, 200, 503]
     });
 }
+
+#[test]
+fn gateway_without_the_ledger_serves_a_withheld_file_only_to_its_owner() {
+    let (mut devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 2000));
+    let (holder_index, file_id) = (devnet.list_holders(&devnet.save_file(&content))[0], compute_file_id(&content));
+    issue_order(&devnet, "withhold", 0, &file_id);
+    // The owner does not read the file while the ledger answers.
+    assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
+    std::thread::sleep(devnet.get_intervals(10));
+    devnet.kill_nodes(&[0, 1, 2, 3]);
+    devnet.restart_nodes(&[holder_index]);
+    wait_until("the gateway serves the owner", devnet.get_intervals(60), || {
+        let [public_status, owner_status, other_status] = list_read_statuses(&devnet, &content);
+        assert_eq!([public_status, other_status], [503; 2]);
+        owner_status == 200
+    });
+}
