@@ -11,5 +11,8 @@ They check the selection; no cluster test covers the second fault.
 
 A repair had the second fault too, if the volume's three holders and both standbys were lost. It now salvages the group's prefix. The test is
 `files_that_parity_covers_are_copied_and_recorded_after_the_loss_of_a_late_upload`, with a short copy in place of the decoder.
-A receipt's recovery still needs all entries, since the ledger keeps only the last `Saved` outcome. Keeping one more for each group
-member has not been attempted. `receipt_before_a_late_upload_needs_only_the_entries_that_parity_covers` is expected to fail.
+
+So had a receipt's recovery, since the ledger kept only the last `Saved` outcome, whose paths need all entries. From protocol version 4, a late
+upload leaves the outcome of each group's prefix in the state. That costs four bytes for each volume, and about 600 for one with a late upload.
+A late upload of an earlier version has already replaced that outcome. Test: `receipt_before_a_late_upload_needs_only_the_entries_that_parity_covers`,
+which checks the choice of proofs; no cluster test covers it.

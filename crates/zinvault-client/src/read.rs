@@ -19,8 +19,8 @@ use crate::lookup::DealState;
 use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
 use crate::wire::{
-    ErrorCode, RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest, SegmentResponse, VolumeLocation,
-    WireError,
+    DealAddress, DealSegmentRequest, ErrorCode, RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest,
+    SegmentResponse, VolumeLocation, WireError,
 };
 use crate::{AccountKey, Client, ClientError};
 
@@ -131,6 +131,8 @@ struct SegmentSource<C> {
     client: C,
     file_id: FileId,
     reader: Option<Arc<AccountKey>>,
+    /// Set if the bytes must come from this deal.
+    deal: Option<DealAddress>,
     holders: Mutex<Vec<Arc<Node>>>,
     /// Set once a node without a copy has supplied a segment.
     is_recovering: AtomicBool,
@@ -144,7 +146,33 @@ enum SegmentAnswer {
 
 impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
     fn new(client: C, file_id: FileId, reader: Option<Arc<AccountKey>>) -> Self {
-        Self { client, file_id, reader, holders: Mutex::default(), is_recovering: false.into() }
+        Self { client, file_id, reader, deal: None, holders: Mutex::default(), is_recovering: false.into() }
+    }
+
+    /// Asks `node` for a segment of its own copy or, with `is_recovery`, of any copy or of parity.
+    async fn request_segment(
+        &self,
+        node: &Node,
+        segment_index: u64,
+        is_recovery: bool,
+    ) -> Result<SegmentResponse, CallError> {
+        let (client, reader) = (&*self.client, self.reader.as_deref());
+        let segment = SegmentRequest { file_id: self.file_id, segment_index };
+        let wait = if is_recovery { client.network().time_unit() } else { Duration::ZERO };
+        if let Some(deal) = self.deal {
+            let request = DealSegmentRequest { segment, deal, is_recovery };
+            match Box::pin(node.send_read_request(client, &request, reader, wait)).await {
+                // Earlier releases lack the route.
+                Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => {}
+                result => return result,
+            }
+        }
+        if is_recovery {
+            let request = RecoverSegmentRequest(segment);
+            Box::pin(node.send_read_request(client, &request, reader, wait)).await.map(SegmentResponse::Segment)
+        } else {
+            node.send_read_request(client, &segment, reader, wait).await
+        }
     }
 
     async fn fetch_segment(&self, segment_index: u64) -> Result<VerifiedSegment, ClientError> {
@@ -165,9 +193,7 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
         let referral_count = &AtomicUsize::new(if is_recovering { RECOVERING_REFERRALS.start } else { 0 });
         let early_referrers = &Mutex::new(Vec::new());
         let call_node = |node: Arc<Node>| async move {
-            let request = SegmentRequest { file_id, segment_index };
-            let response = node.send_read_request(&self.client, &request, self.reader.as_deref(), Duration::ZERO);
-            let response = match response.await {
+            let response = match self.request_segment(&node, segment_index, false).await {
                 Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::Withheld => {
                     return Ok(SegmentAnswer::Withheld);
                 }
@@ -201,7 +227,10 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
                     self.add_holders(&[node]);
                     return Ok(segment);
                 }
-                SegmentAnswer::NotHeld(volumes) => volumes,
+                SegmentAnswer::NotHeld(mut volumes) => {
+                    volumes.retain(|volume| self.deal.is_none_or(|deal| deal.volume_id == volume.volume_id));
+                    volumes
+                }
                 // The node may lie, and other holders may have another account's deal.
                 SegmentAnswer::Withheld => {
                     if !std::mem::replace(&mut has_checked_access, true) {
@@ -268,11 +297,10 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
     }
 
     async fn recover_segment(&self, node: &Node, segment_index: u64) -> Option<VerifiedSegment> {
-        let request = RecoverSegmentRequest(SegmentRequest { file_id: self.file_id, segment_index });
-        let (reader, wait) = (self.reader.as_deref(), self.client.network().time_unit());
-        let response = Box::pin(node.send_read_request(&self.client, &request, reader, wait)).await;
-        let segment =
-            response.inspect_err(|error| tracing::debug!(url = node.url, %error, "cannot recover a segment")).ok()?;
+        let response = Box::pin(self.request_segment(node, segment_index, true)).await;
+        let response =
+            response.inspect_err(|error| tracing::debug!(url = node.url, %error, "cannot recover a segment"));
+        let Ok(SegmentResponse::Segment(segment)) = response else { return None };
         let segment = verify_segment(&self.file_id, segment_index, segment).ok()?;
         self.is_recovering.store(true, Ordering::Relaxed);
         Some(segment)

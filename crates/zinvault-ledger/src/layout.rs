@@ -237,9 +237,11 @@ define_layouts! {
             standby_grace_count: 0,
             has_extra_standby: false,
             standby_replicas: Vec::new(),
+            group_saved_proofs: Vec::new(),
         }
         version4 adds {
-            standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms
+            standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms,
+            group_saved_proofs
         }
     }
 
@@ -332,6 +334,7 @@ define_unchanged! {
     crate::state::Transfer,
     crate::state::TransferList,
     crate::salvage::SalvagedCopy,
+    crate::saved::SavedProof,
     BTreeMap<Height, u64>,
     crate::standby::VolumeStandbys,
     crate::storage_estimate::LongTermEstimate,

@@ -275,6 +275,14 @@ impl State {
         Some(&self.get_volume(group_id)?.parity.shard.as_ref()?.members)
     }
 
+    /// Lists the prefixes of the volume that its current and its pending group encode.
+    pub(crate) fn list_group_prefixes(&self, volume_id: VolumeId) -> Vec<VolumePrefix> {
+        let Some(volume) = self.get_volume(volume_id).filter(|volume| !volume.is_open()) else { return Vec::new() };
+        let recorded_members = volume.list_group_ids().filter_map(|group_id| self.find_group_members(group_id));
+        let members = recorded_members.flatten().chain(self.forming_groups().iter().flat_map(|group| &group.members));
+        members.filter(|member| member.volume_id == volume_id).map(|member| member.prefix).collect()
+    }
+
     /// Lists the members and then the shards of the recorded group `group_id`.
     pub fn list_group_volumes(&self, group_id: VolumeId) -> impl Iterator<Item = &Volume> {
         let volume_ids = self.find_group_members(group_id).into_iter().flat_map(move |members| {

@@ -98,6 +98,8 @@ define_rules! {
     pub(crate) max_lost_members: usize = usize::MAX => SHARD_COUNT - 1;
     /// Whether a group counts the members that have left it, and refunds its escrow by their length and not evenly.
     pub(crate) merges_groups: bool = false => true;
+    /// Whether a late upload leaves the `Saved` proof of a parity group's prefix in the state.
+    pub(crate) keeps_group_saved_proofs: bool = false => false => true;
     /// Whether a part of each operator's capacity stays free for repair and parity.
     pub(crate) reserves_capacity: bool = false => true;
     /// Whether false alarms of a failure use up the operator's disruption budget.

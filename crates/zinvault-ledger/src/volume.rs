@@ -110,6 +110,9 @@ pub struct Volume {
     /// The ledger time before which the volume is not removed, whatever the timestamps are. `None` once it has passed.
     #[borsh(skip)]
     pub min_removal_ms: Option<u64>,
+    /// After a late upload: the `Saved` proof of each earlier prefix that a current or pending parity group encodes.
+    #[borsh(skip)]
+    pub group_saved_proofs: Vec<Arc<crate::saved::SavedProof>>,
 }
 
 impl Volume {
@@ -141,6 +144,7 @@ impl Volume {
             standby_grace_count: 0,
             has_extra_standby: false,
             standby_replicas: Vec::new(),
+            group_saved_proofs: Vec::new(),
         }
     }
 

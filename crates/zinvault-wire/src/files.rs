@@ -116,7 +116,25 @@ pub struct Segment {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoverSegmentRequest(pub SegmentRequest);
 
-/// Does the same for the saved deals of one volume. Their proofs lead to its last `Saved` outcome.
+/// A [`SegmentRequest`] that the node answers only from the copies or the parity of one deal.
+///
+/// Earlier releases lack the route, and answer `NotFound`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealSegmentRequest {
+    pub segment: SegmentRequest,
+    pub deal: DealAddress,
+    /// Makes the node answer as for a [`RecoverSegmentRequest`].
+    pub is_recovery: bool,
+}
+
+/// The position at which the chunks of a deal begin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealAddress {
+    pub volume_id: VolumeId,
+    pub first_chunk: u64,
+}
+
+/// Like [`RecoverSegmentRequest`], for the saved deals of one volume. Their proofs lead to its last `Saved` outcome.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoverDealsRequest {
     pub queries: Vec<DealQuery>,

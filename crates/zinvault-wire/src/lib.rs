@@ -75,6 +75,7 @@ define_routes! {
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;
+    "/rpc/v1/deal-segment": DealSegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-deals": RecoverDealsRequest => DealsResponse, 32;
     "/rpc/v1/history": HistoryRequest => HistoryResponse, 4;
     "/rpc/v1/chunk-proofs": ChunkProofRequest => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
@@ -89,6 +90,7 @@ define_routes! {
     "/rpc/v1/orders": OrdersRequest => (StateAnchor, zinvault_ledger::state::OrderProof), 32;
     "/rpc/v1/owner-segment": SignedOwnerRequest<SegmentRequest> => SegmentResponse, 2;
     "/rpc/v1/owner-recover-segment": SignedOwnerRequest<RecoverSegmentRequest> => Segment, 2;
+    "/rpc/v1/owner-deal-segment": SignedOwnerRequest<DealSegmentRequest> => SegmentResponse, 2;
     "/rpc/v1/owner-chunk-proofs": SignedOwnerRequest<ChunkProofRequest> => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/submit": SubmitRequest => (), 1;
 }

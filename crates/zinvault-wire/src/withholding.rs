@@ -10,7 +10,7 @@ use zinvault_ledger::records::{Signable, Signed};
 use zinvault_ledger::state::OrderProof;
 use zinvault_ledger::withholding::OrderScope;
 
-use crate::{ChunkProofRequest, RecoverSegmentRequest, SegmentRequest};
+use crate::{ChunkProofRequest, DealSegmentRequest, RecoverSegmentRequest, SegmentRequest};
 
 /// Computes how long a node may serve reads after it last knew all final orders. An order's author waits that long.
 pub fn compute_order_lease(time_unit: Duration) -> Duration {
@@ -53,6 +53,10 @@ impl Signable for OwnerRequest<SegmentRequest> {
 
 impl Signable for OwnerRequest<RecoverSegmentRequest> {
     const DOMAIN: &'static str = "owner-recover-segment";
+}
+
+impl Signable for OwnerRequest<DealSegmentRequest> {
+    const DOMAIN: &'static str = "owner-deal-segment";
 }
 
 impl Signable for OwnerRequest<ChunkProofRequest> {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use zinvault_ledger::deal::DealEntry;
@@ -14,7 +13,7 @@ use zinvault_seal::content::count_segments;
 
 use super::{LAST_SEGMENT_INDEX, PROBE_TIMEOUT, SegmentSource, verify_segment};
 use crate::transport::{CallError, Hedge, Node, sort_by_health};
-use crate::wire::{ErrorCode, SEGMENT_LENGTH, SegmentRequest, SegmentResponse, WireError};
+use crate::wire::{DealAddress, ErrorCode, SEGMENT_LENGTH, SegmentResponse, WireError};
 use crate::{AccountKey, Client};
 
 /// A status reads this many segments at the end of a file.
@@ -41,16 +40,17 @@ impl Client {
 
     /// Returns whether `reader` gets every segment of the file of `deal`, which this downloads and verifies.
     ///
-    /// Another deal for the same bytes may expire or be withheld, so the volume `volume_id` must have a copy or parity.
+    /// Another deal for the same bytes may expire or be withheld, so only this deal's copies and parity count.
     pub async fn is_deal_readable(&self, volume_id: VolumeId, deal: &DealEntry, reader: &Arc<AccountKey>) -> bool {
-        let has_copy = Box::pin(self.has_copy(volume_id, deal, reader)).await;
+        let mut source = SegmentSource::new(self, deal.file_id, Some(reader.clone()));
+        source.deal = Some(DealAddress { volume_id, first_chunk: deal.first_chunk });
+        let has_copy = Box::pin(self.has_copy(&source, volume_id, deal, reader)).await;
         if !has_copy {
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
             if volume.find_protection() != Some(Protection::Parity) {
                 return false;
             }
         }
-        let source = SegmentSource::new(self, deal.file_id, Some(reader.clone()));
         for segment_index in 0..count_segments(deal.size) - u64::from(has_copy) {
             if source.fetch_segment(segment_index).boxed().await.is_err() {
                 return false;
@@ -61,12 +61,17 @@ impl Client {
 
     /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
     ///
-    /// It may read that from another volume with the same file, so the copy must then also pass an audit.
-    async fn has_copy(&self, volume_id: VolumeId, deal: &DealEntry, reader: &AccountKey) -> bool {
+    /// An earlier release may read that from another volume with the same file, so the copy must also pass an audit.
+    async fn has_copy(
+        &self,
+        source: &SegmentSource<&Self>,
+        volume_id: VolumeId,
+        deal: &DealEntry,
+        reader: &AccountKey,
+    ) -> bool {
         let file_id = deal.file_id;
         let call_node = |node: Arc<Node>| async move {
-            let request = SegmentRequest { file_id, segment_index: LAST_SEGMENT_INDEX };
-            match node.send_read_request(self, &request, Some(reader), Duration::ZERO).await? {
+            match source.request_segment(&node, LAST_SEGMENT_INDEX, false).await? {
                 SegmentResponse::Segment(segment) => {
                     verify_segment(&file_id, LAST_SEGMENT_INDEX, segment).map(drop).map_err(CallError::from_invalid)
                 }
@@ -83,6 +88,7 @@ impl Client {
         let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
         let operator_ids = BTreeSet::from_iter(operator_ids);
         let nodes = sort_by_health(self.light_client.resolve_operators(&operator_ids).await);
+        source.add_holders(&nodes);
         Hedge::new(nodes, &self.segment_delay, call_node).wait_for_response().await.is_some()
     }
 }

@@ -61,8 +61,13 @@ impl State {
 
     /// No index or sum depends on the proof.
     pub(crate) fn set_last_saved(&mut self, proof: Arc<SavedProof>) {
-        if let Some(volume) = self.volumes.get_mut(proof.saved.volume_id) {
-            volume.parity.last_saved = Some(proof);
+        let volume_id = proof.saved.volume_id;
+        let prefixes =
+            if self.rules().keeps_group_saved_proofs { self.list_group_prefixes(volume_id) } else { Vec::new() };
+        if let Some(volume) = self.volumes.get_mut(volume_id) {
+            let (prefix, proofs) = (proof.saved.prefix, &mut volume.group_saved_proofs);
+            proofs.extend(volume.parity.last_saved.replace(proof).filter(|previous| previous.saved.prefix != prefix));
+            proofs.retain(|proof| prefixes.contains(&proof.saved.prefix));
         }
     }
 

@@ -1,19 +1,21 @@
 //! Serves saved files and their receipts to clients that reach no holder: from any other copy, or else from parity.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use zinvault_ledger::deal::{DealEntry, DealProof, VolumePrefix};
+use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::content::count_segments;
 use zinvault_seal::merkle::{Accumulator, MerkleTree};
 use zinvault_store::index::IndexEntry;
 use zinvault_wire::{
-    DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest, Segment,
-    SegmentRequest, SignedOwnerRequest, WireError,
+    DealAddress, DealQuery, DealsResponse, ErrorCode, MAX_QUERY_DEALS, RecoverDealsRequest, RecoverSegmentRequest,
+    Segment, SegmentRequest, SignedOwnerRequest, WireError,
 };
 
 use super::QueryService;
@@ -35,6 +37,13 @@ pub(super) struct RemoteVolume {
     pub source: VolumeSource,
     pub entries: Vec<DealEntry>,
     tree: MerkleTree,
+}
+
+impl RemoteVolume {
+    fn build_proof(&self, deal_index: u32) -> Option<DealProof> {
+        let entry = *self.entries.get(deal_index as usize)?;
+        Some(DealProof { entry, deal_index, path: self.tree.build_path(deal_index.into())? })
+    }
 }
 
 pub(super) struct Recovery {
@@ -115,25 +124,29 @@ pub(super) async fn handle_owner_segment(
     signed: SignedOwnerRequest<RecoverSegmentRequest>,
 ) -> Result<Segment, WireError> {
     let reader = Reader::authenticate_owner(&service.context, &signed)?;
-    handle_segment(service, signed.body.request, reader).await
+    handle_segment(service, signed.body.request.0, None, reader).await
 }
 
+/// Recovers from the copies or the parity of `deal`, or of any deal if it is `None`.
 pub(super) async fn handle_segment(
     service: Arc<QueryService>,
-    request: RecoverSegmentRequest,
+    SegmentRequest { file_id, segment_index }: SegmentRequest,
+    deal: Option<DealAddress>,
     reader: Reader,
 ) -> Result<Segment, WireError> {
-    let (QueryService { context, recovery, .. }, SegmentRequest { file_id, segment_index }) = (&*service, request.0);
+    let QueryService { context, recovery, .. } = &*service;
     let access = Access::wait_until_current(context, reader).await?;
     let _permit = recovery.permits.acquire().await;
     let look_up =
         move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);
-    let (candidates, view) = (service.run_query(look_up).await?, context.chain.get_view());
+    let (mut candidates, view) = (service.run_query(look_up).await?, context.chain.get_view());
+    candidates.retain(|candidate| deal.is_none_or(|deal| deal.volume_id == candidate.volume_id));
     let mut result = Err(build_error(format_args!("no saved deal of file {file_id} is indexed")));
     for (candidate, volume, prefix) in select_saved_deals(&view.finalized.state, &candidates) {
         let fetch_segment = async {
             let remote = recovery.open_prefix(context, &view.finalized.state, volume, prefix).await?;
             let entry = remote.entries.get(candidate.deal_index as usize).filter(|entry| entry.file_id == file_id);
+            let entry = entry.filter(|entry| deal.is_none_or(|deal| deal.first_chunk == entry.first_chunk));
             let entry = entry.ok_or_else(|| build_error(format_args!("volume {} lacks file {file_id}", volume.id)))?;
             access.check_chunks(volume.id, entry, entry.first_chunk..entry.end_chunk())?;
             let segment_index = segment_index.min(count_segments(entry.size) - 1);
@@ -159,27 +172,59 @@ pub(super) async fn handle_deals(
     let Some(&DealQuery { volume_id, .. }) = request.queries.first() else { return Ok(DealsResponse::default()) };
     let _permit = service.recovery.permits.acquire().await;
     let view = service.context.require_synced()?;
-    let volume = view.finalized.state.get_volume(volume_id);
-    let (volume, saved_proof) = (volume.and_then(|volume| Some((volume, volume.parity.last_saved.clone()?))))
+    let state = &view.finalized.state;
+    let volume = (state.get_volume(volume_id).filter(|volume| volume.parity.last_saved.is_some()))
         .ok_or_else(|| build_error(format_args!("the ledger has no receipt proof for volume {volume_id}")))?;
-    let remote = service.recovery.open_volume(&service.context, &view.finalized.state, volume).await?;
-    let prove_deals = move |service: &QueryService| {
-        let mut results = Vec::new();
-        for query in request.queries {
-            let build_proof = |deal_index: u32| {
-                let entry = *remote.entries.get(deal_index as usize)?;
-                Some(DealProof { entry, deal_index, path: remote.tree.build_path(deal_index.into())? })
-            };
-            let prove_deal = |deal_index: u32| {
-                let proof = build_proof(deal_index).filter(|proof| is_match(&query, &proof.entry))?;
-                Some(describe_saved_deal(&query, proof, 0, build_proof))
-            };
+    let look_up = move |service: &QueryService| {
+        let list_indices = |query: DealQuery| {
             let candidates = service.context.catalog.index.look_up(&query.file_id).map_err(report_store_error)?;
-            let indices = candidates.iter().filter(|it| it.volume_id == volume_id).map(|it| it.deal_index);
-            let deals = Vec::from_iter(indices.filter_map(prove_deal).take(MAX_QUERY_DEALS).flatten());
-            results.push((!deals.is_empty()).then_some(deals));
-        }
-        Ok(DealsResponse { saved_proofs: vec![Arc::unwrap_or_clone(saved_proof)], results })
+            Ok((
+                query,
+                Vec::from_iter(candidates.iter().filter(|it| it.volume_id == volume_id).map(|it| it.deal_index)),
+            ))
+        };
+        request.queries.into_iter().map(list_indices).collect::<Result<Vec<_>, _>>()
     };
-    service.run_query(prove_deals).await
+    let queries = Arc::new(service.run_query(look_up).await?);
+    let mut response = DealsResponse { saved_proofs: Vec::new(), results: vec![None; queries.len()] };
+    for (deal_indices, saved_proof) in list_saved_proofs(volume) {
+        if !queries.iter().flat_map(|(_, indices)| indices).any(|index| deal_indices.contains(index)) {
+            continue;
+        }
+        let remote = match service.recovery.open_prefix(&service.context, state, volume, saved_proof.saved.prefix).await
+        {
+            // The entries of a late upload may be lost.
+            Err(_) if response.results.iter().any(Option::is_some) => break,
+            result => result?,
+        };
+        response.saved_proofs.push(saved_proof.clone());
+        let queries = queries.clone();
+        let prove_deals = move |_: &QueryService| {
+            let saved_proof_index = response.saved_proofs.len() as u32 - 1;
+            for ((query, indices), result) in queries.iter().zip(&mut response.results) {
+                let prove_deal = |&deal_index: &u32| {
+                    let proof = remote.build_proof(deal_index).filter(|proof| is_match(query, &proof.entry))?;
+                    Some(describe_saved_deal(query, proof, saved_proof_index, |index| remote.build_proof(index)))
+                };
+                let indices = indices.iter().filter(|index| deal_indices.contains(index));
+                for deals in indices.filter_map(prove_deal).take(MAX_QUERY_DEALS) {
+                    result.get_or_insert_default().extend(deals);
+                }
+            }
+            Ok(response)
+        };
+        response = service.run_query(prove_deals).await?;
+    }
+    Ok(response)
+}
+
+/// Lists the ledger's `Saved` proofs of `volume`, each with the deal indices that no earlier one covers.
+///
+/// A deal's path needs all entries of the proof's prefix, and parity cannot decode those of a late upload.
+pub(super) fn list_saved_proofs(volume: &Volume) -> Vec<(Range<u32>, &SavedProof)> {
+    let (proofs, mut first_index) = (volume.group_saved_proofs.iter().chain(&volume.parity.last_saved), 0);
+    Vec::from_iter(proofs.map(|proof| {
+        let deal_count = proof.saved.prefix.deal_count;
+        (std::mem::replace(&mut first_index, deal_count)..deal_count, &**proof)
+    }))
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_ledger::state::{OrderProof, ParametersProof, State};
@@ -46,10 +47,14 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_lookup)
         .route_request(handle_lookup_page)
         .route_request(handle_deals)
-        .route_request(|service, request| handle_segment(service, request, Reader::Public))
+        .route_request(|service, request| handle_segment(service, request, None, Reader::Public))
         .route_request(handle_owner_segment)
-        .route_request(|service, request| recovery::handle_segment(service, request, Reader::Public))
+        .route_request(|service, RecoverSegmentRequest(request)| {
+            recovery::handle_segment(service, request, None, Reader::Public)
+        })
         .route_request(recovery::handle_owner_segment)
+        .route_request(|service, request| handle_deal_segment(service, request, Reader::Public))
+        .route_request(handle_owner_deal_segment)
         .route_request(recovery::handle_deals)
         .route_request(handle_history)
         .route_request(|service, request| handle_chunk_proofs(service, request, Reader::Public))
@@ -178,17 +183,39 @@ async fn handle_owner_segment(
     signed: SignedOwnerRequest<SegmentRequest>,
 ) -> Result<SegmentResponse, WireError> {
     let reader = Reader::authenticate_owner(&service.context, &signed)?;
-    handle_segment(service, signed.body.request, reader).await
+    handle_segment(service, signed.body.request, None, reader).await
 }
 
+async fn handle_owner_deal_segment(
+    service: Service,
+    signed: SignedOwnerRequest<DealSegmentRequest>,
+) -> Result<SegmentResponse, WireError> {
+    let reader = Reader::authenticate_owner(&service.context, &signed)?;
+    handle_deal_segment(service, signed.body.request, reader).await
+}
+
+async fn handle_deal_segment(
+    service: Service,
+    DealSegmentRequest { segment, deal, is_recovery }: DealSegmentRequest,
+    reader: Reader,
+) -> Result<SegmentResponse, WireError> {
+    match is_recovery {
+        true => recovery::handle_segment(service, segment, Some(deal), reader).await.map(SegmentResponse::Segment),
+        false => handle_segment(service, segment, Some(deal), reader).await,
+    }
+}
+
+/// Reads from the copy of `deal`, or of any deal if it is `None`.
 async fn handle_segment(
     service: Service,
     request: SegmentRequest,
+    deal: Option<DealAddress>,
     reader: Reader,
 ) -> Result<SegmentResponse, WireError> {
     let access = Access::wait_until_current(&service.context, reader).await?;
-    let read =
-        move |service: &QueryService| read_own_segment(&service.context, request, &access).map_err(report_store_error);
+    let read = move |service: &QueryService| {
+        read_own_segment(&service.context, request, deal, &access).map_err(report_store_error)
+    };
     match service.run_query(read).await? {
         Err(Refusal::NotStored) => {}
         result => return Ok(SegmentResponse::Segment(result?)),
@@ -202,6 +229,7 @@ async fn handle_segment(
 fn read_own_segment(
     context: &NodeContext,
     request: SegmentRequest,
+    deal: Option<DealAddress>,
     access: &Access,
 ) -> StoreResult<Result<Segment, Refusal>> {
     let (catalog, SegmentRequest { file_id, segment_index }) = (&context.catalog, request);
@@ -210,7 +238,12 @@ fn read_own_segment(
         let bytes = context.genesis.founding_file.content.clone().into_bytes();
         return Ok(Ok(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
     }
-    let check_access = |volume_id, entry: &_, positions| access.check_chunks(volume_id, entry, positions);
+    let check_access = |volume_id, entry: &DealEntry, positions| {
+        if deal.is_some_and(|deal| deal != DealAddress { volume_id, first_chunk: entry.first_chunk }) {
+            return Err(Refusal::NotStored);
+        }
+        access.check_chunks(volume_id, entry, positions)
+    };
     let indexed_deals = catalog.index.look_up(&file_id)?;
     let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index, &check_access)?;
     let view = context.chain.get_view();

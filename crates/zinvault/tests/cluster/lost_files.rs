@@ -60,8 +60,18 @@ fn file_of_a_directory_with_a_damaged_first_segment_does_not_count_as_stored() {
 #[test]
 fn copy_of_another_account_does_not_count_for_a_lost_deal() {
     // Each deal fills a volume.
-    let devnet =
-        Devnet::start("--operators 10 --set volume_bytes=200000 --set standby_count=0 --set parity_group_size=0");
+    check_lost_deal_beside_other_account("--set volume_bytes=200000", 250_000);
+}
+
+#[test]
+fn copy_of_another_account_does_not_count_for_a_lost_deal_in_an_open_volume() {
+    check_lost_deal_beside_other_account("", 5_000);
+}
+
+fn check_lost_deal_beside_other_account(options: &str, file_size: usize) {
+    let devnet = Devnet::start(
+        format!("--operators 10 --clients 16 --set standby_count=0 --set parity_group_size=0 {options}").trim(),
+    );
     let store_file = |client_index: usize| {
         let arguments = format!("put deed --no-manifest --receipt-dir receipts-{client_index}");
         let mut command = build_client_command(&devnet, &devnet.cluster.clients[client_index].config, &arguments);
@@ -69,13 +79,14 @@ fn copy_of_another_account_does_not_count_for_a_lost_deal() {
         let receipt = std::fs::read(devnet.get_path(line["receipt_path"].as_str().unwrap())).unwrap();
         devnet.list_holders(&serde_json::from_slice(&receipt).unwrap())
     };
-    let store_twice = |seed| {
-        let content = generate_content(seed, 250_000);
+    // An account keeps to one open volume, so each attempt needs another account.
+    let store_twice = |other_index: usize| {
+        let content = generate_content(other_index as u64, file_size);
         write_file(&devnet.get_path("deed"), &content);
-        let [own_holders, other_holders] = [0, 1].map(store_file);
+        let [own_holders, other_holders] = [0, other_index].map(store_file);
         other_holders.iter().any(|index| !own_holders.contains(index)).then_some((content, own_holders))
     };
-    let (content, own_holders) = (0..30).find_map(store_twice).expect("two deals have different holders");
+    let (content, own_holders) = (1..16).find_map(store_twice).expect("two deals have different holders");
     devnet.kill_nodes(&own_holders);
     devnet.assert_readable(&content);
     for receipt_directory in ["receipts-0", "no-receipts"] {
@@ -92,6 +103,19 @@ fn copy_in_another_volume_of_the_same_operators_does_not_count_for_a_lost_deal()
     let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
     parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deed").output().unwrap());
     damage_copies(&mut devnet, volume_id, 0..240_000);
+    devnet.assert_readable(&content);
+    assert_put_waits(&devnet, "deed");
+}
+
+#[test]
+fn copy_of_another_account_does_not_hide_a_damaged_segment() {
+    let mut devnet = Devnet::start("--operators 4 --set volume_bytes=1048576");
+    let content = generate_content(1, 2_500_000);
+    write_file(&devnet.get_path("deed"), &content);
+    run_as_first_client(&devnet, "put deed");
+    let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
+    parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deed").output().unwrap());
+    damage_copies(&mut devnet, volume_id, 500_000..500_016);
     devnet.assert_readable(&content);
     assert_put_waits(&devnet, "deed");
 }

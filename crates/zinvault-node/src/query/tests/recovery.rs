@@ -6,7 +6,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id, protect_closed_volumes};
 use zinvault_store::index::{FileKey, IndexEntry};
 
-use crate::query::recovery::select_saved_deals;
+use crate::query::recovery::{list_saved_proofs, select_saved_deals};
 
 fn save_file(chain: &mut TestChain, volume_id: VolumeId, content: &[u8]) {
     let upload = chain.build_upload(derive_account_id(0), volume_id, content);
@@ -51,10 +51,11 @@ fn file_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recovered receipt needs the entries of a late upload")]
 fn receipt_before_a_late_upload_needs_only_the_entries_that_parity_covers() {
     let (state, volume_id) = save_late_upload();
-    let proven_prefix = state.get_volume(volume_id).unwrap().parity.last_saved.as_ref().unwrap().saved.prefix;
+    let volume = state.get_volume(volume_id).unwrap();
+    let prefixes =
+        Vec::from_iter(list_saved_proofs(volume).into_iter().map(|(indices, it)| (indices, it.saved.prefix)));
     let parity_prefix = state.find_parity_prefix(volume_id).unwrap();
-    assert_eq!(proven_prefix, parity_prefix, "known issue: a recovered receipt needs the entries of a late upload");
+    assert_eq!(prefixes, [(0..1, parity_prefix), (1..2, volume.saved_prefix)]);
 }
