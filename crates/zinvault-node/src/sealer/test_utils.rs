@@ -80,8 +80,8 @@ impl SealerFixture {
     }
 
     /// Has the volume's two other holders serve `replicas` over loopback, and waits until they are connected.
-    pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) {
-        let context = &self.sealer.context;
+    pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) -> Vec<Network> {
+        let (context, mut networks) = (&self.sealer.context, Vec::new());
         for holder_id in &self.chain.state.get_volume(self.volume_id).unwrap().holder_ids()[1..] {
             let config = build_network_config(&context.config, &context.genesis, context.network_id);
             let config = NetworkConfig { topics: Vec::new(), ..config };
@@ -97,7 +97,9 @@ impl SealerFixture {
                 network.connect(context.network.local_key());
                 tokio::time::sleep(std::time::Duration::from_millis(10)).await;
             }
+            networks.push(network);
         }
+        networks
     }
 
     /// Builds the view whose tip is a child of the chain's tip that records `uploads`.

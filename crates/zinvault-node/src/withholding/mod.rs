@@ -7,6 +7,7 @@ mod peer_protocol;
 mod remote_locator;
 mod stall_probe;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,6 +70,8 @@ pub(crate) struct Access {
     reader: Reader,
     view: Arc<ChainView>,
     missed_orders: OrderSequences,
+    /// The scopes for which peers claim an order without a verifiable proof. Empty if the view is synced.
+    unverified_scopes: Arc<BTreeSet<OrderScope>>,
     /// Set while the ledger is stalled.
     reachable_ids: Option<ReachableIds>,
 }
@@ -80,7 +83,9 @@ impl Access {
         let missed_orders = context.missed_orders.sequences.lock().clone();
         let view = context.chain.get_view();
         let reachable_ids = context.stall_probe.get_reachable_ids(view.finalized.block.height);
-        Self { reader, view, missed_orders, reachable_ids }
+        let unverified_scopes =
+            if view.is_synced() { Arc::default() } else { context.missed_orders.unverified_scopes.lock().clone() };
+        Self { reader, view, missed_orders, unverified_scopes, reachable_ids }
     }
 
     /// Like [`Self::new`], after the node has tried to learn any final orders that it lacks.
@@ -97,7 +102,7 @@ impl Access {
             SHARD_ACCOUNT_ID => {
                 !state.find_exemption(volume_id, positions, min_height).is_empty()
                     || self.is_orphan(volume_id)
-                    || self.missed_orders.is_any_missed(state)
+                    || self.has_missed_order(entry)
             }
             // A volume outlasts most of its deals, and an expired one must not keep a withheld file public.
             _ if entry.expires_at_ms <= state.timestamp_ms() && state.has_withheld_deals(entry.file_id) => true,
@@ -144,9 +149,12 @@ impl Access {
 
     fn is_missed(&self, file_id: FileId, account_id: AccountId) -> bool {
         let state = &self.view.tip.state;
-        let is_missed = |account_id| self.missed_orders.is_missed(state, OrderScope { file_id, account_id });
+        let is_missed = |account_id| {
+            let scope = OrderScope { file_id, account_id };
+            self.missed_orders.is_missed(state, scope) || self.unverified_scopes.contains(&scope)
+        };
         match account_id {
-            SHARD_ACCOUNT_ID => self.missed_orders.is_any_missed(state),
+            SHARD_ACCOUNT_ID => self.missed_orders.is_any_missed(state) || !self.unverified_scopes.is_empty(),
             _ => is_missed(None) || is_missed(Some(account_id)),
         }
     }
@@ -226,7 +234,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn expired_deal_of_another_account_does_not_keep_a_withheld_file_public() {
-        let mut fixture = SealerFixture::start(Parameters::dev(), 1);
+        let fixture = SealerFixture::start(Parameters::dev(), 1);
         let (file_id, other_id, volume_id) = (Hash::ZERO, derive_account_id(1), fixture.volume_id);
         let order = build_order(&fixture, file_id);
         let view = fixture.build_view(&[&order], Hash::ZERO);
