@@ -21,7 +21,7 @@ impl State {
     }
 
     /// Returns whether `ticket` comes from the founding file although the operator has a refresh job, or no copy of that file.
-    /// Such a ticket is due `idle_delay_ms` later, so it wins only if hardly any voter can read its window.
+    /// Such a ticket is due `idle_delay_ms` later, so it wins only if too few voters have another ticket.
     pub fn is_fallback_ticket(&self, operator_id: &OperatorId, ticket: &TicketProof) -> bool {
         self.find_founding_range().is_some_and(|range| range.volume_id == ticket.volume_id)
             && (self.get_operator(operator_id).is_some_and(|operator| operator.refresh.is_some())

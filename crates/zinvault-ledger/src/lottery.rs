@@ -67,19 +67,36 @@ impl State {
     ///
     /// Returns `None` if the operator has no weight or no tickets.
     pub fn compute_due_ms(&self, operator_id: &OperatorId, ticket: &TicketProof, witness_rank: u16) -> Option<u64> {
-        let (parameters, voters) = (self.parameters(), self.child_voters());
+        let (voters, is_fallback) = (self.child_voters(), self.is_fallback_ticket(operator_id, ticket));
         let (_, voter) = voters.find_voter(operator_id)?;
-        let (ticket_count, fallback_delay_ms) = match self.is_fallback_ticket(operator_id, ticket) {
-            true => (1, parameters.idle_delay_ms),
-            false => (self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(), 0),
+        let ticket_count = match is_fallback {
+            true => 1,
+            false => self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(),
         };
+        let fixed_delay_ms = self.compute_fixed_delay_ms(operator_id, is_fallback);
         let mean_delay_ms = u128::from(self.pace().lottery_mean_ms * ticket_count)
             * u128::from(voters.compute_total_weight())
             / u128::from(voter.weight);
         let delay_ms =
             compute_exponential_variate(&ticket.compute_ticket()).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
-        let due_ms = u128::from(self.compute_lottery_start_ms(witness_rank)) + u128::from(fallback_delay_ms) + delay_ms;
+        let due_ms = u128::from(self.compute_lottery_start_ms(witness_rank)) + u128::from(fixed_delay_ms) + delay_ms;
         (ticket_count > 0).then(|| due_ms.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Computes the part of a ticket's delay that does not depend on its hash.
+    ///
+    /// Ledger time stops if one or two small producers win every block. Fallback tickets therefore lose their delay once
+    /// half of `deadline_ms` is unconfirmed. If ledger time stops all the same, the recent producers get that delay.
+    fn compute_fixed_delay_ms(&self, operator_id: &OperatorId, is_fallback: bool) -> u64 {
+        let is_old = |time_ms: u64| time_ms + self.parameters().deadline_ms / 2 <= self.ledger_time_ms();
+        let is_delayed = if self.rules().requires_founding_copy && is_old(self.confirmed_time_ms()) {
+            let mut producers = self.globals.clock.recent_producers.iter();
+            self.ledger_time_ms() >= self.compute_max_ledger_time_ms()
+                && producers.any(|(producer_id, time_ms)| producer_id == operator_id && !is_old(*time_ms))
+        } else {
+            is_fallback
+        };
+        if is_delayed { self.parameters().idle_delay_ms } else { 0 }
     }
 
     /// Computes the time from the start of the lottery until `ticket` is due.

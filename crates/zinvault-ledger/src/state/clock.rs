@@ -50,6 +50,11 @@ impl State {
         if self.protocol_version() == 1 { self.ledger_time_ms() } else { self.globals.clock.confirmed_time_ms }
     }
 
+    /// Computes the value at which ledger time stops until a later time is confirmed.
+    pub(crate) fn compute_max_ledger_time_ms(&self) -> u64 {
+        self.confirmed_time_ms() + self.parameters().deadline_ms * 3 / 4
+    }
+
     /// Returns the timestamp up to which volumes are removed and escrows are released.
     ///
     /// It runs at most a quarter faster than ledger time. After clocks that were ahead are corrected, ledger time has
@@ -111,7 +116,7 @@ impl State {
         }
 
         self.confirm_time(header.producer_id, end_ms);
-        let end_ms = (self.confirmed_time_ms() + parameters.deadline_ms * 3 / 4).clamp(start_ms, end_ms);
+        let end_ms = self.compute_max_ledger_time_ms().clamp(start_ms, end_ms);
         if parameters.rules().delays_expiry_after_steps {
             // A clock step looks like a stall, but takes no time.
             let is_discontinuous = timestamp_step_ms > parameters.deadline_ms.max(2 * max_step_ms);

@@ -6,6 +6,7 @@ mod audits;
 mod blocks;
 mod catalog_log;
 mod clock_errors;
+mod confirmed_time;
 mod conservation;
 mod deals;
 mod demands;
