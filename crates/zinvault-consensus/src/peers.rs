@@ -78,8 +78,13 @@ impl Peers {
 
     /// Returns whether this node and the peers that have sent a status hold a quorum.
     pub fn has_heard_quorum(&self) -> bool {
+        self.has_quorum_up_to(Height::MAX)
+    }
+
+    /// Does [`Self::has_heard_quorum`] without the peers that claim a final block above `max_height`.
+    pub fn has_quorum_up_to(&self, max_height: Height) -> bool {
         let VoterWeights { quorum_weight, own_weight, by_peer, .. } = &self.voter_weights;
-        let heard_peers = self.by_id.iter().filter(|(_, peer)| peer.status.is_some());
+        let heard_peers = self.by_id.iter().filter(|(_, it)| it.status.is_some() && it.claimed_height() <= max_height);
         own_weight + heard_peers.filter_map(|(id, _)| by_peer.get(id)).sum::<u64>() >= *quorum_weight
     }
 

@@ -286,6 +286,7 @@ impl<B: Backend> Engine<B> {
         self.adopt_uncertified_base();
         self.update_tip();
         self.advance_sync();
+        self.end_abstention_at_restart();
         self.announce_readiness();
         self.probe_link_delay();
         self.replay_early_candidates();

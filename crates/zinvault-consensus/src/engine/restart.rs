@@ -6,6 +6,7 @@ use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
 
 use super::Engine;
 use super::chain::Chain;
@@ -15,7 +16,7 @@ use crate::action::PeerId;
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::config::EngineConfig;
-use crate::finality::Precommit;
+use crate::finality::{Precommit, VoteMark};
 use crate::storage::SigningMark;
 use crate::view::ChainPoint;
 
@@ -80,7 +81,9 @@ impl<B: Backend> Chain<B> {
 impl SigningMark {
     /// Forgets the signatures made before the restart that gave `state`, unless that is done already, and returns
     /// whether it did. Votes sign the hash of their set, so the old ones contradict no new one.
-    pub(super) fn reset_for_restart(&mut self, config: &EngineConfig, state: &State) -> bool {
+    ///
+    /// With `is_abstaining`, the abstention continues, and the restart stays new for a later call.
+    pub(super) fn reset_for_restart(&mut self, config: &EngineConfig, state: &State, is_abstaining: bool) -> bool {
         let voters_hash = state.child_voters().compute_hash();
         // Two bases in one epoch have the same voters. Earlier releases stored `voters_hash` alone.
         let restart_voters_hash = hash_value("restart", &(voters_hash, state.tip_hash()));
@@ -91,6 +94,9 @@ impl SigningMark {
         if is_new {
             let (sequence, finalized_height) = (self.sequence, self.finalized_height.min(state.height()));
             *self = Self { sequence, finalized_height, restart_voters_hash, ..Self::default() };
+            if is_abstaining {
+                (self.vote, self.restart_voters_hash) = (VoteMark::new_incomplete(), Hash::ZERO);
+            }
         }
         is_new
     }
@@ -127,15 +133,36 @@ impl<B: Backend> Engine<B> {
         }
     }
 
+    /// Ends an abstention at the base of a restart that the mark does not record, since no certificate may be possible
+    /// without this node. It waits until a quorum reports no later final block: otherwise the node may be crossing an old
+    /// base after the loss of its disk.
+    pub(super) fn end_abstention_at_restart(&mut self) {
+        let (config, root) = (&self.chain.config, self.chain.tree.root());
+        if self.is_abstaining()
+            && self.chain.is_synced
+            && config.restarts.iter().any(|restart| restart.base == root.block())
+            && self.peers.has_quorum_up_to(root.block().height)
+            && self.mark.reset_for_restart(config, root.state(), false)
+        {
+            self.restart_finality(Some(self.mark.vote.clone()));
+            self.persist_mark();
+            self.wake_now();
+        }
+    }
+
+    fn restart_finality(&mut self, vote_mark: Option<VoteMark>) {
+        self.finality = self.chain.start_finality(None, Vec::new(), vote_mark, None);
+        self.stored_rounds = None;
+    }
+
     /// Applies the restart, if any, whose base has just become the root on a running node.
     pub(super) fn apply_reached_restart(&mut self) {
         match self.chain.apply_restart() {
             Ok(false) => {}
             Ok(true) => {
-                let is_reset = self.mark.reset_for_restart(&self.chain.config, self.chain.tree.root().state());
-                let vote_mark = (!self.finality.is_abstaining()).then(|| self.mark.vote.clone());
-                self.finality = self.chain.start_finality(None, Vec::new(), vote_mark, None);
-                self.stored_rounds = None;
+                let (chain, is_abstaining) = (&self.chain, self.finality.is_abstaining());
+                let is_reset = self.mark.reset_for_restart(&chain.config, chain.tree.root().state(), is_abstaining);
+                self.restart_finality((!is_abstaining).then(|| self.mark.vote.clone()));
                 self.pending_blocks.clear();
                 self.invalid_hashes.clear();
                 self.production = None;

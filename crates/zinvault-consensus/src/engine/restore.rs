@@ -125,7 +125,9 @@ impl<B: Backend> Engine<B> {
             is_restarted = chain.apply_restart()?;
         }
         adopted_blocks.iter().for_each(|block| push_recent_block(&mut recent_final_blocks, block.clone()));
-        let has_new_voters = is_restarted && mark.reset_for_restart(&chain.config, chain.tree.root().state());
+        let is_abstaining = !has_mark || mark.vote.is_incomplete();
+        let has_new_voters =
+            is_restarted && mark.reset_for_restart(&chain.config, chain.tree.root().state(), is_abstaining);
         let stored_rounds = stored_rounds.filter(|_| !has_new_voters);
         chain.restore_blocks(unfinalized_blocks, &mut mark);
         let certificate =

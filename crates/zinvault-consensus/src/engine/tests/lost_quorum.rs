@@ -340,3 +340,30 @@ fn block_that_a_lost_quorum_finalized_alone_stays_on_the_chain() {
     let has_block = views.any(|view| view.recent_blocks.iter().any(|block| block.hash == final_hash));
     assert!(has_block, "known issue: no survivor has the blocks that a lost quorum finalized alone");
 }
+
+#[test]
+fn survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_one() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.stop_nodes(0..3);
+    network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
+    let base_height = configure_restart(&mut network);
+    network.stop_nodes(SURVIVORS);
+    (3..6).for_each(|index| network.nodes[index].mark = None);
+    network.nodes[4].store = MemoryStore::default();
+    for running in [3..5, 3..6] {
+        network.start_nodes(running);
+        network.run_for(30_000);
+    }
+    network.wait_until_final(3..6, base_height + 1);
+
+    network.stop_nodes([5]);
+    (network.nodes[4].store, network.nodes[4].mark) = (MemoryStore::default(), None);
+    network.partition_at(4);
+    network.start_nodes([4, 6]);
+    network.run_for(120_000);
+    assert_eq!((network.get_view(4).finalized.block.height, network.get_view(4).is_abstaining), (base_height, true));
+    network.partition_at(0);
+    network.wait_until_final(4..5, base_height + 1);
+    assert!(network.get_view(4).is_abstaining);
+}
