@@ -51,7 +51,9 @@ A new machine reads two whole files of each large run for one look-up. Reading 1
   allows 200. Content of up to 1 MiB in memory is now scanned in place.
 - A `put` of 200,000 files, killed during a commit, paid 0.64% over its quote: the next process merged the interrupted
   batch with newer records, so its parts differed. A batch is now marked on disk and repeated as it was. The next
-  run still paid 0.23% over its quote, for a reason that is not known.
+  run still paid 0.23% over its quote, for a reason that is not known. That is the price of about three parts. Two causes would fit, and neither is confirmed.
+  A refund was then missing from the batch on disk, so the repeated parts differed (fixed; `resumed_commit_with_a_refund_pays_once`).
+  Or the kill added an eighth commit, which starts a merge.
 - Resuming a batch first dropped each record that was already published. That undid a renewal's repetition of records.
   Only a whole batch now counts as published.
 - That `put` peaked at 380 MiB, against 265 MiB with manifests. Records in memory now have one allocation, commits have

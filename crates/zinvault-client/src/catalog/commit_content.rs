@@ -147,6 +147,11 @@ impl Catalog {
         let [log_rank, own_rank] = [&log.records, &batch.table].map(|table| summarize_records(table, &mut head));
         let max_expiry_ms = head.list_runs().map(|run| run.max_expiry_ms);
         let max_expiry_ms = max_expiry_ms.fold(log_rank.expiry_ms.max(own_rank.expiry_ms), u64::max);
+        // The charges of one time are listed as one commit.
+        let mut time_ms = log_rank.time_ms.max(own_rank.time_ms);
+        while head.charges.iter().any(|it| it.time_ms == time_ms && it.previous_id != Some(ENTRY_CHARGE_ID)) {
+            time_ms += 1;
+        }
         // Charges form a run of their own, so that the parts of `batch` are the same in every attempt.
         let (mut charges, charge_table) = (Change::default(), Arc::<Table>::default());
         if head.charges.len() >= MAX_HEAD_CHARGES {
@@ -160,6 +165,6 @@ impl Catalog {
         commit.add_run(vec![batch.table.clone()], max_expiry_ms, own_order).await;
         commit.add_run(vec![log.records, migrated_records], max_expiry_ms, log_order).await;
         commit.add_run(vec![charge_table], max_expiry_ms, RunOrder::default()).await;
-        commit.finish(log_rank.time_ms.max(own_rank.time_ms), earlier_prices).await
+        commit.finish(time_ms, earlier_prices).await
     }
 }

@@ -145,7 +145,7 @@ impl Catalog {
         let head = &snapshot.head;
         let runs = Vec::from_iter(head.list_runs().chain(head.merges.iter().filter_map(|merge| merge.output)));
         let mut files = BTreeMap::from_iter(head.unread_files.iter().map(|file| (file.file_id, 0)));
-        for run in &runs {
+        for run in runs.iter().filter(|run| !run.is_tombstone()).collect::<Vec<_>>() {
             let mut file_ids = Vec::from_iter(run.root.file_id);
             match self.reader.list_earlier_parts(run).await {
                 Ok(part_ids) => file_ids.extend(part_ids),

@@ -169,6 +169,17 @@ async fn writer_that_is_killed_at_any_step_is_resumed_and_pays_once() {
 }
 
 #[tokio::test]
+async fn commits_of_changes_with_one_time_have_separate_charges() {
+    let catalog = Fixture::new().open_catalog();
+    let time_ms = compute_next_time(None);
+    for path in ["a", "b"] {
+        log::add_timed_file(&catalog, path, 1, time_ms).await;
+        catalog.publish_changes().await.unwrap();
+    }
+    assert_eq!(catalog.get_local_view().list_charges().await.len(), 2);
+}
+
+#[tokio::test]
 async fn flipped_bit_in_the_outbox_or_the_cache_loses_nothing() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
     fixture.publish_file("published", &make_deal(1)).await;

@@ -216,3 +216,23 @@ async fn path_that_is_written_with_an_old_receipt_gets_the_term_of_the_renewal()
     let entry = fixture.open_catalog().fetch_view().await.unwrap().find_entry(b"b").await.unwrap();
     assert_eq!(entry.expires_at_ms, Some(renewal.expires_at_ms));
 }
+
+#[tokio::test]
+async fn expired_commit_does_not_uncover_the_version_that_it_replaced() {
+    let fixture = Fixture::new();
+    let build_expired_deal = |number| DealEntry { expires_at_ms: number, ..make_deal(number) };
+    // The further files put the first run into a tier that the later ones are not merged with.
+    let catalog = fixture.open_catalog();
+    add_many_files(&catalog, 1).await;
+    add_file(&catalog, "order", &build_expired_deal(1)).await;
+    catalog.publish_changes().await.unwrap();
+    let expired_id = fixture.publish_file("order", &build_expired_deal(2)).await;
+    for number in 3..30 {
+        fixture.publish_file("other", &make_deal(number)).await;
+        fixture.store.0.lock().files.remove(&expired_id);
+        let view = fixture.open_catalog().fetch_view().await.unwrap();
+        assert_eq!(list_sizes(&view, "o").await, [("other".into(), number)]);
+        view.check_complete().unwrap();
+    }
+    assert!(catalog.fetch_view().await.unwrap().sources.runs.iter().any(|run| run.is_tombstone()));
+}

@@ -66,6 +66,13 @@ fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
     }
 }
 
+impl Run {
+    /// Returns whether it only keeps the expiry of a run that a merge has found expired.
+    pub fn is_tombstone(&self) -> bool {
+        self.part_count == 0
+    }
+}
+
 impl Merge {
     fn count_remaining_bytes(&self) -> u64 {
         let input_bytes: u64 = self.inputs.iter().map(|run| run.byte_count).sum();
@@ -134,7 +141,7 @@ impl<'a> Commit<'a> {
     /// The smallest merge comes first, since it removes the most runs for its bytes.
     fn start_merges(&mut self) {
         let mut runs_by_tier = BTreeMap::<u32, Vec<Run>>::new();
-        for run in std::mem::take(&mut self.head.idle_runs) {
+        for run in self.head.idle_runs.extract_if(.., |run| !run.is_tombstone()) {
             let tier = (run.byte_count / LOWEST_TIER_UNIT).max(1).ilog(MERGE_INPUT_COUNT as u64);
             runs_by_tier.entry(tier).or_default().push(run);
         }
@@ -177,6 +184,12 @@ impl<'a> Commit<'a> {
             let is_complete = writer.input.peek_record().await.is_none();
             // The output replaces the inputs, so it must not lack a record.
             sources.first_error.get().cloned().map_or(Ok(()), Err)?;
+            if let Some(run) = writer.input.expired_run {
+                let tombstones = self.head.idle_runs.extract_if(.., |run| run.is_tombstone());
+                let latest =
+                    tombstones.chain([Run { part_count: 0, byte_count: 0, ..run }]).max_by_key(|it| it.max_expiry_ms);
+                self.head.idle_runs.extend(latest);
+            }
             if let Some(leaves) = leaves {
                 let byte_count = self.write_part(&mut writer, leaves).await;
                 self.head.merge_allowance = self.head.merge_allowance.saturating_sub(byte_count);

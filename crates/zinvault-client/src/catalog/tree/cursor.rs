@@ -7,9 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use super::block::Block;
-use super::{BlockReader, Record, Run, Table, get_next_key, replace_time, split_time};
+use super::{BlockReader, Record, Run, RunTime, Table, get_next_key, replace_time, split_time};
 use crate::ClientError;
 use crate::catalog::build_read_error;
+use crate::catalog::records::{NAME_SECTION, Rank};
 
 /// What a cursor merges. Clones share `first_error`.
 #[derive(Clone)]
@@ -26,6 +27,8 @@ pub struct Sources {
 struct Position {
     records: Arc<[Record]>,
     index: usize,
+    /// The source, if the search has passed an expired part of it.
+    expired_run: Option<Run>,
 }
 
 impl Position {
@@ -45,7 +48,7 @@ impl Sources {
 
     /// Opens a cursor over the keys that start with `prefix`.
     pub fn open_cursor(&self, prefix: Vec<u8>) -> Cursor {
-        Cursor { sources: self.clone(), positions: None, min_key: prefix.clone(), prefix }
+        Cursor { sources: self.clone(), positions: None, expired_run: None, min_key: prefix.clone(), prefix }
     }
 
     pub async fn get_value(&self, key: Vec<u8>) -> Option<Bytes> {
@@ -57,22 +60,27 @@ impl Sources {
     /// `source_index` counts the runs, then the tables.
     async fn find_position(&self, source_index: usize, key: &[u8]) -> Position {
         match self.runs.get(source_index) {
-            Some(run) => self.search_run(run, key.to_vec()).await.unwrap_or_default(),
+            Some(run) if run.is_tombstone() => Position { expired_run: Some(*run), ..Position::default() },
+            Some(run) => {
+                let mut position = Position::default();
+                self.search_run(run, key.to_vec(), &mut position).await;
+                position
+            }
             None => {
                 let record = self.tables[source_index - self.runs.len()].find_first_record(key);
-                Position { records: record.into_iter().collect(), index: 0 }
+                Position { records: record.into_iter().collect(), ..Position::default() }
             }
         }
     }
 
-    async fn search_run(&self, run: &Run, mut key: Vec<u8>) -> Option<Position> {
+    async fn search_run(&self, run: &Run, mut key: Vec<u8>, position: &mut Position) -> Option<()> {
         let (mut pointer, mut last_key) = (run.root, None);
         loop {
             match self.reader.read_block(pointer).await.as_deref() {
                 Ok(Block::Leaf(records)) => {
-                    let mut position = Position { records: records.clone(), index: 0 };
+                    position.records = records.clone();
                     position.skip_to_key(&key);
-                    return Some(position);
+                    return Some(());
                 }
                 Ok(Block::Branch(children)) => {
                     let child = children.get(children.partition_point(|(child_key, _)| **child_key < *key))?;
@@ -81,7 +89,9 @@ impl Sources {
                 Err(error) => {
                     let is_expired = matches!(error, ClientError::NotFound { .. })
                         && run.max_expiry_ms <= crate::time::get_current_time_ms();
-                    if !is_expired {
+                    if is_expired {
+                        position.expired_run = Some(*run);
+                    } else {
                         let _ = self.first_error.set(build_read_error(pointer.file_id.unwrap_or_default(), error));
                     }
                     (pointer, key) = (run.root, get_next_key(&last_key.take()?));
@@ -96,6 +106,8 @@ pub struct Cursor {
     sources: Sources,
     /// One for each source, after the first read.
     positions: Option<Vec<Position>>,
+    /// Of the runs with an expired part that it has passed, that with the latest expiry.
+    pub(super) expired_run: Option<Run>,
     prefix: Vec<u8>,
     min_key: Vec<u8>,
 }
@@ -115,8 +127,25 @@ impl Cursor {
         Some(record)
     }
 
-    /// Returns the next record.
+    /// Returns the next record. It skips an expired name that an expired run may have replaced or deleted.
     pub async fn peek_record(&mut self) -> Option<Record> {
+        loop {
+            let ((key, value), run) = self.find_next_record().await?;
+            let may_be_replaced = |(run, expired_run): (Run, Run)| {
+                // A merged run has records of any age.
+                let is_newer = run.order.time != RunTime::Stored && run.max_expiry_ms > expired_run.max_expiry_ms;
+                let expiry_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.expiry_ms);
+                key.starts_with(&[NAME_SECTION]) && !is_newer && (1..=expired_run.max_expiry_ms).contains(&expiry_ms)
+            };
+            if !run.zip(self.expired_run).is_some_and(may_be_replaced) {
+                return Some((key, value));
+            }
+            self.min_key = get_next_key(&key);
+        }
+    }
+
+    /// Returns the next record, with its run unless it is in a table.
+    async fn find_next_record(&mut self) -> Option<(Record, Option<Run>)> {
         let (sources, key) = (&self.sources, &self.min_key[..]);
         let source_count = sources.runs.len() + sources.tables.len();
         let mut exhausted_indices = Vec::from_iter(0..if self.positions.is_none() { source_count } else { 0 });
@@ -130,14 +159,17 @@ impl Cursor {
             }
         }
         let new_positions = join_all(exhausted_indices.iter().map(|&index| sources.find_position(index, key))).await;
+        let expired_runs = new_positions.iter().filter_map(|position| position.expired_run);
+        self.expired_run = expired_runs.chain(self.expired_run).max_by_key(|run| run.max_expiry_ms);
         exhausted_indices.into_iter().zip(new_positions).for_each(|(index, position)| positions[index] = position);
 
         let records = self.positions.insert(positions).iter().enumerate().filter_map(|(index, position)| {
             let ((key, value), run) = (position.get_record()?, sources.runs.get(index));
             let (time_ms, rest) = split_time(value);
-            Some((key, Reverse((run.map_or(time_ms, |run| run.order.time.convert_time(time_ms)), rest)), value))
+            Some((key, Reverse((run.map_or(time_ms, |run| run.order.time.convert_time(time_ms)), rest)), value, index))
         });
-        let (key, Reverse((time_ms, _)), value) = records.min().filter(|(key, ..)| key.starts_with(&self.prefix))?;
-        Some((key.clone(), replace_time(value, |_| time_ms)))
+        let (key, Reverse((time_ms, _)), value, index) =
+            records.min().filter(|(key, ..)| key.starts_with(&self.prefix))?;
+        Some(((key.clone(), replace_time(value, |_| time_ms)), sources.runs.get(index).copied()))
     }
 }
