@@ -83,23 +83,30 @@ impl SealerFixture {
     pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) -> Vec<Network> {
         let (context, mut networks) = (&self.sealer.context, Vec::new());
         for holder_id in &self.chain.state.get_volume(self.volume_id).unwrap().holder_ids()[1..] {
-            let config = build_network_config(&context.config, &context.genesis, context.network_id);
-            let config = NetworkConfig { topics: Vec::new(), ..config };
-            let (network, service) = Network::start(config, self.chain.get_operator_keyring(holder_id)).unwrap();
-            context.spawn_service("co-holder network", async {
-                service.await;
-                Ok(())
-            });
+            let network = self.start_peer(self.chain.get_operator_keyring(holder_id)).await;
             context
                 .spawn_service("co-holder volume server", serve_volumes_unchecked(network.clone(), replicas.clone()));
-            network.set_addresses([(context.network.local_key(), context.network.listen_address().to_string())]);
-            while !context.network.is_connected(&network.local_key()) {
-                network.connect(context.network.local_key());
-                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-            }
             networks.push(network);
         }
         networks
+    }
+
+    /// Starts a peer with `keyring`, and returns once it is connected to the node.
+    pub async fn start_peer(&self, keyring: &zinvault_ledger::crypto::Keyring) -> Network {
+        let context = &self.sealer.context;
+        let config = build_network_config(&context.config, &context.genesis, context.network_id);
+        let config = NetworkConfig { topics: Vec::new(), ..config };
+        let (network, service) = Network::start(config, keyring).unwrap();
+        context.spawn_service("peer network", async {
+            service.await;
+            Ok(())
+        });
+        network.set_addresses([(context.network.local_key(), context.network.listen_address().to_string())]);
+        while !context.network.is_connected(&network.local_key()) {
+            network.connect(context.network.local_key());
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        network
     }
 
     /// Builds the view whose tip is a child of the chain's tip that records `uploads`.

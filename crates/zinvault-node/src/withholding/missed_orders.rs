@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{Notify, watch};
@@ -40,6 +41,8 @@ const MAX_SURVEY_DURATION: Duration = Duration::from_secs(6);
 /// The first requests after a start or a pause fail for lack of an address, or on a connection that the peer has closed.
 const MAX_RETRY_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After its start, a node waits this long for a first peer before it concludes that it is alone.
+const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the memory for one peer's unverifiable orders.
 const MAX_UNVERIFIED_SCOPES: usize = 1 << 16;
 
@@ -61,6 +64,9 @@ impl OrderSequences {
 /// One round of requests to other operators.
 #[derive(Clone, Copy)]
 struct Survey {
+    start_time: Instant,
+    /// The peers that were connected at `start_time`.
+    peer_count: usize,
     /// Reads before this time need no newer survey.
     expiry_time: Instant,
     /// A read after this time starts the next survey in the background.
@@ -104,7 +110,12 @@ impl MissedOrders {
     pub(super) async fn wait_until_known(&self, context: &NodeContext) -> Result<(), WireError> {
         let (request_time, mut surveys) = (Instant::now(), self.last_survey.subscribe());
         while !has_all_final_orders(&context.chain.get_view()) {
-            let last_survey = *surveys.borrow_and_update();
+            let has_missed_peers = |survey: &Survey| {
+                survey.outcome != SurveyOutcome::Synced
+                    && survey.start_time < request_time
+                    && survey.peer_count < context.network.list_peers().len()
+            };
+            let last_survey = surveys.borrow_and_update().filter(|survey| !has_missed_peers(survey));
             if last_survey.is_none_or(|survey| survey.renewal_time < request_time) {
                 self.survey_signal.notify_one();
             }
@@ -149,9 +160,14 @@ impl MissedOrders {
 /// Runs a survey whenever a read needs one, until the future is dropped.
 pub(super) async fn run_surveys(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let timeout = (SURVEY_TIME_UNITS * context.time_unit()).clamp(MIN_SURVEY_DURATION, MAX_SURVEY_DURATION);
+    let deadline = Instant::now() + FIRST_PEER_TIMEOUT;
+    while context.network.list_peers().is_empty() && Instant::now() < deadline {
+        sleep(RETRY_DELAY).await;
+    }
     loop {
         context.missed_orders.survey_signal.notified().await;
         let (start_time, view) = (Instant::now(), context.chain.get_view());
+        let peer_count = context.network.list_peers().len();
         let outcome = ask_operators(&context, &view, timeout).await;
         let has_answer = outcome == SurveyOutcome::Synced;
         let lease_duration = compute_order_lease(context.time_unit());
@@ -159,6 +175,8 @@ pub(super) async fn run_surveys(context: Arc<NodeContext>) -> anyhow::Result<()>
         let wait_duration = if has_answer { Duration::ZERO } else { start_time.elapsed().min(timeout) };
         let (renewal_delay, expiry_delay) = (lease_duration / 2 + wait_duration, lease_duration + 3 * wait_duration);
         context.missed_orders.last_survey.send_replace(Some(Survey {
+            start_time,
+            peer_count,
             expiry_time: start_time + expiry_delay,
             renewal_time: start_time + renewal_delay,
             outcome,
@@ -183,11 +201,21 @@ async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeou
     let mut peers = Vec::from_iter(others.map(|operator| operator.keys.transport_key));
     peers.shuffle(&mut rand::rng());
     peers.sort_by_cached_key(|peer| !context.network.is_connected(peer));
+    // An old tip lacks the operators that have joined or rotated their keys since.
+    let mut unlisted_peers = if view.is_synced() { Vec::new() } else { context.network.list_peers() };
+    unlisted_peers.retain(|peer| !peers.contains(peer));
+    unlisted_peers.shuffle(&mut rand::rng());
+    unlisted_peers.truncate(MAX_CONCURRENT_REQUESTS);
     peers.truncate(MAX_ASKED_OPERATORS);
     let responsive_count = context.network.list_peers().iter().filter(|peer| peers.contains(peer)).count();
     let answer_count = responsive_count.div_ceil(2).clamp(1, REQUIRED_ANSWER_COUNT);
-    let requests = futures::stream::iter(peers).map(|peer| fetch_orders(context.clone(), view.clone(), peer, timeout));
-    let mut answers = pin!(requests.buffer_unordered(MAX_CONCURRENT_REQUESTS).take_until(sleep(timeout)));
+    let ask_peer = |peer| fetch_orders(context.clone(), view.clone(), peer, timeout);
+    let requests = futures::stream::iter(peers).map(ask_peer);
+    // Anybody can be such a peer, so its answer does not show that there is no further order.
+    let unlisted_answers = FuturesUnordered::from_iter(unlisted_peers.into_iter().map(ask_peer))
+        .map(|(outcome, scopes)| (outcome.min(SurveyOutcome::Unsynced), scopes));
+    let answers = futures::stream::select(requests.buffer_unordered(MAX_CONCURRENT_REQUESTS), unlisted_answers);
+    let mut answers = pin!(answers.take_until(sleep(timeout)));
     let (mut best_outcome, mut synced_count, mut unverified_scopes) = (SurveyOutcome::NoAnswer, 0, BTreeSet::new());
     while synced_count < answer_count
         && let Some((outcome, scopes)) = answers.next().await
@@ -238,7 +266,7 @@ mod tests {
     use zinvault_ledger::codec;
     use zinvault_ledger::header::Header;
     use zinvault_ledger::parameters::Parameters;
-    use zinvault_ledger::test_utils::derive_account_id;
+    use zinvault_ledger::test_utils::{derive_account_id, derive_account_keyring};
     use zinvault_ledger::voters::VoterSet;
 
     use super::*;
@@ -259,13 +287,21 @@ mod tests {
     }
 
     /// Returns whether an unsynced holder serves a file for which its peers claim an order, and another file.
-    async fn read_beside_unverifiable_peers() -> [bool; 2] {
+    ///
+    /// The peers connect after a first read. Unless `are_peers_listed`, they are no operators of the holder's tip.
+    async fn read_beside_unverifiable_peers(are_peers_listed: bool) -> [bool; 2] {
         let fixture = SealerFixture::start(Parameters::dev(), 1);
         let (context, file_ids) = (fixture.get_context(), [1, 2].map(|byte| zinvault_ledger::Hash([byte; 32])));
         let (orders, _) = build_later_orders(&fixture, vec![OrderScope { file_id: file_ids[0], account_id: None }]);
         let pages = [OrderPage::Orders(orders.into()), OrderPage::End { is_synced: true }];
         let responses = pages.map(|page| codec::encode(&Ok::<_, Refusal>(page)));
-        for network in fixture.start_co_holders(&context.replicas).await {
+        context.spawn_service("order surveys", run_surveys(context.clone()));
+        Access::wait_until_current(context, Reader::Public).await.unwrap();
+        let networks = match are_peers_listed {
+            true => fixture.start_co_holders(&context.replicas).await,
+            false => vec![fixture.start_peer(&derive_account_keyring(0)).await],
+        };
+        for network in networks {
             let responses = responses.clone();
             let answer_request = move |_, request| {
                 let is_first = matches!(request, WithholdingRequest::ListOrders { first_index: 0, .. });
@@ -274,20 +310,27 @@ mod tests {
             let server = async move { serve_protocol(&network, Protocol::Withholding, 1024, answer_request).await };
             context.spawn_service("co-holder order server", server);
         }
-        context.spawn_service("order surveys", run_surveys(context.clone()));
         let access = Access::wait_until_current(context, Reader::Public).await;
         file_ids.map(|file_id| access.as_ref().is_ok_and(|access| access.is_public(file_id, derive_account_id(0))))
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn unsynced_holder_refuses_only_the_files_of_unverifiable_orders() {
-        assert_eq!(read_beside_unverifiable_peers().await, [false, true]);
+        assert_eq!(read_beside_unverifiable_peers(true).await, [false, true]);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn unsynced_holder_learns_orders_from_new_peers_that_its_tip_does_not_list() {
+        assert_eq!(read_beside_unverifiable_peers(false).await, [false, true]);
     }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: an unsynced holder obeys an invented order")]
     async fn unsynced_holder_serves_the_file_of_an_invented_order() {
-        assert!(read_beside_unverifiable_peers().await[0], "known issue: an unsynced holder obeys an invented order");
+        assert!(
+            read_beside_unverifiable_peers(true).await[0],
+            "known issue: an unsynced holder obeys an invented order"
+        );
     }
 
     #[tokio::test(flavor = "multi_thread")]
