@@ -12,3 +12,4 @@ Found by the simulator.
 - **Its test.** `four_founders_keep_a_quorum_if_one_fails_just_after_another_has_returned`.
 - **Its cost.** For that day, a second failure always pauses finality. Before, the two others kept it if they were the heavier ones, although they could save no file.
 - **A mistake.** The rule first applied to every protocol version, which the replay of the released chains caught.
+- **On real nodes.** One of four was killed for 130 time units, and another six units after its restart. The next receipt took 3.9 units. The release of version 3 gave none in 76.
