@@ -21,7 +21,7 @@ The test is `volume_stays_for_its_term_while_the_clocks_stay_ahead`. The cost: 9
 On an idle chain, that includes the part of each block interval beyond 30 s.
 
 Each further forward step of a quorum's clocks within one term can still gain 30 s, and clocks that run fast gain their drift. Such blocks equal those of an idle chain
-with right clocks, so no rule can tell them apart.
+with right clocks, so no rule can tell them apart. `volume_stays_for_its_term_after_repeated_clock_steps` is expected to fail.
 
 ## Notice periods
 

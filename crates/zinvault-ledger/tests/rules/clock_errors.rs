@@ -107,3 +107,19 @@ fn false_timestamp_releases_no_escrow_early() {
     let escrow = sum_escrows(&chain);
     assert!((initial_escrow * 3 / 5..initial_escrow).contains(&escrow), "{escrow} of {initial_escrow} credits remain");
 }
+
+#[test]
+#[should_panic(expected = "known issue: repeated clock steps shorten a term")]
+fn volume_stays_for_its_term_after_repeated_clock_steps() {
+    let (mut chain, volume_id) = start_chain_with_file(4);
+    // Ledger time follows the whole of a step that is this short.
+    let (step_count, step_ms) = (150, chain.state.parameters().time_unit_ms / 2);
+    for _ in 0..step_count {
+        chain.mark_busy();
+        produce_postdated_block(&mut chain, step_ms);
+    }
+    let expires_at_ms = get_volume(&chain, volume_id).expires_at_ms;
+    chain.run_until(|state| state.get_volume(volume_id).is_none());
+    let true_time_ms = chain.state.timestamp_ms() - step_count * step_ms;
+    assert!(true_time_ms >= expires_at_ms, "known issue: repeated clock steps shorten a term");
+}
