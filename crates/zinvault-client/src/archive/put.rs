@@ -117,7 +117,7 @@ impl Archive {
             archive: self.clone(),
             catalog: catalog.clone(),
             uses_log,
-            paths: Mutex::default(),
+            paths: PutPaths::new(&catalog).into(),
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
@@ -141,6 +141,7 @@ impl Archive {
             run.is_repeating.store(true, Ordering::Relaxed);
             let result = self.prepare_scan(&unlisted_paths, options).await;
             (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
+            *run.paths.lock() = PutPaths::new(&catalog);
         }
         if self.client.network().has_catalog_log()
             && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await

@@ -62,7 +62,7 @@ impl Archive {
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
         let (mut quote, mut new_file_ids, mut draft) = (Quote::default(), HashSet::new(), Draft::default());
-        let (mut paths, root_prefixes) = (PutPaths::default(), scan.list_root_prefixes());
+        let (mut paths, root_prefixes) = (PutPaths::new(&*self.catalog()?), scan.list_root_prefixes());
         let (catalog, mut batches) =
             (self.catalog()?, scan.hash_files(self.receipts.clone()).chunks(MAX_CONCURRENT_QUOTES));
         let view = catalog.get_local_view();

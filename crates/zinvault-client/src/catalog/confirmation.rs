@@ -1,7 +1,7 @@
 //! Orders a `put` that skips unchanged paths after the earlier writes that are in no view yet.
 //!
 //! A *confirmation* states that a range of paths was stored again with its current content. It adds no version and
-//! changes no time, but a write that began before it replaces none of those paths.
+//! changes no time, but a write that began before that `put` replaces none of those paths.
 //!
 //! Its key is `K`, the length and the bytes of the common prefix of the range's bounds, and the rest of each bound.
 //! Every path in the range has that prefix, so a reader needs only the keys of a path's own prefixes.
@@ -20,10 +20,11 @@ use super::records::{CONFIRMATION_SECTION, NAME_SECTION, build_key, decode_value
 use super::tree::{Sources, split_time};
 use super::{Change, Entry, Origin, compute_next_time};
 
-/// The state from which a confirmation was computed.
+/// The state at the start of a `put`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct ObservedState {
     height: Height,
+    start_time_ms: u64,
     /// Content with a later time is not confirmed.
     max_time_ms: u64,
 }
@@ -32,7 +33,9 @@ struct ObservedState {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Confirmation {
     pub time_ms: u64,
-    /// The block whose state its writer has read.
+    /// When its `put` began.
+    pub start_time_ms: u64,
+    /// The block whose state that `put` read at its start.
     pub observed_height: Height,
     /// When the path got that content.
     pub content_time_ms: u64,
@@ -71,12 +74,17 @@ pub(super) async fn find_confirmation(sources: &Sources, path: &[u8]) -> Option<
             && let Some(bounds) = key.strip_prefix(&key_prefix[..])
         {
             if let Ok((start, end)) = codec::decode::<(Vec<u8>, Vec<u8>)>(bounds, bounds.len())
-                && let Some((_, ObservedState { height, max_time_ms })) = decode_value(&value)
+                && let Some((_, ObservedState { height, start_time_ms, max_time_ms })) = decode_value(&value)
                 && (&start[..]..&end[..]).contains(&suffix)
                 && entry.modified_at_ms <= max_time_ms
             {
                 let (time_ms, content_time_ms) = (split_time(&value).0, entry.modified_at_ms);
-                latest = latest.max(Some(Confirmation { time_ms, observed_height: height, content_time_ms }));
+                latest = latest.max(Some(Confirmation {
+                    time_ms,
+                    start_time_ms: start_time_ms.min(time_ms),
+                    observed_height: height,
+                    content_time_ms,
+                }));
             }
             cursor.read_record().await;
         }

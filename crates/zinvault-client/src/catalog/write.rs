@@ -160,7 +160,7 @@ impl StampedWrite {
     /// Finds a confirmation of `path` after the start of this guarded or resumed write, whose own time is `time_ms`.
     async fn find_later_confirmation(&self, sources: &Sources, path: &[u8], time_ms: u64) -> Option<Confirmation> {
         find_confirmation(sources, path).await.filter(|confirmation| match &self.write.guard {
-            None => confirmation.time_ms > time_ms,
+            None => confirmation.start_time_ms >= time_ms,
             // The guard of a `put` has the time of the whole state that it has read. Others have that of the path.
             Some(guard) if self.write.get_start_time().is_some() => confirmation.time_ms > guard.time_ms,
             Some(_) => (1..=confirmation.observed_height).contains(&self.stamp.series_id.height),

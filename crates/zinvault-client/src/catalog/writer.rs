@@ -14,6 +14,7 @@ use zinvault_ledger::ids::Credits;
 
 use super::publish::Purpose;
 use super::series::{SeriesTable, WriteState};
+use super::snapshot::Snapshot;
 use super::store::SavedEntry;
 use super::tree::PROVISIONAL_TIME_FLAG;
 use super::write::{LogEntry, SeriesId};
@@ -137,14 +138,19 @@ impl Catalog {
     pub fn begin_write(&self, mut write: Write) -> PendingWrite {
         let log_time_ms = self.store.estimate_log_time();
         let snapshot = self.snapshot.lock().clone();
-        let (clock_ms, final_height) = (snapshot.get_clock(), snapshot.height.max(self.store.get_final_height()));
-        write.set_start_time(log_time_ms.unwrap_or_else(crate::time::get_current_time_ms).max(clock_ms + 1));
+        let final_height = snapshot.height.max(self.store.get_final_height());
+        write.set_start_time(self.estimate_start_time(&snapshot));
         let (height, mut series) = (log_time_ms.map_or(0, |_| final_height), self.series.lock());
         let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
         let state = series.count_write(&stamped, Some(stamped.stamp.counter));
         let mut write = self.track_write(stamped, state, blocking_writes);
         write.guarded_ids = series.list_guarded_ids(&write.stamped.write);
         write
+    }
+
+    /// Estimates the network's time, which is later than every change in `snapshot`.
+    pub(super) fn estimate_start_time(&self, snapshot: &Snapshot) -> u64 {
+        self.store.estimate_log_time().unwrap_or_else(crate::time::get_current_time_ms).max(snapshot.get_clock() + 1)
     }
 
     /// Continues a write of an earlier process. It takes effect at most once.

@@ -99,19 +99,34 @@ fn put_of_unchanged_content_outlasts_earlier_uploads() {
     run_as_first_client(&devnet, "put land");
     let listing = run_as_first_client(&devnet, "ls");
 
-    (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
-    let ids = start_upload(&devnet, b"spooled");
-    signal_if_running(&devnet.cluster.gateways[0], Signal::STOP).unwrap();
-    (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
+    let spool_upload = |devnet: &Devnet, content| {
+        (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
+        let ids = start_upload(devnet, content);
+        signal_if_running(&devnet.cluster.gateways[0], Signal::STOP).unwrap();
+        (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
+        ids
+    };
+    let ids = spool_upload(&devnet, b"spooled");
     run_as_first_client(&devnet, "put land");
     devnet.crash_and_restart_gateway();
     assert_eq!(get_name_status(&devnet, 0, &ids), 200);
     assert_eq!(run_as_first_client(&devnet, "ls"), listing);
 
-    // This one is saved after the `put` has read the catalog, and before its confirmation.
-    let save_upload = || assert_eq!(get_name_status(&devnet, 0, &start_upload(&devnet, b"delayed")), 200);
-    assert_eq!(put_file(&devnet, "land", Fault::None, save_upload).unwrap().replaced_count, 1);
+    // This one begins before the `put`, and is saved between its first read and its confirmation.
+    let ids = spool_upload(&devnet, b"delayed");
+    let resume_upload = || {
+        signal_if_running(&devnet.cluster.gateways[0], Signal::CONT).unwrap();
+        assert_eq!(get_name_status(&devnet, 0, &ids), 200);
+    };
+    assert_eq!(put_file(&devnet, "land", Fault::None, resume_upload).unwrap().replaced_count, 1);
     assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"deed")]);
+
+    let save_later_upload = || {
+        devnet.save_file(b"a later block");
+        assert_eq!(get_name_status(&devnet, 0, &start_upload(&devnet, b"later")), 200);
+    };
+    assert_eq!(put_file(&devnet, "land", Fault::None, save_later_upload).unwrap().replaced_count, 0);
+    assert_eq!(list_file_ids(&devnet, "ls land"), [compute_file_id(b"later")]);
 }
 
 #[test]

@@ -1,14 +1,20 @@
 //! Ends a pass of a run: publishes its changes, and keeps earlier writes from replacing the paths that it has skipped.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
 use super::{Run, apply_timeout};
 use crate::archive::naming::describe_local_file;
 use crate::archive::scan::Scan;
 use crate::archive::{ArchiveError, ArchivePath};
+use crate::catalog::PutPaths;
+use crate::{FileDigest, run_blocking};
 
 impl Run {
-    /// A skipped path that has changed meanwhile is written after all, since that change may have begun before the run.
+    /// A skipped path is written after all if a write from before the run has replaced it, and its local file is unchanged.
     pub(super) async fn publish_and_confirm(&self, scan: &Scan) -> Result<(), ArchiveError> {
-        let (paths, catalog) = (std::mem::take(&mut *self.paths.lock()), &self.catalog);
+        let (paths, catalog) =
+            (std::mem::replace(&mut *self.paths.lock(), PutPaths::new(&self.catalog)), &self.catalog);
         let publication = async {
             let prefixes = scan.list_root_prefixes();
             catalog.confirm_paths(&paths, &prefixes).await?;
@@ -22,6 +28,12 @@ impl Run {
                     continue;
                 }
                 for (path, file_id) in paths.list_replaced_paths(&view, prefix).await? {
+                    let local_path = [root.path.as_os_str().as_bytes(), &path[root.name.as_bytes().len()..]].concat();
+                    let digest =
+                        run_blocking(move || FileDigest::from_file(OsStr::from_bytes(&local_path).as_ref())).await;
+                    if digest.is_ok_and(|digest| digest.file_id != file_id) {
+                        continue;
+                    }
                     let deal = self.archive.client.find_deal(file_id, Some(catalog.account_id())).await?.entry;
                     self.count_replacement(view.find_entry(&path).await, &deal);
                     let path = ArchivePath::new(path).ok();

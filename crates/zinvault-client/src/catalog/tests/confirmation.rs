@@ -11,17 +11,26 @@ fn build_local_naming(path: &str) -> Naming {
 impl Fixture {
     /// Stores file 1 at `paths` as `put` does, from a new process.
     async fn put_files(&self, root: &str, paths: &[&str]) {
+        self.put_files_around(root, paths, || ()).await;
+    }
+
+    /// Like [`Fixture::put_files`], and runs `operation` before the confirmation.
+    async fn put_files_around<T>(&self, root: &str, paths: &[&str], operation: impl FnOnce() -> T) -> T {
         advance_clock();
-        let (catalog, mut put_paths) = (self.open_catalog(), PutPaths::default());
-        let view = catalog.fetch_view().await.unwrap();
+        let catalog = self.open_catalog();
+        let (view, mut put_paths) = (catalog.fetch_view().await.unwrap(), PutPaths::new(&catalog));
         for path in paths {
             let change = view.describe_upload(&make_deal(1), build_local_naming(path)).await;
             put_paths.add_file(path.as_bytes(), make_deal(1).file_id, &change);
             catalog.apply_change(change).await.unwrap();
         }
+        advance_clock();
+        let result = operation();
+        advance_clock();
         catalog.confirm_paths(&put_paths, &[root.into()]).await.unwrap();
         catalog.publish_changes().await.unwrap();
         advance_clock();
+        result
     }
 
     fn spool_upload(&self, path: &str) -> StampedWrite {
@@ -124,4 +133,17 @@ async fn killed_put_without_a_log_replaces_only_an_earlier_put_of_the_unchanged_
     fixture.put_files("d/", &["d/a"]).await;
     fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
     fixture.assert_listing("d/a=1 d/b=2").await;
+}
+
+#[tokio::test]
+async fn write_that_begins_during_a_put_replaces_its_unchanged_content() {
+    let fixture = Fixture::new();
+    let (gateway, paths) = (fixture.open_catalog(), ["d/a", "d/b"]);
+    fixture.put_files("d/", &paths).await;
+    let begin_writes =
+        || (fixture.spool_upload("d/a"), fixture.record_entry(&gateway, &gateway.begin_write(build_write("d/b")), 3));
+    let (spooled, entry) = fixture.put_files_around("d/", &paths, begin_writes).await;
+    fixture.resume_upload(spooled, 2).await;
+    fixture.save_entry(entry);
+    fixture.assert_listing("d/a=2 d/b=3").await;
 }

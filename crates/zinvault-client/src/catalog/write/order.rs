@@ -79,6 +79,7 @@ impl LogEntry {
             } else if !commit_times.is_empty()
                 && let Some(confirmation) = Box::pin(find_confirmation(sources, path)).await
                 && commit_times.contains(&confirmation.time_ms)
+                && confirmation.start_time_ms >= u64::from_be_bytes(start_time)
             {
                 later_times.insert(path, confirmation.content_time_ms);
             } else {

@@ -3,7 +3,12 @@
 //! A series' record shows that only for its last write. A *success record* shows it for the others, and for a write
 //! whose guard has failed while the path had the write's own content.
 
+use std::collections::HashSet;
+
+use zinvault_ledger::ids::Height;
+
 use super::{SeriesId, StampedWrite};
+use crate::catalog::records::{Rank, WRITE_SECTION, decode_value};
 use crate::catalog::{Change, View};
 
 /// The series and the counter of a write. It reveals nothing about the write's content.
@@ -38,6 +43,24 @@ impl Change {
 }
 
 impl View {
+    /// Selects those of `times` that belong to a write which began before the block after `height` was final.
+    pub(in crate::catalog) async fn select_earlier_writes(&self, height: Height, times: &HashSet<u64>) -> HashSet<u64> {
+        let [start_key, end_key] = [1, height + 1].map(|height| SeriesId { height, nonce: 0 }.to_key());
+        let (mut cursor, mut selected_times) = (self.sources.open_cursor(vec![WRITE_SECTION]), HashSet::new());
+        cursor.skip_to_key(start_key);
+        while selected_times.len() < times.len()
+            && let Some((key, value)) = cursor.read_record().await.filter(|(key, _)| *key < end_key)
+        {
+            // The height is that of a series' first write.
+            if let Some((Rank { time_ms: 0, .. }, Some(time_ms))) = decode_value::<Option<u64>>(&value)
+                && key.len() == end_key.len()
+            {
+                selected_times.extend(times.get(&time_ms));
+            }
+        }
+        selected_times
+    }
+
     /// Returns whether the write `id` has listed its content, as the current or as an earlier version.
     pub async fn has_successful_write(&self, id: &WriteId) -> bool {
         let Ok((series_id, counter)) = borsh::from_slice::<(SeriesId, u32)>(id) else { return false };
