@@ -12,4 +12,4 @@ limit for new copies, the standbys' capacity, and the room of one other operator
 Tests: `file_above_the_capacity_of_every_operator_is_refused` and `large_file_needs_capacity_at_its_holders_and_standbys_and_for_a_repair`
 in `zinvault-ledger`, and `file_beyond_the_bonded_capacity_is_refused_before_its_body` in `zinvault-holder`.
 
-Cost: one full standby keeps such files out of its volume. The room for a repair is checked, not reserved, unless a standby has the copy.
+Cost: one full standby keeps such files out of its volume. The room for a repair was at first [not reserved](later-uploads-block-large-repair.md).

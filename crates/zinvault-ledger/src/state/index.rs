@@ -35,6 +35,8 @@ pub(crate) struct VolumeIndex {
     evictable_standbys: OrdSet<(OperatorId, bool, VolumeId)>,
     /// Their bytes.
     evictable_bytes: OrdMap<OperatorId, u64>,
+    /// The volumes far beyond `volume_bytes`, by their bytes.
+    oversized: OrdSet<(u64, VolumeId)>,
     incomplete_standbys: ReplicaSet,
     standby_requests: OrdSet<StandbyRequest>,
     protection_counts: ProtectionCounts,
@@ -88,6 +90,10 @@ impl VolumeIndex {
         });
         update_sums(&mut self.evictable_bytes, change, |volume| {
             Vec::from_iter(volume.list_evictable_standbys().map(|id| (id, volume.prefix.chunk_count * CHUNK_BYTES)))
+        });
+        update_set(&mut self.oversized, change, |volume| {
+            let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
+            Vec::from_iter(parameters.is_oversized_volume(byte_count).then_some((byte_count, volume.id)))
         });
         let compute_margin = |volume: Option<&Volume>| volume.map_or(0, |it| it.compute_storage_margin(parameters));
         self.storage_margin += compute_margin(new) - compute_margin(old);
@@ -156,6 +162,11 @@ impl State {
     /// Returns the sum of [`Volume::count_window_bytes`] over the operator's running repairs.
     pub(crate) fn get_repair_bytes(&self, operator_id: &OperatorId) -> u64 {
         self.index.repair_bytes.get(operator_id).copied().unwrap_or(0)
+    }
+
+    /// Finds the bytes and the id of the largest volume that is far beyond `volume_bytes`.
+    pub(crate) fn find_largest_oversized_volume(&self) -> Option<(u64, VolumeId)> {
+        self.index.oversized.get_max().copied()
     }
 
     /// Returns the bytes of the operator's standby copies that may be evicted.

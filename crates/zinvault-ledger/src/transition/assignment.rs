@@ -164,7 +164,8 @@ impl Transition<'_> {
             .sum();
 
         let has_room = |it: &&Candidate| it.count_usable_bytes(SpaceUse::Growth, self.parameters) >= volume_bytes;
-        let mut band: Vec<_> = candidates.iter().filter(has_room).collect();
+        let reserved_ids = self.list_reserved_operators(candidates);
+        let mut band: Vec<_> = candidates.iter().filter(has_room).filter(|it| !reserved_ids.contains(&it.id)).collect();
         prefer_candidates(&mut band, REPLICA_COUNT, |candidate| !candidate.is_unreliable);
         // Only frozen slots above the median count, so a fault that stalls all volumes freezes nobody.
         let frozen_counts = band.iter().map(|candidate| (candidate.frozen_slot_count, candidate.capacity_bytes));

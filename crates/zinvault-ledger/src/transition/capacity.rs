@@ -6,7 +6,7 @@ use super::Transition;
 use super::assignment::Candidate;
 use crate::deal::Deal;
 use crate::error::{DealError, ensure};
-use crate::ids::{CHUNK_BYTES, OperatorId};
+use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::parity::SIGNER_COUNT;
@@ -19,6 +19,8 @@ const REPAIR_RESERVE_DIVISOR: u64 = 10;
 const PARITY_RESERVE_DIVISOR: u64 = 8;
 /// A volume may exceed `volume_bytes` by this fraction without a check, or else one on full holders could never close.
 const UNCHECKED_EXCESS_DIVISOR: u64 = 8;
+/// The operators that keep room for the repair of the largest volume. No volume has all of them as its holders.
+const RESERVING_OPERATOR_COUNT: usize = REPLICA_COUNT + 1;
 /// Bounds the work of one block.
 const MAX_EVICTIONS_PER_BLOCK: usize = 1_024;
 
@@ -51,16 +53,23 @@ impl Candidate {
     }
 }
 
+impl Parameters {
+    /// Returns whether a volume of `byte_count` bytes needs more room than the reserves provide for.
+    pub(crate) fn is_oversized_volume(&self, byte_count: u64) -> bool {
+        byte_count > self.volume_bytes + self.volume_bytes / UNCHECKED_EXCESS_DIVISOR
+    }
+}
+
 impl State {
     /// Checks that the bonded capacities allow `volume` to take `deal` at the position `first_chunk`.
     ///
     /// The holders must stay within their limit for new copies, and the standbys within their capacity. If there are
     /// operators beside the holders, one of them must have room for a repair.
     pub fn check_capacity(&self, volume: &Volume, first_chunk: u64, deal: &Deal) -> Result<(), DealError> {
-        let (parameters, volume_bytes) = (self.parameters(), self.parameters().volume_bytes);
+        let parameters = self.parameters();
         let entry_chunk_count = deal.to_entry_deal().map_or(0, |entry| count_chunks(entry.size));
         let byte_count = (first_chunk + count_chunks(deal.size) + entry_chunk_count).saturating_mul(CHUNK_BYTES);
-        if !self.rules().checks_deal_capacity || byte_count <= volume_bytes + volume_bytes / UNCHECKED_EXCESS_DIVISOR {
+        if !self.rules().checks_deal_capacity || !parameters.is_oversized_volume(byte_count) {
             return Ok(());
         }
         let has_room = |operator_id: &OperatorId, space_use: SpaceUse, evictable_bytes: u64| {
@@ -88,6 +97,26 @@ impl State {
 }
 
 impl Transition<'_> {
+    /// Lists the `candidates` in which a new volume would take the room for the repair of the largest oversized one.
+    pub(super) fn list_reserved_operators(&self, candidates: &[Candidate]) -> Vec<OperatorId> {
+        let largest = self.state.find_largest_oversized_volume().filter(|_| self.state.rules().checks_deal_capacity);
+        let Some((byte_count, volume_id)) = largest else { return Vec::new() };
+        let holder_ids = self.state.get_volume(volume_id).map(Volume::holder_ids).unwrap_or_default();
+        let count_room = |candidate: &Candidate, space_use| {
+            candidate
+                .count_usable_bytes(space_use, self.parameters)
+                .saturating_add(self.state.get_evictable_bytes(&candidate.id))
+        };
+        let can_repair =
+            |it: &&Candidate| !holder_ids.contains(&it.id) && count_room(it, SpaceUse::Repair) >= byte_count;
+        let mut reserving = Vec::from_iter(candidates.iter().filter(can_repair));
+        reserving.sort_by_cached_key(|candidate| std::cmp::Reverse(count_room(candidate, SpaceUse::Repair)));
+        reserving.truncate(RESERVING_OPERATOR_COUNT);
+        // The room comes on top of the ordinary reserve, which the failed holder's other volumes take.
+        reserving.retain(|it| count_room(it, SpaceUse::Growth) < byte_count + self.parameters.volume_bytes);
+        reserving.into_iter().map(|candidate| candidate.id).collect()
+    }
+
     /// Removes standbys of closed volumes, where that gives their operator room for `byte_count` bytes of `space_use`.
     ///
     /// An operator with a full disk gives up that many bytes too, if too few `candidates` have room.

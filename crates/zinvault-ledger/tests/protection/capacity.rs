@@ -89,3 +89,19 @@ fn a_declared_lack_of_space_evicts_no_standby_while_nothing_needs_the_room() {
     network.run_for(HOUR_MS);
     assert_eq!(network.count_outcomes(|outcome| matches!(outcome, Outcome::StandbyEnded { .. })), 0);
 }
+
+#[test]
+fn later_uploads_leave_the_room_for_the_repair_of_a_large_file() {
+    let mut network = start_small_operators(Parameters { standby_count: 0, ..build_parameters() }, 40, 0);
+    network.run_for(MINUTE_MS);
+    let volume_id = network.upload_file(12 * GIB).unwrap();
+    for _ in 0..12 {
+        network.run_for(10 * MINUTE_MS);
+        while network.upload_file(GIB).is_some() {}
+    }
+    let [holder_id, ..] = get_volume(&network, volume_id).holder_ids();
+    network.stop_operators(&[holder_id]);
+    network.run_for(REPAIR_DEADLINE_MS);
+    assert!(!get_volume(&network, volume_id).holder_ids().contains(&holder_id));
+    assert_eq!(network.count_degraded_volumes(), 0);
+}
