@@ -10,7 +10,7 @@ use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, Opera
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
 use zinvault_ledger::transition::execute_block;
-use zinvault_ledger::volume::ReplicaStatus;
+use zinvault_ledger::volume::{Replica, ReplicaStatus};
 
 use crate::support::*;
 
@@ -126,9 +126,27 @@ fn start_upgraded_chain(parameters: &Parameters) -> (TestChain, Vec<Outcome>) {
     (chain, outcomes)
 }
 
-/// Returns the outcomes of all blocks, reverted ones included.
-fn run_random_chain(seed: u64) -> Vec<Outcome> {
-    println!("seed {seed}");
+/// Runs until parity covers a new volume, and returns the loss reports of all holders of its first shard.
+fn prepare_shard_loss(chain: &mut TestChain) -> Vec<VerifiedBatch> {
+    chain.run_until(State::is_idle);
+    let (member_id, _) = save_upload(chain, chain.state.parameters().volume_bytes as usize);
+    let find_coverage = |_| {
+        let batches = sign_shards(chain, |_, digests| Some(digests));
+        chain.run_block(batches);
+        get_volume(chain, member_id).parity.coverage
+    };
+    let volume_id = (0..200).find_map(find_coverage).expect("parity never covers the volume").group_id;
+    let sign_report = |holder: &Replica| {
+        let action = OperatorAction::ReportLoss { volume_id, replica_root: holder.version.replica_root };
+        chain.sign_operator_action(holder.operator_id, action)
+    };
+    get_volume(chain, volume_id).holders().iter().map(sign_report).collect()
+}
+
+/// Returns the outcomes of all blocks, reverted ones included. With `loses_shard`, the first random block ends a parity
+/// group, which random records alone rarely do.
+fn run_random_chain(seed: u64, loses_shard: bool) -> Vec<Outcome> {
+    println!("seed {seed}, loses_shard {loses_shard}");
     let parameters = Parameters {
         volume_bytes: 4_096,
         refresh_window_chunks: 1,
@@ -148,6 +166,7 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
         2 => start_upgraded_chain(&parameters),
         _ => (TestChain::new(parameters, OPERATOR_COUNT, ACCOUNT_COUNT), Vec::new()),
     };
+    let mut loss_reports = if loses_shard { prepare_shard_loss(&mut chain) } else { Vec::new() };
     let mut ancestors = Vec::new();
     let mut restored_state = chain.state.clone();
     // The first uploads expire before the end.
@@ -162,6 +181,7 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
             chain.offline_ids = (1..12).filter(|_| random.random_bool(offline_share)).map(derive_operator_id).collect();
         }
         let mut batches = sign_shards(&mut chain, |_, digests| Some(digests));
+        batches.append(&mut loss_reports);
         batches.extend((0..5).filter_map(|_| draw_batch(&mut chain, &mut random)));
         let is_sealing_stalled = (40..48).contains(&chain.state.height());
         let built = if is_sealing_stalled { chain.produce_block(batches) } else { chain.run_block(batches) };
@@ -186,8 +206,9 @@ fn run_random_chain(seed: u64) -> Vec<Outcome> {
 #[test]
 fn credits_are_conserved_across_random_records_and_reorgs() {
     let seed_count = std::env::var("ZINVAULT_TEST_SEEDS").map_or(6, |text| text.parse().unwrap());
+    let runs = (0..seed_count).map(|seed| run_random_chain(seed, false)).chain([run_random_chain(0, true)]);
     let variants: std::collections::HashSet<_> =
-        (0..seed_count).flat_map(run_random_chain).map(|outcome| std::mem::discriminant(&outcome)).collect();
+        runs.flatten().map(|outcome| std::mem::discriminant(&outcome)).collect();
     let decode_variant = |tag| borsh::BorshDeserialize::deserialize(&mut &[&[tag][..], &[0; 1_024]].concat()[..]).ok();
     for outcome in (0..=u8::MAX).filter_map(decode_variant) {
         assert!(variants.contains(&std::mem::discriminant::<Outcome>(&outcome)), "no run reaches {outcome:?}");

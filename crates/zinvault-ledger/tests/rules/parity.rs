@@ -25,7 +25,8 @@ fn fill_volumes(chain: &mut TestChain, volume_count: usize) -> Vec<VolumeId> {
 /// Returns a chain of 12 operators with one forming group.
 fn start_group(parameters: Parameters) -> (TestChain, Vec<VolumeId>, FormingGroup) {
     let mut chain = start_chain_with(parameters, 12);
-    let member_ids = fill_volumes(&mut chain, 3);
+    // The volumes close in consecutive blocks. Three complete saves can exceed `parity_wait_ms`, which splits the group.
+    let member_ids = Vec::from_iter((0..3).map(|_| record_upload(&mut chain, VOLUME_BYTES).0));
     chain.run_until(|state| !state.forming_groups().is_empty());
     let group = chain.state.forming_groups()[0].clone();
     assert_eq!(group.members.len(), 3);
