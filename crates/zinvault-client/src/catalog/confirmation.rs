@@ -25,6 +25,8 @@ use super::{Change, Entry, Origin, compute_next_time};
 struct ObservedState {
     height: Height,
     start_time_ms: u64,
+    /// Unset before protocol version 4, when an earlier release may acknowledge a conditional write regardless.
+    fails_conditions: bool,
     /// Content with a later time is not confirmed.
     max_time_ms: u64,
 }
@@ -37,6 +39,8 @@ pub(super) struct Confirmation {
     pub start_time_ms: u64,
     /// The block whose state that `put` read at its start.
     pub observed_height: Height,
+    /// Whether an earlier conditional write fails.
+    pub fails_conditions: bool,
     /// When the path got that content.
     pub content_time_ms: u64,
 }
@@ -74,7 +78,8 @@ pub(super) async fn find_confirmation(sources: &Sources, path: &[u8]) -> Option<
             && let Some(bounds) = key.strip_prefix(&key_prefix[..])
         {
             if let Ok((start, end)) = codec::decode::<(Vec<u8>, Vec<u8>)>(bounds, bounds.len())
-                && let Some((_, ObservedState { height, start_time_ms, max_time_ms })) = decode_value(&value)
+                && let Some((_, ObservedState { height, start_time_ms, fails_conditions, max_time_ms })) =
+                    decode_value(&value)
                 && (&start[..]..&end[..]).contains(&suffix)
                 && entry.modified_at_ms <= max_time_ms
             {
@@ -83,6 +88,7 @@ pub(super) async fn find_confirmation(sources: &Sources, path: &[u8]) -> Option<
                     time_ms,
                     start_time_ms: start_time_ms.min(time_ms),
                     observed_height: height,
+                    fails_conditions,
                     content_time_ms,
                 }));
             }

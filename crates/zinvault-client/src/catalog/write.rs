@@ -163,7 +163,10 @@ impl StampedWrite {
             None => confirmation.start_time_ms >= time_ms,
             // The guard of a `put` has the time of the whole state that it has read. Others have that of the path.
             Some(guard) if self.write.get_start_time().is_some() => confirmation.time_ms > guard.time_ms,
-            Some(_) => (1..=confirmation.observed_height).contains(&self.stamp.series_id.height),
+            Some(_) => {
+                confirmation.fails_conditions
+                    && (1..=confirmation.observed_height).contains(&self.stamp.series_id.height)
+            }
         })
     }
 }

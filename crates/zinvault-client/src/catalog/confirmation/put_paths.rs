@@ -51,7 +51,12 @@ impl PutPaths {
     pub fn new(catalog: &Catalog) -> Self {
         let snapshot = catalog.snapshot.lock().clone();
         let start_time_ms = catalog.estimate_start_time(&snapshot);
-        let state = ObservedState { height: snapshot.height, start_time_ms, max_time_ms: snapshot.get_clock() };
+        let state = ObservedState {
+            height: snapshot.height,
+            start_time_ms,
+            fails_conditions: snapshot.has_exclusive_commits,
+            max_time_ms: snapshot.get_clock(),
+        };
         Self { file_ids: HashMap::new(), state }
     }
 

@@ -147,3 +147,16 @@ async fn write_that_begins_during_a_put_replaces_its_unchanged_content() {
     fixture.save_entry(entry);
     fixture.assert_listing("d/a=2 d/b=3").await;
 }
+
+#[tokio::test]
+async fn confirmation_fails_no_condition_before_protocol_version_4() {
+    let fixture = Fixture::new();
+    fixture.store.0.lock().lacks_exclusive_commits = true;
+    fixture.put_files("a", &["a"]).await;
+    let gateway = fixture.open_catalog();
+    let guard = Some(gateway.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+    let write = gateway.begin_write(Write { guard, ..build_write("a") });
+    fixture.put_files("a", &["a"]).await;
+    assert!(gateway.apply_write(&write, Some(make_deal(2))).await.unwrap());
+    fixture.assert_listing("a=2").await;
+}
