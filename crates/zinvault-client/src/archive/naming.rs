@@ -232,6 +232,21 @@ mod tests {
     use crate::{AccountKey, Network};
 
     #[tokio::test]
+    #[should_panic(expected = "known issue: a chosen name counts as an earlier shape of its local path")]
+    async fn local_name_deletes_no_chosen_name_below_it() {
+        let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
+        let catalog = Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap();
+        for name in ["backup/monday", "backup"] {
+            let root = build_root(Path::new("backup"), ArchivePath::new(name.into()).ok()).unwrap();
+            let view = catalog.fetch_view().await.unwrap();
+            let change = describe_local_file(&view, &MemoryStore::build_deal(1), Some(&root.name), &root).await;
+            catalog.apply_change(change).await.unwrap();
+        }
+        let is_listed = catalog.get_local_view().find_entry(b"backup/monday").await.is_some();
+        assert!(is_listed, "known issue: a chosen name counts as an earlier shape of its local path");
+    }
+
+    #[tokio::test]
     async fn manifest_entries_belong_only_to_a_tree_with_mostly_equal_files() {
         let genesis_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.1.0/genesis.json");
         let scan = Scan::new(&[], &Network::read_genesis_file(&genesis_path).unwrap());
