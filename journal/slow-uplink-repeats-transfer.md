@@ -8,4 +8,5 @@ Found by the project's long test of slow uplinks, which failed in some runs.
 - **Fix.** All lanes count. Until a later transfer has succeeded, a hedge waits for the delay that applies now.
 - **Test.** `transfer_that_later_ones_slow_down_is_not_repeated`.
 - **Cost.** A gateway with many light accounts hedges later, by twice the time that a file takes at its share of the link.
-- **Open.** The long test still fails in one of its 18 cases: a gateway used 71% of 100 Mbit/s for files of 100 KB, in one run on a busy machine. The cause is unknown.
+- **A second cause was in the test.** It measured 71% to 75% for a gateway with files of 100 KB at 100 Mbit/s. A trace showed that nearly all bytes
+  had passed after 66 s of the measured 85: any later request of 1,200 bytes or more counted as a file. The proxy now recognizes a marker in the files.

@@ -55,7 +55,9 @@ fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u
     for (name, save_files) in
         [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>])), ("gateway", save_with_gateway)]
     {
-        let contents = Vec::from_iter((0..file_count).map(|_| generate_content(rand::random(), file_size as usize)));
+        let contents = Vec::from_iter(
+            (0..file_count).map(|_| Uplink::mark_payload(generate_content(rand::random(), file_size as usize))),
+        );
         save_files(devnet, &uplink, &contents);
         let (usage, saved_bytes) = (uplink.take_usage(), (file_count * file_size) as f64);
         let (start_time, end_time) = usage.payload_times.unwrap();

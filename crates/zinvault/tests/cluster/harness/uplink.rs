@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep_until};
 const ONE_WAY_DELAY: Duration = Duration::from_millis(50);
 /// What one connection may have queued on the link. It hides the granularity of timers.
 const QUEUE_DURATION: Duration = Duration::from_millis(20);
-/// A read of this length belongs to a file, and not to a query.
-const MIN_PAYLOAD_LENGTH: usize = 1_200;
+/// A read with this marker belongs to a file, and not to a query or a catalog.
+const PAYLOAD_MARKER: &[u8] = b"<payload>";
+const MARKER_INTERVAL_BYTES: usize = 512;
 
 /// What the link has carried toward the network.
 #[derive(Debug, Default)]
@@ -46,6 +47,14 @@ impl Uplink {
         Self { url, usage, _runtime: runtime }
     }
 
+    /// Makes `content` count in [`UplinkUsage::payload_times`].
+    pub fn mark_payload(mut content: Vec<u8>) -> Vec<u8> {
+        for chunk in content.rchunks_exact_mut(MARKER_INTERVAL_BYTES) {
+            chunk[MARKER_INTERVAL_BYTES - PAYLOAD_MARKER.len()..].copy_from_slice(PAYLOAD_MARKER);
+        }
+        content
+    }
+
     /// Returns the usage since the last call.
     pub fn take_usage(&self) -> UplinkUsage {
         std::mem::take(&mut self.usage.lock())
@@ -64,11 +73,11 @@ async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<M
     let node = TcpStream::connect((Ipv4Addr::LOCALHOST, address.port())).await.ok()?;
     node.set_nodelay(true).ok()?;
     let (node_reader, node_writer) = node.into_split();
-    let reserve_link = |length: usize| {
-        let mut usage = usage.lock();
+    let reserve_link = |chunk: &[u8]| {
+        let (mut usage, length) = (usage.lock(), chunk.len());
         let start_time = usage.free_time.into_iter().fold(Instant::now(), Instant::max);
         let end_time = start_time + Duration::from_secs_f64(length as f64 / bytes_per_second as f64);
-        if length >= MIN_PAYLOAD_LENGTH {
+        if chunk.windows(PAYLOAD_MARKER.len()).any(|window| window == PAYLOAD_MARKER) {
             usage.payload_times.get_or_insert((start_time, end_time)).1 = end_time;
         }
         usage.sent_bytes += length as u64;
@@ -82,18 +91,18 @@ async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<M
     Some(())
 }
 
-/// `reserve_link` returns the time at which a chunk of the given length has left the sender.
+/// `reserve_link` returns the time at which a chunk has left the sender.
 async fn copy_delayed(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     chunk_length: usize,
-    reserve_link: impl Fn(usize) -> Instant,
+    reserve_link: impl Fn(&[u8]) -> Instant,
 ) {
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     let read_chunks = async move {
         let mut buffer = vec![0; chunk_length];
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
-            let sent_time = reserve_link(length);
+            let sent_time = reserve_link(&buffer[..length]);
             sender.send((sent_time + ONE_WAY_DELAY, buffer[..length].to_vec())).ok()?;
             sleep_until(sent_time - QUEUE_DURATION).await;
         }
