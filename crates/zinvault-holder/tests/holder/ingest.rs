@@ -200,8 +200,9 @@ fn late_sealers_refuse_a_heavy_account_before_a_light_one() {
         let late_ms = viewed.chain.state.ledger_time_ms() + 8 * viewed.chain.state.pace().block_interval_ms();
         while viewed.chain.state.ledger_time_ms() < late_ms {
             viewed.produce_block(Vec::new());
+            // The last block may come so late that the uploads are no longer recent.
+            fixture.entry.give_view(viewed.build_view());
         }
-        fixture.entry.give_view(fixture.viewed.build_view());
         let scopes = [0, 1].map(|account_index| {
             let deal = Deal { account_id: derive_account_id(account_index), ..fixture.build_deal(0, 8).deal };
             let mut ingest = fixture.entry.holder.access_ingest(fixture.entry.now_ms);
