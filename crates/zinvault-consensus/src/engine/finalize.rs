@@ -167,12 +167,16 @@ impl<B: Backend> Engine<B> {
         self.handle_new_root();
     }
 
+    pub(super) fn update_voter_weights(&mut self) {
+        self.peers.voter_weights = self.chain.collect_voter_weights();
+        self.sync.discard_sampled_voters();
+    }
+
     pub(super) fn handle_new_root(&mut self) {
         self.update_clock_slew();
         self.apply_reached_restart();
         if self.peers.voter_weights.set_id != self.chain.tree.root().state().child_voters().set_id {
-            self.peers.voter_weights = self.chain.collect_voter_weights();
-            self.sync.discard_sampled_voters();
+            self.update_voter_weights();
         }
         self.update_tip();
         let finalized_height = self.finalized_height();

@@ -15,7 +15,7 @@ use super::tree::{BlockTree, TreeNode};
 use crate::action::PeerId;
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
-use crate::config::EngineConfig;
+use crate::config::{EngineConfig, Restart};
 use crate::finality::{Precommit, VoteMark};
 use crate::storage::SigningMark;
 use crate::view::ChainPoint;
@@ -25,6 +25,18 @@ pub(super) fn derive_restarted_state(config: &EngineConfig, state: &State) -> Re
     let restart = config.restarts.iter().rfind(|restart| restart.base.hash == state.tip_hash());
     let restarted_state = restart.map(|restart| state.remove_lost_operators(&restart.lost_operators));
     restarted_state.transpose().map_err(|cause| RestoreError::Restart { height: state.height(), cause })
+}
+
+/// Fails if a restart would drop the uncertified base of an earlier one, which the lost operators may have finalized.
+pub(super) fn check_uncertified_bases(restarts: &[Restart]) -> Result<(), RestoreError> {
+    for (index, earlier) in restarts.iter().enumerate().filter(|(_, restart)| restart.is_base_uncertified) {
+        let uncertified_height = earlier.base.height;
+        let mut later_bases = restarts[index..].iter().map(|restart| restart.base);
+        if let Some(base) = later_bases.find(|base| base.height <= uncertified_height && *base != earlier.base) {
+            return Err(RestoreError::UncertifiedBaseDropped { base_height: base.height, uncertified_height });
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the final `state` is at or above the base of a restart, and still has the lost operators as voters.
@@ -107,10 +119,15 @@ impl<B: Backend> Engine<B> {
     ///
     /// Once a quorum has precommitted a block, every honest precommit of a later round is for that block or a
     /// descendant. The latest precommit of over a third of the weight therefore covers every certified block.
+    ///
+    /// A restart resets the mark, so its uncertified base counts as a precommit of round 0 until a certificate covers it.
     pub(super) fn find_uncertified_precommit(&self) -> Option<Precommit> {
-        let (precommit, certified) = (self.mark.vote.find_last_precommit()?, self.finality.get_certified());
-        let mut ancestors = self.chain.tree.list_ancestors(&precommit.block).skip(1);
-        ancestors.any(|node| node.block() == certified).then_some(precommit)
+        let (tree, certified) = (&self.chain.tree, self.finality.get_certified());
+        let is_above_certified =
+            |precommit: &Precommit| tree.list_ancestors(&precommit.block).skip(1).any(|node| node.block() == certified);
+        let is_base_uncertified = !self.adopted_blocks.is_empty() && certified == tree.root().block();
+        let base = Precommit { set_id: tree.root().state().child_voters().set_id, round: 0, block: certified };
+        self.mark.vote.find_last_precommit().filter(is_above_certified).or(is_base_uncertified.then_some(base))
     }
 
     /// Asks for the uncertified base of the next restart, which need not be on the longest chain.
@@ -163,6 +180,7 @@ impl<B: Backend> Engine<B> {
                 let (chain, is_abstaining) = (&self.chain, self.finality.is_abstaining());
                 let is_reset = self.mark.reset_for_restart(&chain.config, chain.tree.root().state(), is_abstaining);
                 self.restart_finality((!is_abstaining).then(|| self.mark.vote.clone()));
+                self.update_voter_weights();
                 self.pending_blocks.clear();
                 self.invalid_hashes.clear();
                 self.production = None;

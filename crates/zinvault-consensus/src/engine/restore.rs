@@ -19,7 +19,7 @@ use super::clock::Clock;
 use super::diagnosis::Diagnosis;
 use super::finalize::{build_finality_proof, push_recent_block};
 use super::pool::Pool;
-use super::restart::derive_restarted_state;
+use super::restart::{check_uncertified_bases, derive_restarted_state};
 use super::timing::Timing;
 use super::tree::{BlockTree, TreeNode, get_parent_ref};
 use crate::backend::Backend;
@@ -44,6 +44,11 @@ pub enum RestoreError {
          {finalized_hash} at height {finalized_height}"
     )]
     WrongRestartBase { base_height: Height, finalized_height: Height, finalized_hash: Hash },
+    #[error(
+        "the restart at height {base_height} would drop the uncertified base of an earlier entry, at height \
+         {uncertified_height}, which may be final; use that base or a descendant"
+    )]
+    UncertifiedBaseDropped { base_height: Height, uncertified_height: Height },
 }
 
 impl<B: Backend> Engine<B> {
@@ -55,6 +60,7 @@ impl<B: Backend> Engine<B> {
         stored: StoredChain,
         mark: Option<SigningMark>,
     ) -> Result<Self, RestoreError> {
+        check_uncertified_bases(&config.restarts)?;
         let StoredChain { snapshot, mut final_blocks, journal } = stored;
         let mut root = snapshot.as_deref().map_or_else(|| build_genesis_node(&config), TreeNode::from_snapshot);
         let snapshot_position = (root.block().height, root.state().tick());

@@ -21,8 +21,8 @@ use zinvault_store::chain::{ChainReader, ChainStore, SegmentKind, ValueFile};
 
 use super::messages::BackfillRequest;
 use super::old_chain::{
-    Urgency, fetch_items, fill_page_roots, fill_proofs, find_recent_start, load_headers, load_proof, retain_segments,
-    use_store,
+    Urgency, fetch_items, fill_page_roots, fill_proofs, find_recent_start, list_restart_child_heights, load_headers,
+    load_proof, retain_segments, use_store,
 };
 use crate::{NodeContext, run_blocking};
 
@@ -138,6 +138,7 @@ async fn find_set_id(context: &Arc<NodeContext>, height: Height) -> Result<u64> 
 async fn heal_history(context: Arc<NodeContext>) -> Result<()> {
     loop {
         tokio::time::sleep(context.time_unit() * 6).await;
+        load_headers(&context, list_restart_child_heights(&context)).await;
         if let Err(error) = refetch_missing_values(&context).await {
             tracing::warn!("cannot heal the stored history: {error:#}");
         }

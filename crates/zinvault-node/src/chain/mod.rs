@@ -38,7 +38,7 @@ use crate::keys::open_signing_mark;
 use clock::EngineClock;
 use driver::Driver;
 use executor::Executor;
-pub(crate) use old_chain::{OldChainCache, load_headers, load_proof, read_final_headers};
+pub(crate) use old_chain::{OldChainCache, list_restart_child_heights, load_headers, load_proof, read_final_headers};
 
 /// Local batches and tickets that wait for the engine.
 const LOCAL_INPUT_QUEUE_LENGTH: usize = 4096;
@@ -90,6 +90,7 @@ pub(crate) fn restore_chain(
         let message = match error {
             RestoreError::InvalidBlock { .. } => format!("cannot restore the chain in {}", directory.display()),
             RestoreError::Restart { .. } | RestoreError::WrongRestartBase { .. } => describe_wrong_restart(config),
+            RestoreError::UncertifiedBaseDropped { .. } => "the entries of chain.restarts conflict".into(),
         };
         anyhow::Error::new(error).context(message)
     })?;

@@ -15,6 +15,7 @@ use zinvault_net::NetworkStatistics;
 use zinvault_seal::Hash;
 
 use crate::NodeContext;
+use crate::chain::{ChainView, list_restart_child_heights};
 use crate::metrics::{Counter, Gauge, Metrics};
 
 #[derive(Serialize)]
@@ -35,7 +36,7 @@ pub(super) struct NodeStatus {
     uncertified_precommit: Option<zinvault_consensus::finality::Precommit>,
     /// The voter sets that the entries of `chain.restarts` have created, for the genesis file.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    restart_set_hashes: Vec<Hash>,
+    restart_set_hashes: Vec<Option<Hash>>,
     peer_count: usize,
     unsynced_reason: Option<String>,
     /// Why no new receipt can be issued.
@@ -53,10 +54,13 @@ pub(super) struct NodeStatus {
     version: &'static str,
 }
 
-/// Omits a restart whose first block is not final, or whose header the node no longer keeps.
-fn list_restart_set_hashes(context: &NodeContext) -> Vec<Hash> {
-    let heights = context.config.chain.restarts.iter().map(|restart| restart.base.height.saturating_add(1));
-    heights.filter_map(|height| Some(context.chain_store.read_header(height).ok()??.header.voter_set_hash)).collect()
+/// Omits a restart whose first block is not final. An entry is `None` until the node has fetched that block's header.
+fn list_restart_set_hashes(context: &NodeContext, view: &ChainView) -> Vec<Option<Hash>> {
+    let read_set_hash = |&height| match view.find_recent_block(height) {
+        Some(block) => Some(block.header().voter_set_hash),
+        None => Some(context.chain_store.read_header(height).ok()??.header.voter_set_hash),
+    };
+    list_restart_child_heights(context).range(..=view.finalized.block.height).map(read_set_hash).collect()
 }
 
 pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {
@@ -78,7 +82,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         certified_height: view.get_certified_block().height,
         certified_hash: view.get_certified_block().hash,
         uncertified_precommit: view.pause_reason.and(view.uncertified_precommit),
-        restart_set_hashes: list_restart_set_hashes(&context),
+        restart_set_hashes: list_restart_set_hashes(&context, &view),
         peer_count: context.network.list_peers().len(),
         unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),
         // A node with a fault of its own cannot judge the network, but a slow network can look like a clock that is ahead.

@@ -194,6 +194,7 @@ impl ChainStore {
         blocks: &[(Arc<ChainBlock>, WitnessProof)],
         proof: &Arc<FinalityProof>,
     ) -> StoreResult<()> {
+        self.write_previous_set_proof(proof)?;
         self.write_handover_proof(proof)?;
         for (block, witness) in blocks {
             let height = block.header().height;
@@ -204,6 +205,18 @@ impl ChainStore {
             self.headers.write_header(&block.block.signed_header)?;
         }
         self.advance_final_height(proof)
+    }
+
+    /// If `proof` finalizes an uncertified handover block after a restart, keeps the last proof of that block's set.
+    fn write_previous_set_proof(&self, proof: &FinalityProof) -> StoreResult<()> {
+        let previous_proof = self.latest_proof.read().clone();
+        if let Some(previous) = previous_proof.filter(|previous| previous.voters.set_id < proof.voters.set_id)
+            && !previous.header.is_handover(&self.genesis_parameters)
+        {
+            self.write_old_proof(&previous)?;
+            self.proofs.sync()?;
+        }
+        Ok(())
     }
 
     fn write_handover_proof(&self, proof: &FinalityProof) -> StoreResult<()> {

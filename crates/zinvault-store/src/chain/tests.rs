@@ -248,3 +248,15 @@ fn page_roots_are_copied_from_the_accumulator_of_an_earlier_release() {
     std::fs::remove_file(fixture.directory.path().join("page-roots")).unwrap();
     fixture.assert_history_paths(&fixture.open_store(None).0, 140);
 }
+
+#[test]
+fn set_without_a_certified_handover_keeps_the_proof_of_its_last_certified_block() {
+    let fixture = Fixture::new(70);
+    let handover_height = fixture.blocks.iter().position(|(block, _)| block.state().is_handover()).unwrap() + 1;
+    let (store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=handover_height - 2);
+    fixture.finalize_blocks(&store, handover_height - 1..=handover_height + 1);
+
+    let expected = fixture.build_snapshot(handover_height - 2).anchor.proof.clone();
+    assert_eq!(fixture.open_store(None).0.read_finality_proof(0).unwrap(), Some(expected));
+}

@@ -4,11 +4,13 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, from_value};
+use zinvault_client::wire::FinalityRequest;
 use zinvault_ledger::Hash;
 
 use crate::harness::{
     Devnet, compute_file_id, generate_content, poll_until, run_command, run_failing_command, wait_until,
 };
+use crate::pruning::call_node;
 
 fn verify_receipt(devnet: &Devnet, receipt: &Value) {
     let path = devnet.get_path("receipt.json");
@@ -17,7 +19,7 @@ fn verify_receipt(devnet: &Devnet, receipt: &Value) {
 }
 
 /// Restarts from the survivors' highest final block, or with `is_base_uncertified` from their highest tip.
-fn restart_survivors(devnet: &mut Devnet, lost: &[usize], survivors: &[usize], is_base_uncertified: bool) {
+pub(crate) fn restart_survivors(devnet: &mut Devnet, lost: &[usize], survivors: &[usize], is_base_uncertified: bool) {
     devnet.kill_nodes(lost);
     let list_statuses = || survivors.iter().map(|&index| devnet.get_node_json(index, "/v1/status").unwrap());
     wait_until("all survivors wait for a quorum", devnet.get_intervals(90), || {
@@ -67,6 +69,28 @@ fn survivors_restart_from_an_uncertified_block() {
     restart_survivors(&mut devnet, &[4, 5], &[0, 1, 2, 3], true);
     verify_receipt(&devnet, &devnet.save_file(&generate_content(2, 100)));
     verify_receipt(&devnet, &old_receipt);
+}
+
+#[test]
+fn proof_of_a_set_with_an_uncertified_handover_is_served_and_backfilled() {
+    // Every seventh block is a handover.
+    let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=1");
+    let get_proof = |devnet: &Devnet, index, set_id| call_node(devnet, index, &FinalityRequest { set_id });
+    let wait_for_set_after = |devnet: &Devnet, set_id| {
+        let find_set_id = || get_proof(devnet, 0, None).map(|proof| proof.voters.set_id).filter(|&id| id > set_id);
+        poll_until(devnet.get_intervals(90), find_set_id).expect("no later voter set finalizes a block")
+    };
+    let set_id = wait_for_set_after(&devnet, 0);
+    restart_survivors(&mut devnet, &[2, 3], &[0, 1], true);
+    wait_for_set_after(&devnet, set_id);
+
+    devnet.kill_nodes(&[1]);
+    fs::remove_dir_all(devnet.cluster.nodes[1].data_dir.join("chain/proofs")).unwrap();
+    devnet.restart_nodes(&[1]);
+    for index in [0, 1] {
+        let proof = poll_until(devnet.get_intervals(60), || get_proof(&devnet, index, Some(set_id)));
+        assert_eq!(proof.map(|proof| proof.voters.set_id), Some(set_id), "node {index}");
+    }
 }
 
 #[test]

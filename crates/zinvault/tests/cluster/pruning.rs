@@ -13,6 +13,7 @@ use zinvault_node::config::NodeConfig;
 
 use crate::harness::{Devnet, build_command, generate_content, poll_until, run_command, wait_until};
 use crate::history::get_events;
+use crate::lost_quorum::restart_survivors;
 
 /// Blocks of 0.4 s, also while idle, because nodes prune only at a snapshot, every 64 blocks.
 const OPTIONS: &str = "--operators 9 --set time_unit_ms=400 \
@@ -164,8 +165,35 @@ fn damaged_and_deleted_copies_of_an_old_header_are_replaced() {
     });
 }
 
+#[test]
+#[ignore = "long run"]
+fn status_lists_a_restart_whose_header_is_old() {
+    let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=2000");
+    (0..2).for_each(|index| set_header_copy_count(&devnet, index, 1));
+    restart_survivors(&mut devnet, &[2, 3], &[0, 1], false);
+    let get_set_hashes =
+        |devnet: &Devnet, index| devnet.get_node_json(index, "/v1/status")?.get("restart_set_hashes").cloned();
+    let expected = poll_until(devnet.get_intervals(90), || get_set_hashes(&devnet, 0)).unwrap();
+    assert!(expected[0].is_string(), "{expected}");
+
+    // This header is in the same segment as that of the restart, but in another page.
+    let fetch_hash = || devnet.get_node_json(0, "/v1/blocks/60")?["parent_hash"].as_str()?.parse().ok();
+    let timeout = devnet.get_intervals(400);
+    let mut network = OldHeaderNetwork { parent_hash: poll_until(timeout, fetch_hash).unwrap(), devnet };
+    wait_until("only the keeper has the segment", timeout, || network.list_copies().len() == 1);
+    let index = (0..2).find(|index| !network.list_copies().contains_key(index)).unwrap();
+    let devnet = &mut network.devnet;
+    assert_eq!(get_set_hashes(devnet, index).as_ref(), Some(&expected));
+
+    // A node that starts from a snapshot has to fetch the header.
+    devnet.kill_nodes(&[index]);
+    std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("chain")).unwrap();
+    devnet.restart_nodes(&[index]);
+    wait_until("the status has the hash", timeout, || get_set_hashes(devnet, index).as_ref() == Some(&expected));
+}
+
 /// Posts `request` to one node, and returns `None` unless it succeeds.
-fn call_node<R: Request>(devnet: &Devnet, index: usize, request: &R) -> Option<R::Response> {
+pub(crate) fn call_node<R: Request>(devnet: &Devnet, index: usize, request: &R) -> Option<R::Response> {
     let url = format!("{}{}", devnet.cluster.nodes[index].process.url, R::PATH);
     let response = devnet.http.post(url).body(codec::encode(request)).send().ok()?.error_for_status().ok()?;
     Some(codec::decode(&response.bytes().ok()?, R::MAX_RESPONSE_LENGTH).unwrap())

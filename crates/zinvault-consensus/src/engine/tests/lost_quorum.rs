@@ -367,3 +367,39 @@ fn survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_o
     network.wait_until_final(4..5, base_height + 1);
     assert!(network.get_view(4).is_abstaining);
 }
+
+#[test]
+fn survivor_without_a_mark_votes_after_catching_up_to_the_base() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    network.stop_nodes(0..3);
+    network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
+    let base_height = configure_restart(&mut network);
+    network.stop_nodes(SURVIVORS);
+    (network.nodes[5].store, network.nodes[5].mark) = (MemoryStore::default(), None);
+    network.start_nodes(3..6);
+    network.wait_until_final(3..6, base_height + 1);
+}
+
+#[test]
+fn second_restart_keeps_the_uncertified_base_of_the_first() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 2);
+    let base = lose_operators_with_certificate(&mut network).certificate.target;
+    network.start_nodes(3..5);
+    network.wait_for_views(3..5, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
+    let lost_ids = Vec::from([0, 1, 2, 5, 6].map(derive_operator_id));
+    assert_eq!(configure_restart(&mut network), base.height);
+    (3..5).for_each(|index| network.nodes[index].config.restarts[1].lost_operators.clone_from(&lost_ids));
+
+    let low_restart = Restart::new(network.get_view(3).get_certified_block(), lost_ids);
+    network.nodes[3].config.restarts.push(low_restart);
+    assert!(matches!(network.restore_engine(3), Err(RestoreError::UncertifiedBaseDropped { .. })));
+    network.nodes[3].config.restarts.pop();
+
+    for height in [base.height + 1, base.height + 10] {
+        network.start_nodes(3..5);
+        // This also compares the final blocks with those of the lost operators.
+        network.wait_until_final(3..5, height);
+    }
+}

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use tokio::sync::Semaphore;
+use zinvault_consensus::Restart;
 use zinvault_ledger::crypto::verify_signatures;
 use zinvault_ledger::header::{Header, SignedHeader};
 use zinvault_ledger::ids::Height;
@@ -52,6 +53,11 @@ pub(crate) async fn load_headers(context: &Arc<NodeContext>, mut heights: BTreeS
         indices.for_each_concurrent(MAX_CONCURRENT_FETCHES, load_page).await;
     };
     let _ = tokio::time::timeout(ON_DEMAND_TIMEOUT_UNITS * context.time_unit(), load_pages).await;
+}
+
+/// Lists the heights of the first blocks after the configured restarts. Every node keeps their headers for its status.
+pub(crate) fn list_restart_child_heights(context: &NodeContext) -> BTreeSet<Height> {
+    context.config.chain.restarts.iter().map(|restart| restart.base.height.saturating_add(1)).collect()
 }
 
 fn is_provable(store: &ChainStore, height: Height, final_height: Height) -> bool {
@@ -169,7 +175,16 @@ async fn has_proof(context: &Arc<NodeContext>, set_id: u64) -> bool {
     matches!(use_store(context, move |_, store| Ok(store.read_finality_proof(set_id)?)).await, Ok(Some(_)))
 }
 
-/// Completes the proofs of `set_ids`.
+/// Returns the highest block that `restarts` may have adopted without a certificate while `final_height` was the last
+/// final one, or else `final_height`.
+fn find_last_uncertified_height(restarts: &[Restart], final_height: Height, confirmation_depth: u64) -> Height {
+    let base_heights = restarts.iter().filter(|it| it.is_base_uncertified).map(|it| it.base.height);
+    BTreeSet::from_iter(base_heights).into_iter().fold(final_height, |height, base_height| {
+        if base_height.saturating_sub(height) <= confirmation_depth { height.max(base_height) } else { height }
+    })
+}
+
+/// Completes the proofs of `set_ids`. Each is of a handover block, unless a restart has left that without a certificate.
 pub(in crate::chain) async fn fill_proofs(
     context: &Arc<NodeContext>,
     set_ids: Range<u64>,
@@ -184,13 +199,24 @@ pub(in crate::chain) async fn fill_proofs(
         }
         let store_proofs = move |context: &Arc<NodeContext>, proofs: &[FinalityProof]| {
             let proofs = Vec::from_iter((first..=last).rev().zip(proofs));
-            let headers = read_final_headers(context, proofs.iter().map(|(_, proof)| proof.header.height).collect());
+            let find_end_height = |header: &Header| match header.is_handover(context.parameters()) {
+                true => header.height,
+                false => {
+                    let confirmation_depth = context.parameters().confirmation_depth;
+                    find_last_uncertified_height(&context.config.chain.restarts, header.height, confirmation_depth)
+                }
+            };
+            let heights = proofs.iter().flat_map(|(_, proof)| [proof.header.height, find_end_height(&proof.header)]);
+            let headers = read_final_headers(context, heights.collect());
             for &(set_id, proof) in &proofs {
                 let (header, parameters) = (&proof.header, context.parameters());
-                let is_handover = header.is_handover(parameters) && header.get_set_id(parameters) == set_id;
+                let is_last_proof = (headers.get(&find_end_height(header)))
+                    .is_some_and(|end| end.is_handover(parameters) || end.get_set_id(parameters) > set_id);
                 ensure!(
-                    is_handover && headers.get(&header.height) == Some(header),
-                    "the proof for voter set {set_id} is not of that set's handover block"
+                    is_last_proof
+                        && header.get_set_id(parameters) == set_id
+                        && headers.get(&header.height) == Some(header),
+                    "the proof for voter set {set_id} is not of that set's last certified block"
                 );
                 // The header is final and commits to the set, so the proof's own voters can be trusted.
                 TrustedVoters::from_genesis(context.network_id, proof.voters.clone()).verify_finality(proof)?;

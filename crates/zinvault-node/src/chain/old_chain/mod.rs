@@ -20,7 +20,7 @@ use zinvault_store::chain::ChainStore;
 
 pub(super) use self::fetch::{Urgency, fetch_items};
 pub(super) use self::load::{fill_page_roots, fill_proofs};
-pub(crate) use self::load::{load_headers, load_proof, read_final_headers};
+pub(crate) use self::load::{list_restart_child_heights, load_headers, load_proof, read_final_headers};
 pub(super) use self::retention::{find_recent_start, retain_segments};
 use crate::{NodeContext, run_blocking};
 

@@ -17,7 +17,7 @@ use zinvault_store::chain::{ChainReader, ChainStore, Segment, SegmentKind};
 use super::checks::has_enough_copies;
 use super::keepers::Keepers;
 use super::load::{PAGE_LENGTH, fill_pages};
-use super::{Urgency, fill_page_roots, fill_proofs, read_final_headers, use_store};
+use super::{Urgency, fill_page_roots, fill_proofs, list_restart_child_heights, read_final_headers, use_store};
 use crate::NodeContext;
 
 /// The pages and proofs, fetched on demand, that cause a deletion: about 80 MB of pages.
@@ -148,7 +148,10 @@ async fn run_pass(context: &Arc<NodeContext>, keepers: &Arc<Keepers>, end_height
         }
         if end.kind == SegmentKind::Headers {
             let used_pages = context.old_chain.used_pages.lock();
-            spared_keys.extend(used_pages.iter().map(|index| index * PAGE_LENGTH..(index + 1) * PAGE_LENGTH));
+            let restart_heights = list_restart_child_heights(context);
+            let restart_pages = restart_heights.range(..end_height).map(|height| height / PAGE_LENGTH);
+            let spared_pages = used_pages.iter().copied().chain(restart_pages);
+            spared_keys.extend(spared_pages.map(|index| index * PAGE_LENGTH..(index + 1) * PAGE_LENGTH));
         }
         use_store(context, move |_, store| Ok(store.delete_segments_before(end, &spared_keys)?)).await?;
     }
