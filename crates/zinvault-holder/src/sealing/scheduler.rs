@@ -88,7 +88,9 @@ impl Scheduler {
             let volume = find_decodable_volume(context, task)?;
             let is_speculative = self.progress.is_decoded_by_other(context, volume);
             if is_speculative
-                && (self.progress.is_repaired_by_others(context, volume) || self.runs_needed_repair(context))
+                && (self.progress.is_repaired_by_others(context, volume)
+                    || self.progress.has_faster_leader(context, volume)
+                    || self.runs_needed_repair(context))
             {
                 return None;
             }
@@ -116,7 +118,8 @@ impl Scheduler {
     /// repairs yield to the others in the same way.
     pub fn start_round(&mut self, context: &mut Context) {
         self.waiting_tasks = plan_sealing_tasks(context.tip(), &context.operator_id);
-        self.progress.handle_tip(context, &self.waiting_tasks);
+        let decoding_id = self.running_tasks.values().find(|it| it.is_decoding_retry).map(|it| it.task.volume_id);
+        self.progress.handle_tip(context, &self.waiting_tasks, decoding_id);
         self.waiting_tasks.sort_by_cached_key(|task| self.progress.is_redundant(context, task.volume_id));
         let has_task = |volume_id: VolumeId| self.waiting_tasks.iter().any(|task| task.volume_id == volume_id);
         self.backoffs.retain(|volume_id, _| has_task(*volume_id));
@@ -135,6 +138,7 @@ impl Scheduler {
             } else if running.is_decoding_retry {
                 context.tip().get_volume(volume_id).is_some_and(|volume| {
                     self.progress.is_repaired_by_others(context, volume)
+                        || self.progress.has_faster_leader(context, volume)
                         || has_needed_work && self.progress.is_decoded_by_other(context, volume)
                 })
             } else {

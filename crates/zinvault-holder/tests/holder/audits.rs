@@ -170,12 +170,12 @@ fn a_holder_that_sends_heartbeats_but_fails_its_checks_gets_ever_fewer_demands()
     assert!(matches!(demand_counts, [2..=4, 5..=8]), "{demand_counts:?}");
 }
 
-#[test]
-fn standby_demands_audits_of_three_holders_that_excuse_each_other() {
-    let mut audited = AuditedChain::start_with(Parameters::dev(), 7);
+/// Lets a volume's holders pass only each other's checks. Returns them, and the operators that get a demand.
+fn run_colluding_holders(parameters: Parameters, duration_ms: u64) -> ([OperatorId; 3], BTreeSet<OperatorId>) {
+    let mut audited = AuditedChain::start_with(parameters, 7);
     let (volume_id, holder_ids) = audited.viewed.record_upload(5_000);
     let mut colluders = BTreeMap::from_iter(audited.holders.extract_if(.., |id, _| holder_ids.contains(id)));
-    let end_ms = audited.state().timestamp_ms() + 35_000;
+    let end_ms = audited.state().timestamp_ms() + duration_ms;
     while audited.state().timestamp_ms() < end_ms {
         let mut batches = audited.collect_batches(|check, _| check.volume_id != volume_id);
         std::mem::swap(&mut audited.holders, &mut colluders);
@@ -188,7 +188,22 @@ fn standby_demands_audits_of_three_holders_that_excuse_each_other() {
         Outcome::AuditOpened { operator_id, demander: Some(_), .. } => Some(*operator_id),
         _ => None,
     }));
+    let is_suspected = |id| audited.state().get_operator(id).unwrap().last_heartbeat_request.is_some();
+    assert!(holder_ids.iter().all(is_suspected));
+    (holder_ids, audited_ids)
+}
+
+#[test]
+fn standby_demands_audits_of_three_holders_that_excuse_each_other() {
+    let (holder_ids, audited_ids) = run_colluding_holders(Parameters::dev(), 35_000);
     assert_eq!(audited_ids, holder_ids.into());
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outsider's failed spot checks cause no demand")]
+fn outsider_demands_audits_of_three_holders_that_excuse_each_other() {
+    let (_, audited_ids) = run_colluding_holders(Parameters { standby_count: 0, ..Parameters::dev() }, 150_000);
+    assert!(!audited_ids.is_empty(), "known issue: an outsider's failed spot checks cause no demand");
 }
 
 #[test]

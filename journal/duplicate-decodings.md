@@ -1,0 +1,13 @@
+# Duplicate decodings made a repair miss its 15 minutes
+
+Found by a sweep of the simulator: `mass-failure-false-progress --nodes 20 --operators 20 --blocks 24 --seed 4100004` had `refused_repair_s` 900.8.
+
+- **Where the time went.** The peers' links decode about 5.5 GiB in 100 s, and were busy from the first minute on. The 36 refused volumes need 36 GiB,
+  and 46 were decoded. Five honest replacements decoded the last volume at once, and slowed each other.
+- **Cause.** Since the fix for [false progress](false-progress-defers-decoding.md), every idle replacement decoded behind a leader, however fast that was.
+- **Wrong guess.** Decodings of shards took none of the bandwidth.
+- **Fix.** A replacement measures its own decoding rate and the leader's from their seal records. It decodes behind a leader only if it expects to need less than
+  two thirds of the leader's remaining time, or has not decoded for 400 s. It still overtakes slow false progress, and fast false progress soon reaches the volume's end.
+- **Test.** `replacement_decodes_behind_a_leader_only_if_it_can_finish_first` in `zinvault-holder`.
+- **Cost.** While the links are saturated, false progress can again defer one volume's decoding, by at most seven minutes. The links then decode other volumes.
+- **Not changed.** `repair_s` is bound by sealing: 13 honest operators at 48 MiB/s need about 720 s for 0.47 TB, and start after 55 s.
