@@ -8,8 +8,13 @@ A model tester suspected it from the code. It was reproduced with terms of 90 s.
 - **Test.** `expired_deal_of_another_account_does_not_keep_a_withheld_file_public`.
 - **Cost.** Any account's order now also ends public reads of a file whose deals have all expired.
 
-## Still open
+## Audits, tickets and shards
 
-The ledger does not exempt such a deal, so audits and tickets reveal single chunks, and its positions in parity shards stay public.
-Holders locate deals only after an order or an append. With expiry in the ledger's rule they would also need a timer for each deal, or they
-would fail audits. That was not built. Test: `expired_deal_of_another_account_is_withheld`.
+The ledger did not exempt such a deal, so audits and tickets revealed single chunks, and its positions in parity shards stayed public.
+
+- **Fix** (version 4). Any account's order withholds the file's expired deals. Holders keep the next such expiry of each volume, and
+  locate the deal then. Its record names no account, so the state's layout is unchanged.
+- **Tests.** `expired_deal_of_another_account_is_withheld`, `expired_deal_is_exempt_while_any_account_withholds_its_file`,
+  `no_block_reveals_the_expired_deal_of_another_account`.
+- **Cost.** For the fee of an order, anybody can remove the tickets of an expired file. As after an order, shards are exempt only once a
+  block has the location. If all holders are down at the expiry, that waits for their return or for the repair.

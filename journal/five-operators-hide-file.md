@@ -23,9 +23,4 @@ Liars and honest operators that are cut off with the client can reach a third to
 stalled. Only answers from two thirds would tell the two apart, and then no name could be read during any stall.
 Test: `two_liars_and_one_cut_off_operator_do_not_hide_a_file`.
 
-Two lying holders hide one account's deal while the other copies are unreachable, since the index does not name accounts.
-Waiting for every holder would block each upload of bytes that another account has stored, whenever one of them is down. Having
-a third of the weight fetch the volume's deals would move 74 MB for each such volume.
-Making the two holders prove another account's deal would not suffice, since they can store the same bytes in that volume. A complete fix
-has the indexes list each deal's index, and the holders prove all of those deals, pending ones included. It changes both routes, and was not built.
-Test: `two_holders_do_not_hide_the_deal_of_an_account`.
+See also [two lying holders](two-holders-hide-deal.md).

@@ -22,7 +22,7 @@ const DELAY_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A connection to one network. Share one client among all uploads and reads, so that their requests are batched.
 pub struct Client {
     pub(crate) light_client: Arc<LightClient>,
-    pub(crate) state: StateReader,
+    pub(crate) state: Arc<StateReader>,
     pub(crate) proofs: ProofCache,
     pub(crate) lookup: Lookup,
     pub(crate) sender: Sender,
@@ -47,13 +47,14 @@ impl Client {
         let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone())), JoinSet::new());
         light_client.spawn_tasks(&mut tasks);
         tasks.spawn(tracker.clone().follow_events());
+        let state = Arc::new(StateReader::spawn(&light_client));
         Ok(Arc::new_cyclic(|client| {
             tasks.spawn(refresh_known_orders(client.clone(), light_client.network.time_unit()));
             Self {
                 catalogs: Catalogs::new(client.clone(), data_directory),
-                state: StateReader::spawn(&light_client),
+                state: state.clone(),
                 proofs: ProofCache::new(light_client.clone()),
-                lookup: Lookup::spawn(&light_client),
+                lookup: Lookup::spawn(&light_client, state),
                 sender: Sender::new(light_client.clone()),
                 tracker,
                 segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),

@@ -1,10 +1,11 @@
 //! A saved file's history: its deal and seals from its receipt, and the audits and repairs of its volumes since then.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use serde::Serialize;
-use zinvault_ledger::history::{HistoryGap, HistoryProof, OutcomePosition};
+use zinvault_ledger::history::{EventCount, HistoryGap, HistoryProof, OutcomePosition};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::light::verify_ancestor;
 use zinvault_ledger::outcome::Outcome;
@@ -19,6 +20,10 @@ use crate::{Client, ClientError, OrderDocument};
 
 /// The attempts to fill a gap that may be due only to keepers that have not indexed the latest blocks.
 const MAX_RECENT_GAP_RETRY_COUNT: usize = 3;
+/// The operators that one step of the search for an expired volume's keepers asks.
+const MAX_CONCURRENT_SOURCES: usize = 64;
+/// That search starts no further step after this time.
+const MAX_KEEPER_SEARCH_TIME_UNITS: u32 = 4;
 
 /// A deal of a [`FileHistory`]. Times are RFC 3339.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -97,8 +102,8 @@ struct MergedEvents {
 
 impl MergedEvents {
     /// Finds the gaps that may have events above `deal_height`.
-    fn find_gaps(&self, volume: &Volume, deal_height: Height) -> Vec<HistoryGap> {
-        let mut gaps = volume.history.find_gaps(self.proofs.values().map(|(proof, _)| proof));
+    fn find_gaps(&self, count: &EventCount, deal_height: Height) -> Vec<HistoryGap> {
+        let mut gaps = count.find_gaps(self.proofs.values().map(|(proof, _)| proof));
         gaps.retain(|gap| gap.last_height > deal_height);
         gaps
     }
@@ -106,7 +111,8 @@ impl MergedEvents {
     fn list_events(&self, deal_height: Height) -> impl Iterator<Item = HistoryEvent> {
         (self.proofs.values())
             .filter(move |(it, _)| {
-                it.position.height > deal_height && !matches!(it.outcome, Outcome::HistoryCounted { .. })
+                it.position.height > deal_height
+                    && !matches!(it.outcome, Outcome::HistoryCounted { .. } | Outcome::HistoryClosed { .. })
             })
             .map(|(proof, timestamp_ms)| HistoryEvent {
                 height: proof.position.height,
@@ -115,13 +121,17 @@ impl MergedEvents {
             })
     }
 
-    fn is_complete(&self, volume: &Volume, deal_height: Height) -> bool {
-        volume.history.first_height.is_some_and(|height| height <= deal_height + 1)
-            && self.find_gaps(volume, deal_height).is_empty()
+    fn find_final_count(&self) -> Option<EventCount> {
+        self.proofs.values().rev().find_map(|(proof, _)| proof.get_final_count())
+    }
+
+    fn is_complete(&self, count: &EventCount, deal_height: Height) -> bool {
+        count.first_height.is_some_and(|height| height <= deal_height + 1)
+            && self.find_gaps(count, deal_height).is_empty()
     }
 }
 
-/// Describes an account's missing deals, given the `sequences` of those whose volumes have events.
+/// Describes an account's missing deals, given the `sequences` of those whose events are counted.
 fn describe_missing_terms(sequences: BTreeSet<u32>) -> Option<String> {
     let deal_count = sequences.last().map_or(0, |&sequence| u64::from(sequence) + 1);
     let missing_count = deal_count - sequences.len() as u64;
@@ -137,21 +147,33 @@ impl Client {
         file_id: FileId,
         account_id: Option<AccountId>,
     ) -> Result<FileHistory, ClientError> {
-        let ReceiptSearch { receipts, error, mut omissions } =
+        let ReceiptSearch { mut receipts, error, mut omissions } =
             self.search_receipts(file_id, account_id, usize::MAX).await?;
+        Box::pin(self.add_expired_renewals(&mut receipts)).await;
         let first_receipt = receipts.first().ok_or_else(|| error.unwrap_or_else(|| build_pending_error(file_id)))?;
         let own_receipts =
             Vec::from_iter(receipts.iter().filter(|it| it.entry().account_id == first_receipt.entry().account_id));
-        // Each volume with the height of the account's first deal in it.
         let (mut volumes, mut first_volume_id) = (BTreeMap::new(), None);
         for receipt in &own_receipts {
             if let Some(volume) = self.state.volumes.run_query(receipt.saved().volume_id).await? {
                 first_volume_id.get_or_insert(volume.id);
-                volumes.entry(volume.id).or_insert((volume, receipt.entry().height));
+                volumes.insert(volume.id, volume);
             }
         }
         let volume_id = first_volume_id.ok_or(ClientError::NotFound { file_id })?;
-        let kept_receipts = own_receipts.iter().filter(|receipt| volumes.contains_key(&receipt.saved().volume_id));
+        let (mut logs, mut counted_ids) = (BTreeMap::new(), BTreeSet::new());
+        for receipt in &own_receipts {
+            let Entry::Vacant(slot) = logs.entry(receipt.saved().volume_id) else { continue };
+            let (deal_height, volume) = (receipt.entry().height, volumes.get(slot.key()));
+            let merged = match volume {
+                Some(volume) => self.collect_events(volume, deal_height).await?,
+                None => self.collect_expired_events(receipt).await,
+            };
+            let count = volume.map(|volume| volume.history).or_else(|| merged.find_final_count());
+            counted_ids.extend(count.map(|_| *slot.key()));
+            slot.insert((merged, count, deal_height));
+        }
+        let kept_receipts = own_receipts.iter().filter(|receipt| counted_ids.contains(&receipt.saved().volume_id));
         omissions.extend(describe_missing_terms(kept_receipts.map(|receipt| receipt.entry().sequence).collect()));
 
         let account_ids = receipts.iter().map(|receipt| receipt.entry().account_id).collect();
@@ -164,28 +186,17 @@ impl Client {
             seals: first_receipt.saved().seals,
             events: Vec::new(),
             gaps: Vec::new(),
-            counted_from_height: volumes[&volume_id].0.history.first_height,
+            counted_from_height: volumes[&volume_id].history.first_height,
             is_complete: omissions.is_empty(),
             omissions,
             source_count: 0,
         };
         let mut source_urls = BTreeSet::new();
-        for (volume, deal_height) in volumes.values() {
-            let merged = self.collect_events(volume, *deal_height).await?;
-            history.events.extend(merged.list_events(*deal_height));
-            history.gaps.extend(merged.find_gaps(volume, *deal_height));
-            history.is_complete &= merged.is_complete(volume, *deal_height);
+        for (merged, count, deal_height) in logs.into_values() {
+            history.events.extend(merged.list_events(deal_height));
+            history.gaps.extend(count.iter().flat_map(|count| merged.find_gaps(count, deal_height)));
+            history.is_complete &= count.is_some_and(|count| merged.is_complete(&count, deal_height));
             source_urls.extend(merged.source_urls);
-        }
-        let mut expired_ids = BTreeSet::new();
-        for receipt in own_receipts.iter().filter(|receipt| !volumes.contains_key(&receipt.saved().volume_id)) {
-            if expired_ids.insert(receipt.saved().volume_id) {
-                let nodes = self.list_history_sources(&receipt.saved().seals.map(|seal| seal.operator_id).into()).await;
-                let mut merged = MergedEvents::default();
-                self.merge_events(&nodes, receipt.saved().volume_id, &mut merged).await;
-                history.events.extend(merged.list_events(receipt.entry().height));
-                source_urls.extend(merged.source_urls);
-            }
         }
         history.events.sort_by_key(|event| event.height);
         history.gaps.sort_by_key(|gap| gap.first_height);
@@ -201,7 +212,7 @@ impl Client {
 
         let mut merged = MergedEvents::default();
         self.merge_events(&nodes, volume_id, &mut merged).await;
-        if !merged.is_complete(volume, deal_height) {
+        if !merged.is_complete(&volume.history, deal_height) {
             let shards = join_all(volume.list_shard_ids().map(|id| self.state.volumes.run_query(id))).await;
             let mut keeper_ids = BTreeSet::new();
             for shard in shards.into_iter().flatten().flatten() {
@@ -215,7 +226,7 @@ impl Client {
         let recent_height =
             self.light_client.get_finalized_height().saturating_sub(self.network().parameters().confirmation_depth);
         for _ in 0..MAX_RECENT_GAP_RETRY_COUNT {
-            if !merged.find_gaps(volume, recent_height).is_empty() {
+            if !merged.find_gaps(&volume.history, recent_height).is_empty() {
                 tokio::time::sleep(self.network().time_unit() / 10).await;
                 self.merge_events(&nodes, volume_id, &mut merged).await;
             }
@@ -226,6 +237,25 @@ impl Client {
             return Err(ClientError::Unavailable(message));
         }
         Ok(merged)
+    }
+
+    /// Fetches the events of the removed volume of `receipt` from its sealers and the configured nodes. Unless they
+    /// prove complete, it asks all operators, since the state no longer names those that replaced the sealers.
+    async fn collect_expired_events(&self, receipt: &Receipt) -> MergedEvents {
+        let (volume_id, mut merged) = (receipt.saved().volume_id, MergedEvents::default());
+        let mut nodes = self.list_history_sources(&receipt.saved().seals.map(|seal| seal.operator_id).into()).await;
+        let mut other_nodes = self.light_client.directory.list_operators();
+        other_nodes.retain(|other| !other.is_backing_off() && nodes.iter().all(|node| node.url != other.url));
+        let deadline = tokio::time::Instant::now() + MAX_KEEPER_SEARCH_TIME_UNITS * self.network().time_unit();
+        loop {
+            self.merge_events(&nodes, volume_id, &mut merged).await;
+            let is_complete =
+                merged.find_final_count().is_some_and(|it| merged.is_complete(&it, receipt.entry().height));
+            if is_complete || other_nodes.is_empty() || tokio::time::Instant::now() > deadline {
+                return merged;
+            }
+            nodes = other_nodes.split_off(other_nodes.len().saturating_sub(MAX_CONCURRENT_SOURCES));
+        }
     }
 
     /// Lists the nodes of `holder_ids` and the configured nodes.

@@ -133,6 +133,8 @@ struct SegmentSource<C> {
     reader: Option<Arc<AccountKey>>,
     /// Set if the bytes must come from this deal.
     deal: Option<DealAddress>,
+    /// Whether a node of an earlier release may answer, although it cannot select `deal`.
+    allows_fallback: AtomicBool,
     holders: Mutex<Vec<Arc<Node>>>,
     /// Set once a node without a copy has supplied a segment.
     is_recovering: AtomicBool,
@@ -146,7 +148,15 @@ enum SegmentAnswer {
 
 impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
     fn new(client: C, file_id: FileId, reader: Option<Arc<AccountKey>>) -> Self {
-        Self { client, file_id, reader, deal: None, holders: Mutex::default(), is_recovering: false.into() }
+        Self {
+            client,
+            file_id,
+            reader,
+            deal: None,
+            allows_fallback: true.into(),
+            holders: Mutex::default(),
+            is_recovering: false.into(),
+        }
     }
 
     /// Asks `node` for a segment of its own copy or, with `is_recovery`, of any copy or of parity.
@@ -163,7 +173,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
             let request = DealSegmentRequest { segment, deal, is_recovery };
             match Box::pin(node.send_read_request(client, &request, reader, wait)).await {
                 // Earlier releases lack the route.
-                Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => {}
+                Err(CallError::Refused(refusal))
+                    if refusal.code == ErrorCode::NotFound && self.allows_fallback.load(Ordering::Relaxed) => {}
                 result => return result,
             }
         }

@@ -10,6 +10,7 @@ use zinvault_client::receipt::Receipt;
 use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::test_utils::derive_account_id;
 
 async fn store_file(client: &Client) -> Receipt {
     let request = UploadRequest::from_bytes(AccountKey::new(Keyring::from_seed(&[7; 32]), None), b"form".to_vec());
@@ -50,6 +51,19 @@ async fn lagging_holders_do_not_make_a_saved_file_pending() {
     let client = network.start_client();
     assert!(client.find_deal(entry.file_id, None).await.unwrap().receipt.is_some());
     assert!(client.find_receipt(entry.file_id, None).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn earlier_release_does_not_hide_damage_with_the_bytes_of_another_deal() {
+    let network = MockNetwork::start_with(false, 10_000).await;
+    let account = AccountKey::new(Keyring::from_seed(&[7; 32]), None);
+    let request = UploadRequest::from_bytes(account.clone(), vec![1; 1_500_000]);
+    let entry = *network.start_client().upload_unlisted_file(&request).await.unwrap().entry();
+    for (behavior, expected) in [(Behavior::Honest, true), (Behavior::ListsSecondDeal, false)] {
+        network.set_behavior(1..OPERATOR_COUNT, behavior);
+        network.set_behavior([0], Behavior::SelectsDamagedDeal);
+        assert_eq!(network.start_client().is_deal_readable(0, &entry, &account).await, expected, "{behavior:?}");
+    }
 }
 
 const LARGE_OPERATOR_COUNT: usize = 19;
@@ -103,11 +117,41 @@ async fn two_holders_do_not_hide_a_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: two holders hide an account's deal")]
 async fn two_holders_do_not_hide_the_deal_of_an_account() {
     let (client, entry) = start_with_denying_holders().await;
     let error = client.find_deal(entry.file_id, Some(entry.account_id)).await.err();
+    assert!(matches!(error, Some(ClientError::Unavailable(_))), "{error:?}");
+}
+
+/// Stores a file on a ledger of `version`, after which the third holder is down.
+async fn start_with_two_holders(version: u8) -> (Arc<MockNetwork>, DealEntry) {
+    let network = MockNetwork::start_with(false, 10_000).await;
+    network.chain.lock().state_version = Some(version);
+    let entry = *store_file(&network.start_client()).await.entry();
+    network.set_behavior(3..OPERATOR_COUNT, Behavior::LacksDeals);
+    network.set_behavior([2], Behavior::Unavailable);
+    (network, entry)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: two holders hide an account's deal")]
+async fn two_holders_do_not_hide_the_deal_of_an_account_in_version3() {
+    let (network, entry) = start_with_two_holders(3).await;
+    network.set_behavior([0, 1], Behavior::DeniesFiles);
+    let error = network.start_client().find_deal(entry.file_id, Some(entry.account_id)).await.err();
     assert!(!matches!(error, Some(ClientError::NotFound { .. })), "known issue: two holders hide an account's deal");
+}
+
+#[tokio::test]
+async fn two_holders_prove_only_a_true_absence() {
+    let (network, entry) = start_with_two_holders(4).await;
+    let error = network.start_client().find_deal(entry.file_id, Some(derive_account_id(1))).await.err();
+    assert!(matches!(error, Some(ClientError::NotFound { .. })), "{error:?}");
+    for (behavior, expected_text) in [(Behavior::DeniesFiles, "omit a deal"), (Behavior::WrongAccounts, "unproven")] {
+        network.set_behavior([0, 1], behavior);
+        let error = network.start_client().find_deal(entry.file_id, Some(entry.account_id)).await.err();
+        assert!(matches!(&error, Some(ClientError::Unavailable(text)) if text.contains(expected_text)), "{error:?}");
+    }
 }
 
 #[tokio::test]

@@ -36,13 +36,25 @@ pub struct HistoryGap {
 }
 
 impl EventCount {
+    /// Builds the last outcome of a volume that a block removes after `outcomes`.
+    pub(crate) fn build_final_outcome(&self, volume_id: VolumeId, outcomes: &[Outcome]) -> Outcome {
+        let added_count = outcomes.iter().filter(|it| find_history_volume(it) == Some(volume_id)).count() as u64;
+        Outcome::HistoryClosed {
+            volume_id,
+            first_height: self.first_height,
+            event_count: self.event_count + added_count,
+        }
+    }
+
     /// Finds the gaps in the volume's `proofs`, which are verified, distinct and in order.
     pub fn find_gaps<'a>(&self, proofs: impl IntoIterator<Item = &'a HistoryProof>) -> Vec<HistoryGap> {
         let Some(mut first_height) = self.first_height else { return Vec::new() };
         let (counted_heights, mut gaps, mut accounted_count) = (first_height..=self.last_height, Vec::new(), 0);
         let proofs = proofs.into_iter().filter(|proof| counted_heights.contains(&proof.position.height));
         let entries = proofs.map(|proof| match proof.outcome {
-            Outcome::HistoryCounted { event_count, .. } => Some((proof.position.height, event_count)),
+            Outcome::HistoryCounted { event_count, .. } | Outcome::HistoryClosed { event_count, .. } => {
+                Some((proof.position.height, event_count))
+            }
             _ => None,
         });
         for entry in entries.chain([Some((self.last_height, self.event_count))]) {
@@ -129,6 +141,12 @@ pub struct HistoryProof {
 }
 
 impl HistoryProof {
+    /// Returns the count of a removed volume, if this is its [`Outcome::HistoryClosed`].
+    pub fn get_final_count(&self) -> Option<EventCount> {
+        let Outcome::HistoryClosed { first_height, event_count, .. } = self.outcome else { return None };
+        Some(EventCount { first_height, last_height: self.position.height, event_count })
+    }
+
     /// Returns whether the block of `header` has the outcome, and the outcome belongs in the history of `volume_id`.
     pub fn verify(&self, volume_id: VolumeId, header: &Header) -> bool {
         let (leaf, index) = (self.outcome.compute_leaf(), self.position.index.into());
@@ -157,6 +175,7 @@ fn find_history_volume(outcome: &Outcome) -> Option<VolumeId> {
             | Outcome::ParityStarted { .. }
             | Outcome::ParityLapsed { .. }
             | Outcome::HistoryCounted { .. }
+            | Outcome::HistoryClosed { .. }
     );
     outcome.volume_id().filter(|_| is_history_event)
 }

@@ -7,7 +7,7 @@ use zinvault_seal::Hash;
 use crate::chunk_proof::ReplicaVersion;
 use crate::codec::hash_value;
 use crate::deal::{DealEntry, VolumePrefix};
-use crate::ids::{AccountId, Credits, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::ids::{AccountId, Credits, Height, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::saved::Saved;
 use crate::standby::StandbyStatus;
@@ -155,6 +155,12 @@ pub enum Outcome {
         volume_id: VolumeId,
         event_count: u64,
     },
+    /// The volume is removed, and its history ends with `event_count` events from `first_height` on.
+    HistoryClosed {
+        volume_id: VolumeId,
+        first_height: Option<Height>,
+        event_count: u64,
+    },
 }
 
 impl Outcome {
@@ -177,6 +183,7 @@ impl Outcome {
             | Self::DealsVoided { volume_id, .. }
             | Self::DealsReleased { volume_id, .. }
             | Self::HistoryCounted { volume_id, .. }
+            | Self::HistoryClosed { volume_id, .. }
             | Self::ParityStarted { volume_id, .. }
             | Self::ParityLapsed { volume_id, .. }
             | Self::StandbyStarted { volume_id, .. }

@@ -70,6 +70,8 @@ define_rules! {
     pub(crate) recovers_deposits_to_ids: bool = false => false => true;
     /// Whether a signer can invalidate its pending records, with `ConsumeNonce` or by repeating its last order.
     pub cancels_pending_records: bool = false => false => true;
+    /// Whether an account's order also withholds the expired deals of other accounts for its file.
+    pub(crate) withholds_expired_deals: bool = false => false => true;
 
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].
@@ -153,6 +155,8 @@ define_rules! {
     pub has_blank_tickets: bool = true => true => false;
     /// Whether each volume has a [`crate::history::EventCount`].
     pub(crate) counts_history_events: bool = false => true;
+    /// Whether the removal of a volume with saved files records the final count of its events.
+    pub(crate) closes_histories: bool = false => false => true;
     /// Whether nodes divide old headers and finality proofs among them. Otherwise every node keeps all.
     pub shards_old_headers: bool = false => true;
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::Hash;
-use zinvault_ledger::deal::{DealEntry, DealProof};
+use zinvault_ledger::deal::{DealEntry, DealProof, VolumePrefix};
 use zinvault_ledger::ids::{AccountId, FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 
@@ -61,6 +61,31 @@ pub struct DealQuery {
     pub file_id: FileId,
     /// `None` selects all accounts.
     pub account_id: Option<AccountId>,
+}
+
+impl DealQuery {
+    /// Returns whether the query selects `entry`, a deal of its volume.
+    pub fn is_match(&self, entry: &DealEntry) -> bool {
+        entry.file_id == self.file_id && self.account_id.is_none_or(|id| id == entry.account_id)
+    }
+}
+
+/// Asks any node's index for the indices of the deals that may match each query, whatever their accounts.
+///
+/// Releases without protocol version 4 lack this route and that of [`DealProofsRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealIndicesRequest {
+    /// See [`DealsRequest::min_height`].
+    pub min_height: Height,
+    pub queries: Vec<DealQuery>,
+}
+
+/// Asks a holder to prove the deals at `deal_indices` against `prefix`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealProofsRequest {
+    pub volume_id: VolumeId,
+    pub prefix: VolumePrefix,
+    pub deal_indices: Vec<u32>,
 }
 
 /// The deals that a holder has.

@@ -73,6 +73,8 @@ define_routes! {
     "/rpc/v1/lookup": LookupRequest => LookupResponse, 16;
     "/rpc/v1/lookup-page": LookupPageRequest => LookupResponse, 1;
     "/rpc/v1/deals": DealsRequest => DealsResponse, 32;
+    "/rpc/v1/deal-indices": DealIndicesRequest => Vec<Vec<u32>>, 2;
+    "/rpc/v1/deal-proofs": DealProofsRequest => Vec<zinvault_ledger::deal::DealProof>, 8;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;
     "/rpc/v1/deal-segment": DealSegmentRequest => SegmentResponse, 2;

@@ -18,6 +18,8 @@ use crate::{Content, UploadRequest};
 #[derive(Debug, Clone)]
 pub struct Renewal {
     pub(super) first_receipt: Receipt,
+    /// The others that holders still have.
+    intermediate_receipts: Vec<Receipt>,
     last_receipt: Receipt,
     /// Unset if the file needs no new deal.
     pub is_due: bool,
@@ -41,7 +43,14 @@ impl Archive {
     pub async fn plan_renewal(&self, file_id: FileId) -> Result<Renewal, ArchiveError> {
         let receipts = self.client.list_readable_receipts(file_id, self.account.id).await?;
         let last_receipt = receipts.iter().max_by_key(|receipt| receipt.entry().sequence).unwrap_or(&receipts[0]);
-        let renewal = Renewal { first_receipt: receipts[0].clone(), last_receipt: last_receipt.clone(), is_due: true };
+        let intermediate_receipts =
+            receipts[1..].iter().filter(|it| it.entry() != last_receipt.entry()).cloned().collect();
+        let renewal = Renewal {
+            first_receipt: receipts[0].clone(),
+            intermediate_receipts,
+            last_receipt: last_receipt.clone(),
+            is_due: true,
+        };
         Ok(Renewal { is_due: !renewal.is_recently_renewed(), ..renewal })
     }
 
@@ -143,5 +152,10 @@ async fn describe_last_deal(view: &View, renewal: &Renewal, deal: &DealEntry) ->
     // Of several first receipts the earliest wins, so this hides none in an unreadable part.
     change.add_deal(first_deal);
     change.add_first_receipt(&renewal.first_receipt.to_proofs());
+    for receipt in renewal.intermediate_receipts.iter().chain([&renewal.last_receipt]) {
+        if ![first_deal, deal].contains(&receipt.entry()) {
+            change.add_renewal_receipt(&receipt.to_proofs());
+        }
+    }
     change
 }

@@ -9,6 +9,7 @@
 //! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
 //! | `F` file id, 2 | the proofs of the first receipt |
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
+//! | `F` file id, 4, height | the proofs of the receipt of a renewal that was renewed again |
 //! | `I` time, nonce, name | whether the intent to replace content at and below that name is closed |
 //! | `K` range of paths | the state in which `put` has found them unchanged |
 //! | `N` path | the current content, or none after a deletion |
@@ -49,6 +50,7 @@ const DEAL_TAG: u8 = 0;
 const PATH_TAG: u8 = 1;
 const RECEIPT_TAG: u8 = 2;
 const VERSION_TAG: u8 = 3;
+const RENEWAL_RECEIPT_TAG: u8 = 4;
 /// The low bytes of a change's first time keep it apart from other changes of the same path.
 pub(super) const NONCE_LENGTH: usize = 4;
 
@@ -249,6 +251,8 @@ pub struct ListedFile {
     pub(crate) version2_history: Vec<PathVersion>,
     /// Kept from the first renewal on, since holders keep it only for the first term.
     pub(crate) first_receipt: Option<Box<ReceiptProofs>>,
+    /// The receipts between the first and the last. They name the volumes of the file's history.
+    pub(crate) renewal_receipts: Vec<ReceiptProofs>,
 }
 
 impl From<FileId> for ListedFile {
@@ -297,6 +301,7 @@ impl ListedFile {
                 self.size = size;
             }
             (&RECEIPT_TAG, _) => self.first_receipt = Some(decode_value::<([u8; 8], _)>(value)?.1.1),
+            (&RENEWAL_RECEIPT_TAG, _) => self.renewal_receipts.push(decode_value(value)?.1),
             _ => {}
         }
         Some(())
@@ -370,6 +375,11 @@ impl Change {
     pub(crate) fn add_first_receipt(&mut self, proofs: &ReceiptProofs) {
         let DealEntry { file_id, height, .. } = proofs.deal.entry;
         self.add_record(build_file_key(&file_id, RECEIPT_TAG, &[]), 0, 0, &((!height).to_be_bytes(), proofs));
+    }
+
+    pub(crate) fn add_renewal_receipt(&mut self, proofs: &ReceiptProofs) {
+        let DealEntry { file_id, height, .. } = proofs.deal.entry;
+        self.add_record(build_file_key(&file_id, RENEWAL_RECEIPT_TAG, &height.to_be_bytes()), 0, 0, proofs);
     }
 
     pub(super) fn add_charge(&mut self, charge: &Charge) {

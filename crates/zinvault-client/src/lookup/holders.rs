@@ -34,6 +34,13 @@ pub(super) struct HolderQuery {
     pub min_height: Height,
 }
 
+/// The holders' answer to a [`HolderQuery`].
+pub(super) struct VolumeDeals {
+    pub deals: Vec<FoundDeal>,
+    /// Set if no deal is reusable, and some holder has not confirmed that.
+    pub is_unconfirmed: bool,
+}
+
 /// A deal as a holder reported it. It matches the query, but is not proven.
 #[derive(Debug, Clone)]
 pub(crate) struct FoundDeal {
@@ -115,7 +122,7 @@ impl UnverifiedReceipt {
     }
 }
 
-pub(super) async fn query_holders(light_client: Arc<LightClient>, batch: Batch<HolderQuery, Vec<FoundDeal>>) {
+pub(super) async fn query_holders(light_client: Arc<LightClient>, batch: Batch<HolderQuery, VolumeDeals>) {
     let mut batches_by_volume = BTreeMap::<_, Vec<_>>::new();
     for item in batch {
         batches_by_volume.entry(item.0.query.volume_id).or_default().push(item);
@@ -127,7 +134,7 @@ pub(super) async fn query_holders(light_client: Arc<LightClient>, batch: Batch<H
         .await;
 }
 
-async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Batch<HolderQuery, Vec<FoundDeal>>) {
+async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Batch<HolderQuery, VolumeDeals>) {
     let operator_ids: BTreeSet<_> = batch.iter().flat_map(|(item, _)| &item.operator_ids).copied().collect();
     let request = &DealsRequest {
         min_height: batch.iter().map(|(item, _)| item.min_height).max().unwrap_or(0),
@@ -161,7 +168,7 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
             let Some(query) = open_query.take() else { continue };
             let now_ms = get_current_time_ms();
             if deals.iter().any(|deal| deal.is_reusable(now_ms)) {
-                let _ = query.sender.send(Ok(deals));
+                let _ = query.sender.send(Ok(VolumeDeals { deals, is_unconfirmed: false }));
             } else {
                 let deals = if query.has_live_deal(now_ms) { query.deals } else { deals };
                 *open_query = Some(OpenQuery { answer_count: query.answer_count + 1, deals, ..query });
@@ -195,20 +202,21 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
             let deals =
                 Vec::from_iter(result.into_iter().flatten().filter(|it| matches!(it.state, DealState::Saved(_))));
             if let Some(query) = open_query.take_if(|_| !deals.is_empty()) {
-                let _ = query.sender.send(Ok(deals));
+                let _ = query.sender.send(Ok(VolumeDeals { deals, is_unconfirmed: false }));
             }
         }
     }
     for query in open_queries.into_iter().flatten() {
         let build_error = || hedge.build_error(&format!("the deals of volume {volume_id}"));
+        let is_unconfirmed = query.answer_count < operator_ids.len();
         let result = if is_unanswered(&query) { Err(build_error()) } else { Ok(query.deals) };
-        let _ = query.sender.send(result);
+        let _ = query.sender.send(result.map(|deals| VolumeDeals { deals, is_unconfirmed }));
     }
 }
 
 /// A query for which no holder has reported a reusable deal so far.
 struct OpenQuery {
-    sender: oneshot::Sender<Result<Vec<FoundDeal>, ClientError>>,
+    sender: oneshot::Sender<Result<VolumeDeals, ClientError>>,
     has_account: bool,
     answer_count: usize,
     /// The first answer with a live deal, or else the last one.

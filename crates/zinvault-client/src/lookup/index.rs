@@ -16,7 +16,7 @@ const MAX_LAG_RETRIES: u32 = 3;
 /// Exceeds the number of operators in an honest location, and bounds the work that a false one causes.
 const MAX_COMPARED_IDS: usize = 64;
 /// Further operators get at least this long to settle whether a volume is invented.
-const MIN_DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const MIN_DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// With a third of the operators in a quorum, a client sends about 1,000 look-ups a second at most.
 const BATCH_INTERVAL_PER_VOTER: Duration = Duration::from_micros(333);
 

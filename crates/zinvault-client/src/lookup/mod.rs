@@ -1,5 +1,6 @@
 //! Finds a file's deals, in two batched steps: any operators' indexes name volumes, and their holders name deals.
 
+mod absence;
 mod holders;
 mod index;
 mod pages;
@@ -7,15 +8,17 @@ mod pages;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, Height};
 use zinvault_upload::MAX_LAG_BLOCKS;
 
-use holders::HolderQuery;
 pub(crate) use holders::{DealState, FoundDeal, UnverifiedReceipt};
+use holders::{HolderQuery, VolumeDeals};
 use index::FileVolumes;
 
 use crate::ClientError;
-use crate::chain::LightClient;
+use crate::chain::{LightClient, StateReader};
+use crate::time::get_current_time_ms;
 use crate::transport::Batcher;
 use crate::wire::{DealQuery, MAX_QUERY_DEALS, VolumeLocation};
 
@@ -37,6 +40,8 @@ pub(crate) struct DealSearch {
     pub volumes: Vec<VolumeLocation>,
     /// Those whose holders did not answer.
     pub failed_volumes: Vec<(VolumeLocation, ClientError)>,
+    /// See [`VolumeDeals::is_unconfirmed`].
+    unconfirmed_volumes: Vec<VolumeLocation>,
 }
 
 impl DealSearch {
@@ -51,25 +56,29 @@ pub(crate) fn get_max_saved_count(account_id: Option<AccountId>) -> usize {
     if account_id.is_some() { usize::MAX } else { MAX_CONCURRENT_VOLUMES }
 }
 
-/// The batch queues of both steps.
+/// The batch queues of all steps.
 pub(crate) struct Lookup {
     light_client: Arc<LightClient>,
     index_batcher: Batcher<(FileId, Height), FileVolumes>,
-    holder_batcher: Batcher<HolderQuery, Vec<FoundDeal>>,
+    holder_batcher: Batcher<HolderQuery, VolumeDeals>,
+    proof_batcher: Batcher<HolderQuery, Vec<DealEntry>>,
 }
 
 impl Lookup {
     /// Spawns the batching tasks.
-    pub fn spawn(light_client: &Arc<LightClient>) -> Self {
+    pub fn spawn(light_client: &Arc<LightClient>, state: Arc<StateReader>) -> Self {
         let (index_client, holder_client) = (light_client.clone(), light_client.clone());
-        let interval_client = light_client.clone();
+        let (interval_client, proof_client) = (light_client.clone(), light_client.clone());
+        let compute_interval = move || index::compute_batch_interval(&interval_client);
         Self {
             light_client: light_client.clone(),
-            index_batcher: Batcher::spawn_with_interval(
-                move || index::compute_batch_interval(&interval_client),
-                move |batch| index::query_indexes(index_client.clone(), batch),
-            ),
+            index_batcher: Batcher::spawn_with_interval(compute_interval.clone(), move |batch| {
+                index::query_indexes(index_client.clone(), batch)
+            }),
             holder_batcher: Batcher::spawn(move |batch| holders::query_holders(holder_client.clone(), batch)),
+            proof_batcher: Batcher::spawn_with_interval(compute_interval, move |batch| {
+                absence::prove_deals(proof_client.clone(), state.clone(), batch)
+            }),
         }
     }
 
@@ -85,7 +94,14 @@ impl Lookup {
         account_id: Option<AccountId>,
         max_saved_count: usize,
     ) -> DealSearch {
-        self.search_final_deals(file_id, account_id, max_saved_count, self.get_min_height().await).await
+        let min_height = self.get_min_height().await;
+        let mut search = self.search_final_deals(file_id, account_id, max_saved_count, min_height).await;
+        if let Some(account_id) = account_id
+            && !search.deals.iter().any(|deal| deal.is_live(get_current_time_ms()))
+        {
+            Box::pin(self.confirm_absence(&mut search, file_id, account_id, min_height)).await;
+        }
+        search
     }
 
     /// Returns the height that a node must have indexed to know every deal with a receipt.
@@ -101,7 +117,42 @@ impl Lookup {
     /// Like [`Self::find_deals`], for an upload. It may omit the newest deals, whose ids the ledger still remembers.
     pub async fn find_duplicates(&self, file_id: FileId, account_id: AccountId) -> DealSearch {
         let min_height = self.light_client.get_known_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
-        self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await
+        let mut search = self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await;
+        if !search.deals.iter().any(|deal| deal.is_reusable(get_current_time_ms())) {
+            Box::pin(self.confirm_absence(&mut search, file_id, account_id, min_height)).await;
+        }
+        search
+    }
+
+    /// Marks each unconfirmed volume as failed unless it is proven to have no deal that outlasts those of `search`.
+    async fn confirm_absence(
+        &self,
+        search: &mut DealSearch,
+        file_id: FileId,
+        account_id: AccountId,
+        min_height: Height,
+    ) {
+        if search.unconfirmed_volumes.is_empty() || search.index_error.is_some() {
+            return;
+        }
+        let max_expiry_ms = search.deals.iter().map(|deal| deal.entry.expires_at_ms).max();
+        let check_volume = |location: VolumeLocation| async move {
+            let VolumeLocation { volume_id, operator_ids } = location.clone();
+            let query = DealQuery { volume_id, file_id, account_id: Some(account_id) };
+            let error = match self.proof_batcher.run_query(HolderQuery { query, operator_ids, min_height }).await {
+                Ok(entries) if entries.iter().all(|entry| Some(entry.expires_at_ms) <= max_expiry_ms) => return None,
+                Ok(_) => ClientError::Unavailable(format!(
+                    "the holders of volume {volume_id} omit a deal for file {file_id}"
+                )),
+                Err(error) => error,
+            };
+            Some((location, error))
+        };
+        let checks = std::mem::take(&mut search.unconfirmed_volumes).into_iter().map(check_volume);
+        for (location, error) in futures::future::join_all(checks).await.into_iter().flatten() {
+            search.holder_error = Some(error.clone());
+            search.failed_volumes.push((location, error));
+        }
     }
 
     async fn find_volumes(&self, file_id: FileId, min_height: Height) -> FileVolumes {
@@ -130,12 +181,13 @@ impl Lookup {
         }
         (search.is_truncated, search.volumes) = (page_volume_id.is_some() && account_id.is_none(), volumes.clone());
         let query_volume = |location: VolumeLocation| async move {
-            (self.find_deals_in_volume(file_id, account_id, location.clone(), min_height).await, location)
+            (self.query_holders(file_id, account_id, location.clone(), min_height).await, location)
         };
         let mut results = futures::stream::iter(volumes).map(query_volume).buffer_unordered(MAX_CONCURRENT_VOLUMES);
         while let Some((result, location)) = results.next().await {
             match result {
-                Ok(deals) => {
+                Ok(VolumeDeals { deals, is_unconfirmed }) => {
+                    search.unconfirmed_volumes.extend(is_unconfirmed.then_some(location));
                     search.is_truncated |= deals.len() >= MAX_QUERY_DEALS;
                     search.deals.extend(deals);
                 }
@@ -160,6 +212,16 @@ impl Lookup {
         location: VolumeLocation,
         min_height: Height,
     ) -> Result<Vec<FoundDeal>, ClientError> {
+        Ok(self.query_holders(file_id, account_id, location, min_height).await?.deals)
+    }
+
+    async fn query_holders(
+        &self,
+        file_id: FileId,
+        account_id: Option<AccountId>,
+        location: VolumeLocation,
+        min_height: Height,
+    ) -> Result<VolumeDeals, ClientError> {
         let query = DealQuery { volume_id: location.volume_id, file_id, account_id };
         self.holder_batcher.run_query(HolderQuery { query, operator_ids: location.operator_ids, min_height }).await
     }

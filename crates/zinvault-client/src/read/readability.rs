@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use zinvault_ledger::deal::DealEntry;
@@ -61,7 +62,8 @@ impl Client {
 
     /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
     ///
-    /// An earlier release may read that from another volume with the same file, so the copy must also pass an audit.
+    /// An earlier release may read that from another volume with the same file, if there is one. `source` then uses
+    /// earlier releases only if no other node has a copy, and a copy must also pass an audit.
     async fn has_copy(
         &self,
         source: &SegmentSource<&Self>,
@@ -79,16 +81,22 @@ impl Client {
             }
         };
         let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes;
-        if volumes.len() > 1
-            && self.lookup.find_deals(file_id, None).await.deals.iter().any(|it| it.volume_id != volume_id)
-            && !self.has_proven_copy(volume_id, deal, reader).boxed().await
-        {
-            return false;
-        }
+        let has_other_deal = volumes.len() > 1
+            && self.lookup.find_deals(file_id, None).await.deals.iter().any(|it| it.volume_id != volume_id);
         let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
         let operator_ids = BTreeSet::from_iter(operator_ids);
         let nodes = sort_by_health(self.light_client.resolve_operators(&operator_ids).await);
         source.add_holders(&nodes);
+        if has_other_deal {
+            source.allows_fallback.store(false, Ordering::Relaxed);
+            if Hedge::new(nodes.clone(), &self.segment_delay, call_node).wait_for_response().await.is_some() {
+                return true;
+            }
+            source.allows_fallback.store(true, Ordering::Relaxed);
+            if !self.has_proven_copy(volume_id, deal, reader).boxed().await {
+                return false;
+            }
+        }
         Hedge::new(nodes, &self.segment_delay, call_node).wait_for_response().await.is_some()
     }
 }

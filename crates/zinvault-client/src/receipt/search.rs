@@ -146,6 +146,22 @@ impl Client {
         }
     }
 
+    /// Adds to `receipts`, which are sorted, the catalog's verified receipts for missing renewals of the first.
+    pub(crate) async fn add_expired_renewals(&self, receipts: &mut Vec<Receipt>) {
+        let Some(&DealEntry { file_id, account_id, .. }) = receipts.first().map(Receipt::entry) else { return };
+        let own_entries = receipts.iter().map(Receipt::entry).filter(|entry| entry.account_id == account_id);
+        let sequences = Vec::from_iter(own_entries.map(|entry| entry.sequence));
+        let has_gaps = sequences.iter().any(|&sequence| sequence as usize >= sequences.len());
+        let Some(catalog) = self.catalogs.find_catalog(&account_id).filter(|_| has_gaps) else { return };
+        let Some(file) = catalog.get_recent_view().await.find_file(&file_id).await else { return };
+        for proofs in file.renewal_receipts {
+            if !sequences.contains(&proofs.deal.entry.sequence) {
+                receipts.extend(self.verify_proofs(ProofSource::Catalog(proofs.into())).await);
+            }
+        }
+        receipts.sort_by_key(|receipt| (receipt.entry().height, receipt.entry().account_id));
+    }
+
     async fn list_proof_sources(
         &self,
         file_id: FileId,

@@ -15,7 +15,7 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::{Header, SignedHeader};
-use zinvault_ledger::ids::{FileId, Height, OperatorId};
+use zinvault_ledger::ids::{FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
 use zinvault_ledger::signers::{Signer, SignerSet};
@@ -33,6 +33,9 @@ pub struct Chain {
     pub pool: Vec<Deal>,
     pub entries: Vec<DealEntry>,
     pub events: Vec<BlockEvents>,
+    /// Gives new blocks this protocol version, and a state in which operator 0 holds the deals in volume 0.
+    pub state_version: Option<u8>,
+    volume_states: HashMap<Height, State>,
     /// Gives every voter a new key in each epoch.
     rotates_keys: bool,
     genesis: Genesis,
@@ -55,6 +58,8 @@ impl Chain {
         let mut chain = Self {
             genesis: genesis.clone(),
             key_states: HashMap::new(),
+            state_version: None,
+            volume_states: HashMap::new(),
             files: HashMap::new(),
             pool: Vec::new(),
             entries: Vec::new(),
@@ -115,6 +120,29 @@ impl Chain {
         Some(StateResponse { anchor: StateAnchor::New(anchor.into()), accounts: vec![], volumes: vec![], operators })
     }
 
+    fn build_volume_state(&self) -> State {
+        let mut state = State::from_genesis(&self.genesis).unwrap();
+        let mut volume = state.get_volume(0).unwrap().clone();
+        let prefixes = self.saved_by_deal_height.values().map(|saved| saved.prefix);
+        volume.prefix = prefixes.max_by_key(|prefix| prefix.deal_count).unwrap_or(volume.prefix);
+        volume.saved_prefix = volume.prefix;
+        zinvault_ledger::test_utils::replace_volume(&mut state, volume);
+        state
+    }
+
+    /// Proves volumes of the final block, if it was added with `state_version`.
+    pub fn prove_volumes(&self, volume_ids: &[VolumeId]) -> Option<StateResponse> {
+        let state = self.volume_states.get(&self.get_finalized_height())?;
+        let volumes = volume_ids.iter().map(|&volume_id| state.prove_volume(volume_id)).collect();
+        let anchor = StateAnchor::New(self.prove_finality(None).into());
+        Some(StateResponse { anchor, accounts: vec![], volumes, operators: vec![] })
+    }
+
+    pub fn prove_deal(&self, deal_index: u32, prefix: &VolumePrefix) -> Option<DealProof> {
+        let path = self.deal_tree.build_path_at(deal_index.into(), prefix.deal_count.into())?;
+        Some(DealProof { entry: *self.entries.get(deal_index as usize)?, deal_index, path })
+    }
+
     pub fn add_block(&mut self) {
         let (height, parent_hash) = (self.get_tip().height + 1, self.get_tip().hash);
         let deals = self.record_deals(height);
@@ -126,7 +154,7 @@ impl Chain {
         });
         let (seals, saved, set_id) = (seals.collect(), find_saved(3), get_set_id(height, EPOCH_LENGTH));
         let voters = self.build_voters(set_id);
-        let header = Header {
+        let mut header = Header {
             height,
             tick: height,
             state_root: self.compute_state_root(set_id),
@@ -141,6 +169,11 @@ impl Chain {
             history_root: self.history.compute_root(),
             ..Header::default()
         };
+        if let Some(version) = self.state_version {
+            let state = self.build_volume_state();
+            (header.state_root, header.protocol_version) = (state.compute_root(), version);
+            self.volume_states.insert(height, state);
+        }
         self.history.push(header.compute_hash());
         self.events.push(BlockEvents {
             block: (&header).into(),
@@ -220,10 +253,7 @@ impl Chain {
                 if outcome_height > self.get_finalized_height() {
                     return vec![StoredDeal::Pending(entry)];
                 }
-                let build_proof = |deal_index: u32| {
-                    let path = self.deal_tree.build_path_at(deal_index.into(), saved.prefix.deal_count.into())?;
-                    Some(DealProof { entry: *self.entries.get(deal_index as usize)?, deal_index, path })
-                };
+                let build_proof = |deal_index| self.prove_deal(deal_index, &saved.prefix);
                 let saved_proof_index = response.saved_proofs.len() as u32;
                 response.saved_proofs.push(SavedProof { saved, outcome_height, outcome_index: 0, path: Vec::new() });
                 let deal = StoredDeal::Saved { proof: build_proof(deal_index).unwrap(), saved_proof_index };

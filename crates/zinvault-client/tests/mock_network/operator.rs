@@ -13,7 +13,8 @@ use bytes::Bytes;
 use zinvault_client::FileDigest;
 use zinvault_client::wire::server::{Encoded, RouterExt};
 use zinvault_client::wire::*;
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::deal::DealProof;
+use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_seal::content::{Subtree, count_segments};
 
@@ -50,6 +51,8 @@ pub enum Behavior {
     ReportsPause,
     /// Claims to know no file.
     DeniesFiles,
+    /// Lists no deal, and gives each deal another account in the proofs that it is asked for.
+    WrongAccounts,
     /// Has no volume's deals, like a node that holds no copy.
     LacksDeals,
     /// Acknowledges uploads and never submits them.
@@ -58,6 +61,10 @@ pub enum Behavior {
     RefusesUploads,
     /// Fills the list of a file's volumes with others, so that only the second page has the real one.
     ListsManyVolumes,
+    /// Reports every deal in volume 1 too.
+    ListsSecondDeal,
+    /// Unlike all others, has the route that selects a deal. It cannot read that deal's first segment.
+    SelectsDamagedDeal,
     /// Also lists a volume whose holders are unknown.
     ListsUnreachableVolume,
     /// Reports saved deals as pending unless the request asks for the last final block.
@@ -88,6 +95,7 @@ impl Operator {
             Behavior::ListsUnreachableVolume => {
                 vec![VolumeLocation { volume_id: 1, operator_ids: Vec::new() }, location]
             }
+            Behavior::ListsSecondDeal => vec![VolumeLocation { volume_id: 1, ..location.clone() }, location],
             _ => vec![location],
         }
     }
@@ -106,7 +114,10 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route_request(look_up_files)
         .route_request(look_up_page)
         .route_request(get_deals)
+        .route_request(list_deal_indices)
+        .route_request(prove_deals)
         .route_request(get_segment)
+        .route_request(get_deal_segment)
         .route_request(recover_segment)
         .fallback(async || WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
         .layer(from_fn_with_state(operator.clone(), filter_request))
@@ -184,7 +195,9 @@ async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<Bl
 }
 
 async fn get_state(operator: Operator, request: StateRequest) -> Result<StateResponse, WireError> {
-    let response = operator.network.chain.lock().prove_directory().filter(|_| request.include_all_operators);
+    let chain = operator.network.chain.lock();
+    let response =
+        if request.include_all_operators { chain.prove_directory() } else { chain.prove_volumes(&request.volume_ids) };
     response.ok_or(WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
 }
 
@@ -226,16 +239,36 @@ async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsRes
     let is_stale = request.min_height < operator.network.chain.lock().get_finalized_height();
     for (query, deals) in request.queries.iter().zip(response.results.iter_mut().flatten()) {
         match (operator.get_behavior(), deals.first_mut()) {
+            (Behavior::ListsSecondDeal, _) => {}
             _ if query.volume_id != 0 => deals.clear(),
             (Behavior::LagsBehindFinality, Some(StoredDeal::Saved { proof, .. })) if is_stale => {
                 *deals = vec![StoredDeal::Pending(proof.entry)];
             }
-            (Behavior::DeniesFiles, _) => deals.clear(),
+            (Behavior::DeniesFiles | Behavior::WrongAccounts, _) => deals.clear(),
             (Behavior::WrongDealProofs, Some(StoredDeal::Saved { proof, .. })) => proof.entry.price -= 1,
             _ => {}
         }
     }
     Ok(response)
+}
+
+async fn list_deal_indices(operator: Operator, request: DealIndicesRequest) -> Result<Vec<Vec<u32>>, WireError> {
+    let (is_honest, chain) = (operator.get_behavior() != Behavior::DeniesFiles, operator.network.chain.lock());
+    let list_indices = |query: &DealQuery| {
+        chain.list_final_deals(query.file_id).filter(|_| is_honest).map(|(index, _)| index).collect()
+    };
+    Ok(request.queries.iter().map(list_indices).collect())
+}
+
+async fn prove_deals(operator: Operator, request: DealProofsRequest) -> Result<Vec<DealProof>, WireError> {
+    let prove_deal = |&deal_index| {
+        let mut proof = operator.network.chain.lock().prove_deal(deal_index, &request.prefix).unwrap();
+        if operator.get_behavior() == Behavior::WrongAccounts {
+            proof.entry.account_id = AccountId::ZERO;
+        }
+        proof
+    };
+    Ok(request.deal_indices.iter().map(prove_deal).collect())
 }
 
 async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<SegmentResponse, WireError> {
@@ -256,6 +289,14 @@ async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<Segm
         _ => {}
     }
     Ok(SegmentResponse::Segment(segment))
+}
+
+async fn get_deal_segment(operator: Operator, request: DealSegmentRequest) -> Result<SegmentResponse, WireError> {
+    match (operator.get_behavior(), request.segment.segment_index) {
+        (Behavior::SelectsDamagedDeal, 0) => Err(WireError::new(ErrorCode::Unavailable, "mock damage")),
+        (Behavior::SelectsDamagedDeal, _) => get_segment(operator, request.segment).await,
+        _ => Err(WireError::new(ErrorCode::NotFound, "the mock lacks the route")),
+    }
 }
 
 async fn recover_segment(operator: Operator, request: RecoverSegmentRequest) -> Result<Segment, WireError> {

@@ -12,9 +12,11 @@ use crate::codec::hash_value;
 use crate::deal::DealEntry;
 use crate::error::ensure;
 use crate::ids::{AccountId, FileId, Height, VolumeId};
+use crate::parity::SHARD_ACCOUNT_ID;
 use crate::volume::Volume;
 use crate::withholding::{
-    LocatedDeal, OrderKind, OrderScope, OrderStatus, RecordedOrder, compute_next_sequence, strip_repetition,
+    EXPIRED_ACCOUNT_ID, LocatedDeal, OrderKind, OrderScope, OrderStatus, RecordedOrder, compute_next_sequence,
+    strip_repetition,
 };
 
 /// Selects no transfers.
@@ -118,13 +120,36 @@ impl State {
         self.globals.withholdings.scope_counts.get(file_id).is_some()
     }
 
-    /// Returns whether the deal's account or the treasury withholds its file.
+    /// Returns whether the deal's account or the treasury withholds its file, or any account once the deal has expired.
     pub fn is_withheld(&self, entry: &DealEntry) -> bool {
         self.has_withheld_deals(entry.file_id)
-            && self.was_withheld_since(entry.file_id, entry.account_id, self.height())
+            && (self.is_expired(entry) || self.was_withheld_since(entry.file_id, entry.account_id, self.height()))
     }
 
-    /// Returns whether [`Self::is_withheld`] held for the account's deals after any block from `min_height` on.
+    /// Returns whether every order for the deal's file applies to it. Shards and catalog entries are not files.
+    fn is_expired(&self, entry: &DealEntry) -> bool {
+        self.rules().withholds_expired_deals
+            && entry.expires_at_ms <= self.timestamp_ms()
+            && entry.account_id != SHARD_ACCOUNT_ID
+            && !entry.is_attached_entry()
+    }
+
+    /// Builds the record that makes the positions of the withheld `entry` exempt.
+    pub(crate) fn build_located_deal(&self, entry: &DealEntry) -> LocatedDeal {
+        let DealEntry { file_id, account_id, .. } = *entry;
+        let is_foreign_order = self.is_expired(entry) && !self.was_withheld_since(file_id, account_id, self.height());
+        let account_id = if is_foreign_order { EXPIRED_ACCOUNT_ID } else { account_id };
+        LocatedDeal { positions: entry.first_chunk..entry.end_chunk(), file_id, account_id }
+    }
+
+    /// Returns whether `deal` was withheld after any block from `min_height` on or, if it has expired, is so now.
+    pub(crate) fn is_exempt(&self, deal: &LocatedDeal, min_height: Height) -> bool {
+        let is_expired = deal.account_id == EXPIRED_ACCOUNT_ID && self.rules().withholds_expired_deals;
+        is_expired && self.has_withheld_deals(deal.file_id)
+            || self.was_withheld_since(deal.file_id, deal.account_id, min_height)
+    }
+
+    /// Returns whether the account or the treasury withheld the file after any block from `min_height` on.
     pub fn was_withheld_since(&self, file_id: FileId, account_id: AccountId, min_height: Height) -> bool {
         let get_last_order = |account_id| strip_repetition(self.list_orders(OrderScope { file_id, account_id })).last();
         let mut last_orders = [None, Some(account_id)].into_iter().filter_map(get_last_order);
@@ -147,9 +172,16 @@ impl State {
         new_orders.map(|last| last.order.scope())
     }
 
-    /// Returns whether the state has the positions of `entry`, a deal of that volume.
+    /// Returns whether the state has the positions of `entry`, a withheld deal of that volume.
     pub fn is_located(&self, volume_id: VolumeId, entry: &DealEntry) -> bool {
-        !self.list_located_deals(volume_id, entry.first_chunk..entry.end_chunk()).is_empty()
+        self.is_located_in(self, volume_id, entry)
+    }
+
+    /// Returns whether `ancestor` already has the location that this state needs for `entry`.
+    pub fn is_located_in(&self, ancestor: &Self, volume_id: VolumeId, entry: &DealEntry) -> bool {
+        let LocatedDeal { positions, account_id, .. } = self.build_located_deal(entry);
+        let mut deals = ancestor.list_located_deals(volume_id, positions).iter();
+        deals.any(|deal| [account_id, EXPIRED_ACCOUNT_ID].contains(&deal.account_id))
     }
 
     pub(crate) fn list_located_deals(&self, volume_id: VolumeId, positions: Range<u64>) -> &[LocatedDeal] {

@@ -147,6 +147,11 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
     state
 }
 
+/// Replaces a volume of `state` without regard to the rules.
+pub fn replace_volume(state: &mut State, volume: crate::volume::Volume) {
+    state.put_volume(volume);
+}
+
 /// Lets an audit answer apply without its chunk proofs, for a simulation that stores no sealed bytes. The `position` of
 /// its first hit stands for the highest keyed hash.
 pub fn trust_audit_answer(mut batch: VerifiedBatch) -> VerifiedBatch {

@@ -130,8 +130,12 @@ impl Transition<'_> {
             self.release_deals(&mut volume);
         }
         self.remove_standbys(&mut volume, |_| true);
+        let has_saved_files = !volume.is_shard() && volume.saved_prefix.deal_count > 0;
         for replica in volume.replicas {
             self.state.globals.producer_pool += self.settle_copy(replica, volume.expires_at_ms);
+        }
+        if has_saved_files && self.state.rules().closes_histories {
+            self.outcomes.push(volume.history.build_final_outcome(volume.id, &self.outcomes));
         }
         self.state.remove_volume(volume.id);
         self.outcomes.push(Outcome::VolumeRemoved { volume_id: volume.id });

@@ -5,8 +5,7 @@ use crate::balance::BalanceCause;
 use crate::error::{BatchError, FormatError, ProofError, ensure};
 use crate::records::KeyedSignature;
 use crate::withholding::{
-    DealLocations, LocatedDeal, Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord,
-    strip_repetition,
+    DealLocations, Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, strip_repetition,
 };
 
 /// Bounds the length of a proof. A scope's earlier orders remain only in their blocks.
@@ -84,20 +83,17 @@ impl Transition<'_> {
         ensure!(volume.list_recorded_prefixes().any(|it| it == prefix), BatchError::UnknownPrefix { volume_id });
         let mut located_deals = Vec::new();
         for proof in deals {
-            let (entry, file_id, account_id) = (&proof.entry, proof.entry.file_id, proof.entry.account_id);
+            let (entry, file_id) = (&proof.entry, proof.entry.file_id);
             if self.state.is_withheld(entry) && !self.state.is_located(volume_id, entry) {
                 ensure!(proof.verify(&prefix), ProofError::UnrecordedDeal { file_id });
-                located_deals.push(LocatedDeal {
-                    positions: entry.first_chunk..entry.end_chunk(),
-                    file_id,
-                    account_id,
-                });
+                located_deals.push(self.state.build_located_deal(entry));
             }
         }
         ensure!(!located_deals.is_empty(), BatchError::Stale);
         located_deals.extend_from_slice(self.state.list_located_deals(volume_id, 0..u64::MAX));
         located_deals.sort_by_key(|deal| deal.positions.start);
-        located_deals.dedup();
+        // The sort is stable, so a new record replaces the one from before the expiry.
+        located_deals.dedup_by_key(|deal| deal.positions.start);
         self.state.globals.withholdings.located_deals.insert(volume_id, located_deals);
         Ok(())
     }

@@ -114,7 +114,7 @@ impl State {
         let shard = self.get_volume(volume_id).and_then(|volume| volume.parity.shard.as_ref());
         let member_ids = shard.into_iter().flat_map(|shard| &shard.members).map(|member| member.volume_id);
         let deals = member_ids.chain([volume_id]).flat_map(|id| self.list_located_deals(id, positions.clone()));
-        let withheld_deals = deals.filter(|deal| self.was_withheld_since(deal.file_id, deal.account_id, min_height));
+        let withheld_deals = deals.filter(|deal| self.is_exempt(deal, min_height));
         Exemption::from_ranges(withheld_deals.map(|deal| deal.positions.clone()).collect())
     }
 }

@@ -48,6 +48,9 @@ pub struct RecordedOrder {
     pub timestamp_ms: u64,
 }
 
+/// Replaces the account of an expired [`LocatedDeal`], to which any account's order applies. No key has this id.
+pub(crate) const EXPIRED_ACCOUNT_ID: AccountId = crate::parity::SHARD_ACCOUNT_ID;
+
 /// The chunks of a deal that is withheld, or once was.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LocatedDeal {

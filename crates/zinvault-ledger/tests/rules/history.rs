@@ -31,3 +31,22 @@ fn keeper_that_omits_any_run_of_proofs_leaves_a_gap_around_each_omitted_event() 
     let [gap] = volume.history.find_gaps(&proofs[1..])[..] else { panic!("expected one gap") };
     assert!(gap.last_height < volume.history.last_height, "{gap:?} spans the whole history");
 }
+
+#[test]
+fn last_outcome_of_a_removed_volume_counts_all_its_events() {
+    let mut chain = start_chain_with(Parameters { retention_ms: 200_000, ..build_parameters() }, 7);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let earlier_count = get_volume(&chain, volume_id).history.event_count;
+    let upload = chain.build_upload(zinvault_ledger::test_utils::derive_account_id(0), volume_id, b"deed");
+    let mut blocks = vec![chain.produce_block(vec![upload])];
+    blocks.extend(chain.run_until(|state| state.get_volume(volume_id).is_none()));
+    let proofs: Vec<_> = (blocks.iter())
+        .flat_map(|it| build_history_proofs(it.block.header().height, &it.applied.outcomes, |id| id == volume_id))
+        .map(|(_, proof)| proof)
+        .collect();
+    let count = proofs.last().unwrap().get_final_count().unwrap();
+    for omitted_count in [0, 1] {
+        let missing_count: u64 = count.find_gaps(&proofs[omitted_count..]).iter().map(|gap| gap.missing_count).sum();
+        assert_eq!(missing_count, earlier_count + omitted_count as u64);
+    }
+}

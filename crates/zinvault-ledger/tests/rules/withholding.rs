@@ -46,13 +46,11 @@ impl Fixture {
     }
 
     fn start_at(version: ProtocolVersion) -> Self {
-        let parameters = Parameters {
-            audit_period_ms: 40_000,
-            audits_per_scan: 1,
-            retention_ms: 1 << 22,
-            parity_group_size: 1,
-            ..build_parameters()
-        };
+        Self::start_with(version, Parameters { retention_ms: 1 << 22, ..build_parameters() })
+    }
+
+    fn start_with(version: ProtocolVersion, parameters: Parameters) -> Self {
+        let parameters = Parameters { audit_period_ms: 40_000, audits_per_scan: 1, parity_group_size: 1, ..parameters };
         let mut chain = start_chain_with(parameters.to_version(version), 7);
         let (volume_id, content) =
             (chain.find_writable_volume().unwrap(), generate_file(1, (FILE_CHUNKS << 10) as usize));
@@ -572,11 +570,50 @@ fn shards_are_exempt_where_a_member_is_withheld() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the ledger treats an expired deal for a withheld file as public")]
 fn expired_deal_of_another_account_is_withheld() {
     let mut fixture = Fixture::new();
     fixture.withhold_first_file();
     let entry = DealEntry { expires_at_ms: 0, ..fixture.get_entry(1) };
     let is_withheld = fixture.chain.state.is_withheld(&entry);
-    assert!(is_withheld, "known issue: the ledger treats an expired deal for a withheld file as public");
+    assert!(is_withheld);
+}
+
+#[test]
+fn expired_deal_is_exempt_while_any_account_withholds_its_file() {
+    for (version, was_located) in [(3, false), (4, false), (4, true)] {
+        let parameters =
+            Parameters { retention_ms: 200_000, volume_age_ms: 190_000, volume_bytes: 1 << 20, ..build_parameters() };
+        let mut fixture = Fixture::start_with(version, parameters);
+        fixture.withhold_first_file();
+        if was_located {
+            fixture.record_order(Withhold, Some(1));
+            let batch = fixture.sign_locations(1, |locations| locations.deals.truncate(1));
+            include_batch(&mut fixture.chain, batch);
+            fixture.record_order(Reinstate, Some(1));
+        }
+        let is_exempt = |Fixture { chain, volume_id, .. }: &Fixture| {
+            chain.state.find_exemption(*volume_id, SECOND_FILE, chain.state.height()).contains(SECOND_FILE.start)
+        };
+        assert_eq!((fixture.list_withheld_flags(), is_exempt(&fixture)), ([true, false], false));
+        let expires_at_ms = fixture.get_entry(1).expires_at_ms;
+        fixture.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms - 100_000);
+        let upload = fixture.chain.build_upload(derive_account_id(0), fixture.volume_id, b"extends the volume's term");
+        include_batch(&mut fixture.chain, upload);
+        fixture.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms);
+        assert_eq!(fixture.list_withheld_flags(), [true, version == 4]);
+        let batch = fixture.sign_locations(1, |_| {});
+        fixture.chain.produce_block(vec![batch]);
+        assert_eq!(is_exempt(&fixture), version == 4);
+        fixture.record_order(Reinstate, Some(0));
+        assert_eq!((fixture.list_withheld_flags(), is_exempt(&fixture)), ([false; 2], false));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: version 3 treats an expired deal for a withheld file as public")]
+fn expired_deal_of_another_account_is_withheld_in_version3() {
+    let mut fixture = Fixture::start_at(3);
+    fixture.withhold_first_file();
+    let is_withheld = fixture.chain.state.is_withheld(&DealEntry { expires_at_ms: 0, ..fixture.get_entry(1) });
+    assert!(is_withheld, "known issue: version 3 treats an expired deal for a withheld file as public");
 }

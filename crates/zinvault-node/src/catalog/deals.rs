@@ -56,10 +56,6 @@ pub(crate) fn describe_saved_deal(
     [StoredDeal::Saved { proof, saved_proof_index }].into_iter().chain(entry).collect()
 }
 
-pub(crate) fn is_match(query: &DealQuery, entry: &DealEntry) -> bool {
-    entry.file_id == query.file_id && query.account_id.is_none_or(|id| id == entry.account_id)
-}
-
 impl Catalog {
     /// Answers `queries` as of `final_state`. It reports a deal absent only if it has seen all deals of the volume.
     pub(crate) fn find_deals(
@@ -112,7 +108,7 @@ impl Catalog {
             .take(MAX_QUERY_DEALS)
             .filter_map(|candidate| {
                 let proofs = prover.prove_deal(candidate.deal_index, read_block);
-                let (proof, saved_proof) = proofs.filter(|(proof, _)| is_match(query, &proof.entry))?;
+                let (proof, saved_proof) = proofs.filter(|(proof, _)| query.is_match(&proof.entry))?;
                 let build_proof = |deal_index| Some(prover.prove_deal(deal_index, read_block)?.0);
                 Some(describe_saved_deal(query, proof, table.insert_proof(&saved_proof), build_proof))
             })
@@ -140,7 +136,7 @@ impl Catalog {
         candidates.extend(self.index.look_up(&query.file_id)?);
         let mut matches: Vec<_> = (candidates.iter().filter(|candidate| candidate.volume_id == query.volume_id))
             .filter_map(|candidate| Some((candidate.deal_index, *copy.version.deals().get(candidate.deal_index)?)))
-            .filter(|(_, entry)| is_match(query, entry))
+            .filter(|(_, entry)| query.is_match(entry))
             .collect();
         matches.sort_by_key(|&(deal_index, ref entry)| {
             Reverse((deal_index < copy.volume.saved_prefix.deal_count, !state.is_withheld(entry), deal_index))

@@ -21,7 +21,7 @@ use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 use zinvault_wire::{MAX_FILE_VOLUMES, NEWEST_FILE_VOLUMES, Segment, VolumeLocation};
 
-pub(crate) use self::deals::{describe_saved_deal, is_match};
+pub(crate) use self::deals::describe_saved_deal;
 use self::recent_saves::RecentSaves;
 use crate::transfer::Refusal;
 

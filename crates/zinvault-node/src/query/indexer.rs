@@ -109,8 +109,12 @@ impl<'a> KeptVolumes<'a> {
 
     /// Like [`Self::has_history`], and also true for an expired volume, whose files may have been renewed.
     pub(super) fn retains_history(&self, volume_id: VolumeId) -> bool {
+        self.has_history(volume_id) || self.is_removed(volume_id)
+    }
+
+    fn is_removed(&self, volume_id: VolumeId) -> bool {
         let state = &self.view.finalized.state;
-        self.has_history(volume_id) || volume_id < state.next_volume_id() && state.get_volume(volume_id).is_none()
+        volume_id < state.next_volume_id() && state.get_volume(volume_id).is_none()
     }
 
     pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
@@ -131,7 +135,10 @@ fn store_proofs(
     previous_counts: &[u64],
 ) -> StoreResult<()> {
     let kept_volumes = KeptVolumes::new(context, view);
-    if !outcomes.iter().filter_map(Outcome::volume_id).any(|volume_id| kept_volumes.has_history(volume_id)) {
+    // The state no longer names the keepers of a removed volume, which must store its last events.
+    let has_log = |volume_id| context.catalog.history.read_history(volume_id).is_ok_and(|log| !log.is_empty());
+    let is_kept = |id| kept_volumes.has_history(id) || kept_volumes.is_removed(id) && has_log(id);
+    if !outcomes.iter().filter_map(Outcome::volume_id).any(is_kept) {
         return Ok(());
     }
     let mut result = Ok(());
@@ -140,7 +147,7 @@ fn store_proofs(
             result = result.and(context.replicas.add_saved_proofs(proof.saved.volume_id, previous_count, &[proof]));
         }
     }
-    for (volume_id, proof) in build_history_proofs(height, outcomes, |volume_id| kept_volumes.has_history(volume_id)) {
+    for (volume_id, proof) in build_history_proofs(height, outcomes, is_kept) {
         result = result.and(context.catalog.history.add_proofs(volume_id, [proof]));
     }
     result

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod catalog_log;
+mod deal_proofs;
 mod events;
 mod history_sync;
 mod index_copy;

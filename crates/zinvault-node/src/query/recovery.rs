@@ -20,7 +20,7 @@ use zinvault_wire::{
 
 use super::QueryService;
 use super::routes::check_batch_length;
-use crate::catalog::{describe_saved_deal, is_match};
+use crate::catalog::describe_saved_deal;
 use crate::context::report_store_error;
 use crate::transfer::VolumeSource;
 use crate::withholding::{Access, Reader};
@@ -203,7 +203,7 @@ pub(super) async fn handle_deals(
             let saved_proof_index = response.saved_proofs.len() as u32 - 1;
             for ((query, indices), result) in queries.iter().zip(&mut response.results) {
                 let prove_deal = |&deal_index: &u32| {
-                    let proof = remote.build_proof(deal_index).filter(|proof| is_match(query, &proof.entry))?;
+                    let proof = remote.build_proof(deal_index).filter(|proof| query.is_match(&proof.entry))?;
                     Some(describe_saved_deal(query, proof, saved_proof_index, |index| remote.build_proof(index)))
                 };
                 let indices = indices.iter().filter(|index| deal_indices.contains(index));

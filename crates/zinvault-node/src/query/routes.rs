@@ -47,6 +47,8 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_lookup)
         .route_request(handle_lookup_page)
         .route_request(handle_deals)
+        .route_request(super::deal_proofs::handle_indices)
+        .route_request(super::deal_proofs::handle_proofs)
         .route_request(|service, request| handle_segment(service, request, None, Reader::Public))
         .route_request(handle_owner_segment)
         .route_request(|service, RecoverSegmentRequest(request)| {

@@ -1,6 +1,7 @@
 //! Tells the ledger where the withheld deals in this operator's volumes lie, so that audits leave them out.
 //!
-//! Two changes can add such a deal: an order, which the file index maps to volumes, and the growth of a volume.
+//! Three changes can add such a deal: an order, which the file index maps to volumes, the growth of a volume, and the
+//! expiry of a deal whose file another account withholds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +25,9 @@ struct Locator {
     last_search: Option<(State, Arc<IndexedState>, bool)>,
     /// The volumes that may have withheld deals which no final block has located.
     pending_ids: BTreeSet<VolumeId>,
-    /// The tasks for such volumes of which this operator keeps a shard.
+    /// The next time at which a public deal for a withheld file expires in each volume.
+    next_expiries_ms: BTreeMap<VolumeId, u64>,
+    /// The tasks for pending volumes of which this operator keeps a shard.
     remote_tasks: BTreeMap<VolumeId, AbortOnDropHandle<()>>,
 }
 
@@ -37,6 +40,7 @@ pub(crate) async fn locate_withheld_deals(context: Arc<NodeContext>) -> anyhow::
         operator_id,
         last_search: None,
         pending_ids: BTreeSet::new(),
+        next_expiries_ms: BTreeMap::new(),
         remote_tasks: BTreeMap::new(),
     };
     let mut tip_hash = None;
@@ -67,6 +71,11 @@ impl Locator {
         if let Err(error) = self.add_changed_volumes(&view.tip.state, indexed) {
             tracing::warn!(%error, "cannot look up withheld files");
         }
+        self.next_expiries_ms.retain(|&volume_id, expiry_ms| {
+            let is_due = *expiry_ms <= view.tip.state.timestamp_ms();
+            self.pending_ids.extend(is_due.then_some(volume_id));
+            !is_due
+        });
         self.remote_tasks.retain(|_, task| !task.is_finished());
         for volume_id in std::mem::take(&mut self.pending_ids) {
             if keeps_shard_of(&view.tip.state, volume_id, &self.operator_id) {
@@ -85,7 +94,10 @@ impl Locator {
         let catalog = &self.context.catalog;
         let is_complete = catalog.is_complete_for(&indexed);
         let last_search = self.last_search.as_ref().filter(|(.., was_complete)| *was_complete || !is_complete);
-        for file_id in tip.list_ordered_files(last_search.map(|(last_tip, ..)| last_tip)) {
+        // An upgrade can extend the existing orders to more deals.
+        let last_tip =
+            last_search.map(|(state, ..)| state).filter(|it| it.protocol_version() == tip.protocol_version());
+        for file_id in tip.list_ordered_files(last_tip) {
             self.pending_ids.extend(catalog.index.look_up(&file_id)?.iter().map(|entry| entry.volume_id));
         }
         if let Some((_, last_indexed, _)) = last_search {
@@ -96,8 +108,8 @@ impl Locator {
     }
 
     /// Submits one record if the tip lacks some locations. Returns whether the last final block lacks any.
-    fn submit_locations(&self, view: &ChainView, volume_id: VolumeId) -> StoreResult<bool> {
-        let (Self { context, operator_id, .. }, tip) = (self, &view.tip.state);
+    fn submit_locations(&mut self, view: &ChainView, volume_id: VolumeId) -> StoreResult<bool> {
+        let (Self { context, operator_id, next_expiries_ms, .. }, tip) = (self, &view.tip.state);
         let volume = tip.get_volume(volume_id).filter(|volume| volume.find_replica(operator_id).is_some());
         let Some(volume) = volume else { return Ok(false) };
         let Some(stored) = context.replicas.get_volume(volume_id)? else { return Ok(false) };
@@ -105,8 +117,16 @@ impl Locator {
         prefixes.dedup();
         for prefix in prefixes {
             let Some(version) = stored.find_version_with(&prefix) else { continue };
-            let deals: Vec<_> = (version.deals().iter_from(0).take(prefix.deal_count as usize))
-                .filter(|(_, entry)| tip.is_withheld(entry) && !view.finalized.state.is_located(volume_id, entry))
+            let (withheld_deals, public_deals): (Vec<_>, Vec<_>) =
+                (version.deals().iter_from(0).take(prefix.deal_count as usize))
+                    .filter(|(_, entry)| tip.has_withheld_deals(entry.file_id))
+                    .partition(|(_, entry)| tip.is_withheld(entry));
+            let expiries_ms = public_deals.iter().map(|(_, entry)| entry.expires_at_ms);
+            let expiries_ms =
+                expiries_ms.filter(|&it| it > tip.timestamp_ms()).chain(next_expiries_ms.remove(&volume_id));
+            next_expiries_ms.extend(expiries_ms.min().map(|expiry_ms| (volume_id, expiry_ms)));
+            let deals: Vec<_> = (withheld_deals.into_iter())
+                .filter(|(_, entry)| !tip.is_located_in(&view.finalized.state, volume_id, entry))
                 .inspect(|_| is_pending = true)
                 .filter(|(_, entry)| !tip.is_located(volume_id, entry))
                 .filter_map(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))

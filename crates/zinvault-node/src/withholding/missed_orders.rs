@@ -56,6 +56,12 @@ impl OrderSequences {
         self.0.get(&scope).is_some_and(|&sequence| sequence >= compute_next_sequence(state.list_orders(scope)))
     }
 
+    /// Like [`Self::is_missed`], for all scopes of `file_id`.
+    pub fn is_file_missed(&self, state: &State, file_id: zinvault_ledger::ids::FileId) -> bool {
+        let scopes = self.0.range(OrderScope { file_id, account_id: None }..).map(|(scope, _)| *scope);
+        scopes.take_while(|scope| scope.file_id == file_id).any(|scope| self.is_missed(state, scope))
+    }
+
     pub fn is_any_missed(&self, state: &State) -> bool {
         self.0.keys().any(|&scope| self.is_missed(state, scope))
     }

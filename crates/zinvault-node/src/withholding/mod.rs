@@ -69,6 +69,8 @@ impl Reader {
 pub(crate) struct Access {
     reader: Reader,
     view: Arc<ChainView>,
+    /// The later of the clock and the tip's timestamp, which lags during a stall or a sync.
+    now_ms: u64,
     missed_orders: OrderSequences,
     /// The scopes for which peers claim an order without a verifiable proof. Empty if the view is synced.
     unverified_scopes: Arc<BTreeSet<OrderScope>>,
@@ -85,7 +87,8 @@ impl Access {
         let reachable_ids = context.stall_probe.get_reachable_ids(view.finalized.block.height);
         let unverified_scopes =
             if view.is_synced() { Arc::default() } else { context.missed_orders.unverified_scopes.lock().clone() };
-        Self { reader, view, missed_orders, unverified_scopes, reachable_ids }
+        let now_ms = zinvault_wire::time::get_current_time_ms().max(view.tip.state.timestamp_ms());
+        Self { reader, view, now_ms, missed_orders, unverified_scopes, reachable_ids }
     }
 
     /// Like [`Self::new`], after the node has tried to learn any final orders that it lacks.
@@ -105,7 +108,11 @@ impl Access {
                     || self.has_missed_order(entry)
             }
             // A volume outlasts most of its deals, and an expired one must not keep a withheld file public.
-            _ if entry.expires_at_ms <= state.timestamp_ms() && state.has_withheld_deals(entry.file_id) => true,
+            _ if entry.expires_at_ms <= self.now_ms
+                && (state.has_withheld_deals(entry.file_id) || self.has_missed_order(entry)) =>
+            {
+                true
+            }
             account_id => !self.is_public(entry.file_id, account_id),
         };
         let is_privileged = || match self.reader {
@@ -145,6 +152,13 @@ impl Access {
     /// Returns whether an order that the tip lacks may withhold chunks of `entry`.
     pub fn has_missed_order(&self, entry: &DealEntry) -> bool {
         self.is_missed(entry.file_id, entry.account_id)
+            || entry.expires_at_ms <= self.now_ms && self.is_missed_in_any_scope(entry.file_id)
+    }
+
+    fn is_missed_in_any_scope(&self, file_id: FileId) -> bool {
+        let first_scope = self.unverified_scopes.range(OrderScope { file_id, account_id: None }..).next();
+        first_scope.is_some_and(|scope| scope.file_id == file_id)
+            || self.missed_orders.is_file_missed(&self.view.tip.state, file_id)
     }
 
     fn is_missed(&self, file_id: FileId, account_id: AccountId) -> bool {
@@ -247,8 +261,16 @@ mod tests {
             (founding_entry.file_id, now_ms, Reader::Public, Ok(())),
         ] {
             let entry = DealEntry { file_id, account_id: other_id, expires_at_ms, ..founding_entry };
-            let access = Access { view: view.clone(), ..Access::new(fixture.get_context(), reader) };
+            let access = Access { view: view.clone(), now_ms, ..Access::new(fixture.get_context(), reader) };
             assert_eq!(access.check_chunks(volume_id, &entry, 0..1), expected, "{reader:?}, {entry:?}");
+        }
+
+        // The tip precedes the expiry, and in the second case also the order.
+        let entry = DealEntry { file_id, account_id: other_id, expires_at_ms: now_ms + 1, ..founding_entry };
+        let build_access = || Access { now_ms: now_ms + 1, ..Access::new(fixture.get_context(), Reader::Public) };
+        let unverified_scopes = Arc::new([OrderScope { file_id, account_id: Some(derive_account_id(0)) }].into());
+        for access in [Access { view, ..build_access() }, Access { unverified_scopes, ..build_access() }] {
+            assert_eq!(access.check_chunks(volume_id, &entry, 0..1), Err(Refusal::Withheld));
         }
     }
 }

@@ -56,7 +56,8 @@ async fn submit_locations(
     let entries = source.fetch_deal_entries(Accumulator::default(), prefix).await?;
     let prove_deals = move || {
         let tree: MerkleTree = entries.iter().map(DealEntry::compute_leaf).collect();
-        let is_pending = |entry: &DealEntry| tip.is_withheld(entry) && !final_state.is_located(volume_id, entry);
+        let is_pending =
+            |entry: &DealEntry| tip.is_withheld(entry) && !tip.is_located_in(&final_state, volume_id, entry);
         let build_proof = |(entry, deal_index): (DealEntry, u32)| {
             Some(DealProof { entry, deal_index, path: tree.build_path(deal_index.into())? })
         };

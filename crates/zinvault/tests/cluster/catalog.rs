@@ -268,18 +268,41 @@ fn tree_takes_over_the_files_of_its_own_subdirectory() {
 
 #[test]
 #[ignore = "waits for a term of 90 s to end"]
-#[should_panic(expected = "known issue: an expired term's events may be missing")]
-fn history_of_a_renewed_file_is_complete() {
+#[should_panic(expected = "known issue: only the catalog names expired terms")]
+fn history_of_a_renewed_file_is_complete_for_another_account() {
     let devnet = Devnet::start("--operators 4 --set retention_ms=90000 --set volume_age_ms=5000");
     write_file(&devnet.get_path("deed"), b"deed");
     run_as_first_client(&devnet, "put deed");
-    let get_history = || run_as_first_client(&devnet, "history deed").remove(0);
+    let (config, arguments) = (&devnet.cluster.clients[1].config, format!("history {}", compute_file_id(b"deed")));
+    let get_history = || parse_success(build_client_command(&devnet, config, &arguments).output().unwrap()).remove(0);
     let first_volume_id = get_history()["volume_id"].clone();
     let is_due = || !run_as_first_client(&devnet, "expiries --within 30s").is_empty();
     wait_until("the term nearly ends", Duration::from_secs(90), is_due);
     run_as_first_client(&devnet, "renew --within 1year");
     wait_until("the first volume expires", Duration::from_secs(90), || get_history()["volume_id"] != first_volume_id);
-    assert_eq!(get_history()["is_complete"], true, "known issue: an expired term's events may be missing");
+    assert_eq!(get_history()["is_complete"], true, "known issue: only the catalog names expired terms");
+}
+
+#[test]
+#[ignore = "waits for two terms of 90 s to end"]
+fn history_of_a_renewed_file_is_complete() {
+    let devnet = Devnet::start("--operators 4 --set retention_ms=90000 --set volume_age_ms=5000");
+    write_file(&devnet.get_path("deed"), b"deed");
+    run_as_first_client(&devnet, "put deed");
+    let get_history = || run_as_first_client(&devnet, "history deed").remove(0);
+    for deal_count in [2, 3] {
+        let is_due = || !run_as_first_client(&devnet, "expiries --within 30s").is_empty();
+        wait_until("the term nearly ends", Duration::from_secs(90), is_due);
+        let earlier_history = get_history();
+        run_as_first_client(&devnet, "renew --within 1year");
+        let is_expired = || get_history()["volume_id"] != earlier_history["volume_id"];
+        wait_until("the oldest volume expires", Duration::from_secs(90), is_expired);
+        let history = get_history();
+        assert_eq!(history["is_complete"], true, "{history}");
+        assert_eq!(history["deals"].as_array().unwrap().len(), deal_count);
+        let events = history["events"].as_array().unwrap();
+        assert!(earlier_history["events"].as_array().unwrap().iter().all(|event| events.contains(event)));
+    }
 }
 
 #[test]

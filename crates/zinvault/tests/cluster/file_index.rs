@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use reqwest::StatusCode;
-use zinvault_client::config::write_toml_file;
+use zinvault_client::config::{ClientConfig, write_toml_file};
 use zinvault_client::wire::{LookupRequest, LookupResponse, Request};
+use zinvault_client::{AccountKey, Client, ClientError};
 use zinvault_ledger::codec;
 use zinvault_node::config::NodeConfig;
 
@@ -65,4 +66,17 @@ fn receipt_arrives_although_no_holder_processed_the_block_that_saved_the_file() 
     devnet.restart_nodes(&holders);
     devnet.wait_for_receipt(&file_id);
     devnet.assert_readable(&content);
+}
+
+#[test]
+fn absence_of_a_deal_is_proven_while_a_holder_is_down() {
+    let (devnet, content) = (Devnet::start("--operators 4"), generate_content(3, 5000));
+    let holders = devnet.list_holders(&devnet.save_file(&content));
+    devnet.kill_nodes(&holders[..1]);
+    let config = ClientConfig::read_file(&devnet.cluster.clients[1].config).unwrap();
+    let (file_id, account_id) =
+        (compute_file_id(&content).parse().unwrap(), AccountKey::from_config(&config).unwrap().id);
+    let find_deal = async { Client::from_config(&config).unwrap().find_deal(file_id, Some(account_id)).await };
+    let error = tokio::runtime::Runtime::new().unwrap().block_on(find_deal).err();
+    assert!(matches!(error, Some(ClientError::NotFound { .. })), "{error:?}");
 }

@@ -173,12 +173,24 @@ fn owner_restores_from_its_withheld_manifest() {
     let (devnet, content) = (Devnet::start("--operators 4"), generate_content(1, 5000));
     let (config, output) = (&devnet.cluster.clients[0].config, devnet.get_path("restored"));
     save_file_as(&devnet, 0, &content);
-    let publication = run_command(&[&"publish", &"filing.pdf", &"--config", config]).pop().unwrap();
+    let receipts = devnet.get_path("receipts-0");
+    let publication =
+        run_command(&[&"publish", &"filing.pdf", &"--receipt-dir", &receipts, &"--config", config]).pop().unwrap();
     let manifest_id = publication["manifest_id"].as_str().unwrap();
     issue_order(&devnet, "withhold", 0, manifest_id);
     // The cache has the manifest.
     std::fs::remove_dir_all(config.with_file_name("client-data")).unwrap();
-    run_command(&[&"restore", &"--manifest", &manifest_id, &"--output", &output, &"--config", config]);
+    run_command(&[
+        &"restore",
+        &"--manifest",
+        &manifest_id,
+        &"--output",
+        &output,
+        &"--receipt-dir",
+        &receipts,
+        &"--config",
+        config,
+    ]);
     assert!(std::fs::read(output.join("filing.pdf")).unwrap() == content);
 }
 
@@ -214,6 +226,37 @@ fn find_revealing_blocks(devnet: &Devnet, node_index: usize, file: Target, shard
         let ticket = &stored.block.ticket;
         stored.batches.iter().any(has_secret) || is_secret(ticket.volume_id, &ticket.proof)
     }))
+}
+
+#[test]
+#[ignore = "waits for a term of 90 s to end"]
+fn no_block_reveals_the_expired_deal_of_another_account() {
+    let devnet = Devnet::start("--operators 4 --set retention_ms=90000 --set volume_age_ms=85000");
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let config = ClientConfig::read_file(&devnet.cluster.clients[1].config).unwrap();
+    let client = runtime.block_on(async { Client::from_config(&config) }).unwrap();
+    let store_file = |seed, size| {
+        let request = zinvault_client::UploadRequest::from_bytes(read_key(&devnet, 1), generate_content(seed, size));
+        runtime.block_on(client.upload_unlisted_file(&request)).unwrap()
+    };
+    let receipt = store_file(1, (FILE_CHUNKS << 10) as usize);
+    let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
+    let holder_index = devnet.get_holders(&entry.file_id.to_string())[0];
+    let file = locate_file(&devnet, holder_index, volume_id, entry.file_id);
+    save_file_as(&devnet, 0, &generate_content(1, entry.size as usize));
+    issue_order(&devnet, "withhold", 0, &entry.file_id.to_string());
+    let wait_for_time = |time_ms| {
+        let is_due = || zinvault_client::time::get_current_time_ms() > time_ms;
+        wait_until("the term advances", std::time::Duration::from_secs(100), is_due);
+    };
+    wait_for_time(entry.expires_at_ms - 45_000);
+    assert!((2..20).any(|seed| store_file(seed, 100).saved().volume_id == volume_id), "no deal extends the volume");
+    wait_for_time(entry.expires_at_ms);
+    let expiry_height = devnet.get_tip_height(holder_index) + devnet.cluster.confirmation_depth;
+    wait_until("the expiry is final", devnet.get_intervals(60), || devnet.get_tip_height(holder_index) > expiry_height);
+    demand_chunks(&devnet, &runtime, &client, file);
+    let no_shard = Target { volume_id: 1 << 30, ..file };
+    assert!(!find_revealing_blocks(&devnet, holder_index, file, no_shard)[expiry_height as usize..].contains(&true));
 }
 
 #[test]
