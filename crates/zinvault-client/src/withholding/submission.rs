@@ -34,6 +34,9 @@ impl Client {
         reason: String,
     ) -> Result<OrderDocument, ClientError> {
         let mut order = Order { kind, file_id, account_id: Some(account.id), sequence: 0, reason };
+        if order.scope() == OrderScope::for_cancellations(account.id) {
+            return Err(build_refusal(format!("file id {file_id} is reserved, and no file has it")));
+        }
         let mut orders = self.fetch_scope_orders(&order).await?;
         if kind == OrderKind::Withhold
             && find_effective_order(&orders, kind).is_none()

@@ -101,6 +101,7 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     );
     assert!(run_failing_command(&[&"withhold", &file_id, &"--config", configs[0]]).contains("--reason"));
     assert!(run_failing_command(&[&"reinstate", &file_id, &"--config", configs[0]]).contains("has no order"));
+    assert!(run_failing_command(&[&"reinstate", &"0".repeat(64), &"--config", configs[0]]).contains("is reserved"));
 
     // A holder that is cut off keeps serving the file, as a dishonest one would. It is paused during the
     // command, which would otherwise submit the order to it too.
