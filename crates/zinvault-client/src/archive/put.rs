@@ -5,6 +5,7 @@
 
 mod confirmation;
 mod logged;
+mod receipts;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -337,7 +338,7 @@ impl Run {
                 StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
             } else {
                 let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
-                Box::pin(self.archive.keep_receipt(receipt, form)).await?
+                Box::pin(self.save_receipts(receipt, form)).await?
             };
         listing_result.map(|()| stored)
     }

@@ -152,3 +152,16 @@ fn restore_waits_for_the_receipt_of_a_listed_file() {
     wait_until("the file is listed", devnet.get_intervals(240), || !run_as_first_client(&devnet, "ls").is_empty());
     assert_eq!(run_as_first_client(&devnet, "restore --output restored")[0]["file_id"], compute_file_id(b"deed"));
 }
+
+#[test]
+fn put_of_a_renewed_file_saves_its_first_receipt_in_a_new_directory() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("land/deed"), b"deed");
+    let stored = run_as_first_client(&devnet, "put land").remove(0);
+    assert_eq!(run_as_first_client(&devnet, "renew --within 20years")[0]["renewed"], true);
+    for arguments in ["put land --receipt-dir second", "put land/deed --receipt-dir third"] {
+        let repeated = run_as_first_client(&devnet, arguments).remove(0);
+        let receipt = std::fs::read(repeated["receipt_path"].as_str().unwrap()).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&receipt).unwrap()["expires_at"], stored["expires_at"]);
+    }
+}

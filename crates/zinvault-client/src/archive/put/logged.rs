@@ -50,7 +50,7 @@ impl Run {
             view.check_complete()?;
             (write, old_entry, is_attached) = (self.catalog.begin_write(next_write), entry, false);
         }
-        self.archive.keep_receipt(receipt, ReceiptForm::Standalone).await
+        self.save_receipts(receipt, ReceiptForm::Standalone).await
     }
 
     /// Undoes the attached `write`, unless its guard has failed or another writer has replaced it.
