@@ -13,7 +13,9 @@ use zinvault_ledger::ids::FileId;
 use super::scan::{Root, Scan};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 use crate::FileDigest;
-use crate::catalog::{Attributes, Catalog, Change, Entry, Naming, Origin, View, Write, compute_next_time};
+use crate::catalog::{
+    Attributes, Catalog, Change, Entry, Naming, Origin, View, Write, compute_next_time, get_root_name,
+};
 
 /// What storing a tree under some name would do to the current entries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +25,7 @@ enum Overlap {
     None,
     /// It has entries from this same local path.
     OwnEntries,
-    /// It would replace a file from another local path.
+    /// It would replace a file from another local path, or contradict one that was stored under another name.
     Conflict,
 }
 
@@ -118,8 +120,11 @@ async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
             }
         };
         for entry in hidden_entries {
+            let is_replaced = entry.path == archive_path.as_bytes();
             match entry.attributes.origin {
-                origin if origin == root.origin => overlap = Overlap::OwnEntries,
+                origin if origin == root.origin && (is_replaced || has_root_name(&entry, root)) => {
+                    overlap = Overlap::OwnEntries;
+                }
                 Origin::LocalPath(_) => return Overlap::Conflict,
                 Origin::Manifest => different_count += 1,
                 Origin::Upload => {}
@@ -168,8 +173,35 @@ fn is_from_subtree(entry: &Entry, root: &Root) -> bool {
 fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: FileId, root: &Root) -> Naming {
     let is_shared = |entry: &&Entry| entry.digest.file_id == file_id && is_foreign(entry, root);
     let shared_entry = old_entry.filter(is_shared).filter(|entry| !is_from_subtree(entry, root));
-    let origin = shared_entry.map_or(root.origin, |entry| entry.attributes.origin);
-    Naming { path: path.map(|path| path.as_bytes().into()), attributes: Attributes { origin, ..Attributes::default() } }
+    let attributes = shared_entry.map_or_else(|| build_attributes(root), |entry| entry.attributes.clone());
+    Naming { path: path.map(|path| path.as_bytes().into()), attributes }
+}
+
+fn build_attributes(root: &Root) -> Attributes {
+    let (name, mut attributes) = (root.name.as_bytes(), Attributes { origin: root.origin, ..Attributes::default() });
+    if root.claim.is_none() && !is_default_name(name, root) {
+        attributes.headers.insert(Attributes::ROOT_LENGTH_KEY.into(), name.len().to_string());
+    }
+    attributes
+}
+
+/// Returns whether [`select_roots`] could give `name` to the local path of `root`.
+fn is_default_name(name: &[u8], root: &Root) -> bool {
+    match name.strip_prefix(get_base_name(&root.path).as_bytes()) {
+        Some([b'~', copy_number @ ..]) => copy_number.iter().all(u8::is_ascii_digit),
+        suffix => suffix == Some(&[]),
+    }
+}
+
+/// Returns whether `entry`, which has the origin of `root` and overlaps its name, was stored under that name.
+///
+/// Earlier releases did not record a chosen name, so their entries match any.
+fn has_root_name(entry: &Entry, root: &Root) -> bool {
+    let (name, first_component) = (root.name.as_bytes(), get_root_name(&entry.path));
+    match entry.attributes.headers.get(Attributes::ROOT_LENGTH_KEY) {
+        Some(length) => length.parse() == Ok(name.len()),
+        None => first_component == name || !is_default_name(first_component, root),
+    }
 }
 
 /// Returns whether `entry`, which a file at `path` contradicts, is from an earlier state of the tree of `root`.
@@ -178,7 +210,9 @@ fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: 
 fn is_from_earlier_shape(entry: &Entry, path: &[u8], root: &Root) -> bool {
     let has_local_name = root.claim.is_some() || root.name.as_path().file_name() == Some(&get_base_name(&root.path));
     let min_length = root.name.as_bytes().len() + usize::from(!has_local_name);
-    entry.attributes.origin == root.origin && entry.path.len().min(path.len()) >= min_length
+    entry.attributes.origin == root.origin
+        && has_root_name(entry, root)
+        && entry.path.len().min(path.len()) >= min_length
 }
 
 /// Builds the change that lists `deal` at `path`. It deletes the names of `root` that the tree's new shape contradicts.
@@ -231,28 +265,73 @@ mod tests {
     use crate::catalog::memory_store::MemoryStore;
     use crate::{AccountKey, Network};
 
-    #[tokio::test]
-    #[should_panic(expected = "known issue: a chosen name counts as an earlier shape of its local path")]
-    async fn local_name_deletes_no_chosen_name_below_it() {
+    fn open_catalog() -> Catalog {
         let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
-        let catalog = Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap();
-        for name in ["backup/monday", "backup"] {
-            let root = build_root(Path::new("backup"), ArchivePath::new(name.into()).ok()).unwrap();
-            let view = catalog.fetch_view().await.unwrap();
-            let change = describe_local_file(&view, &MemoryStore::build_deal(1), Some(&root.name), &root).await;
-            catalog.apply_change(change).await.unwrap();
+        Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap()
+    }
+
+    fn build_scan() -> Scan {
+        let genesis_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.1.0/genesis.json");
+        Scan::new(&[], &Network::read_genesis_file(&genesis_path).unwrap())
+    }
+
+    /// Lists a file at `path`, as `put LOCAL_PATH --as ROOT_NAME` does.
+    async fn list_file(catalog: &Catalog, local_path: &Path, root_name: &str, path: &str) {
+        let root = build_root(local_path, ArchivePath::new(root_name.into()).ok()).unwrap();
+        let (view, path) = (catalog.fetch_view().await.unwrap(), ArchivePath::new(path.into()).unwrap());
+        let change = describe_local_file(&view, &MemoryStore::build_deal(1), Some(&path), &root).await;
+        catalog.apply_change(change).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn new_shape_deletes_only_entries_of_the_same_root_name() {
+        for (first_put, second_put, is_kept) in [
+            (("backup/monday", "backup/monday"), ("backup", "backup"), true),
+            (("cases/17", "cases/17/a"), ("cases", "cases/17"), true),
+            (("cases", "cases/17/a"), ("cases/17", "cases/17/a/b"), true),
+            (("backup", "backup/17/a"), ("backup/17", "backup/17/a/b"), true),
+            (("backup~2", "backup~2/17/a"), ("backup~2/17", "backup~2/17/a/b"), true),
+            (("backup", "backup/a"), ("backup", "backup"), false),
+            (("cases", "cases/a"), ("cases", "cases/a/b"), false),
+            (("cases/17", "cases/17/a/b"), ("cases/17", "cases/17/a"), false),
+        ] {
+            let catalog = open_catalog();
+            for (root_name, path) in [first_put, second_put] {
+                list_file(&catalog, Path::new("backup"), root_name, path).await;
+            }
+            let entry = catalog.get_local_view().find_entry(first_put.1.as_bytes()).await;
+            assert_eq!(entry.is_some(), is_kept, "{first_put:?}, then {second_put:?}");
         }
-        let is_listed = catalog.get_local_view().find_entry(b"backup/monday").await.is_some();
-        assert!(is_listed, "known issue: a chosen name counts as an earlier shape of its local path");
+    }
+
+    #[tokio::test]
+    async fn local_name_gets_a_suffix_if_it_contradicts_a_chosen_name() {
+        let (catalog, directory) = (open_catalog(), tempfile::tempdir().unwrap());
+        let paths = [directory.path().join("backup")];
+        std::fs::write(&paths[0], "tuesday").unwrap();
+        for name in ["backup/monday", "backup~2"] {
+            list_file(&catalog, &paths[0], name, name).await;
+            let roots = select_roots(&build_scan(), &paths, &catalog, &catalog.get_local_view()).await.unwrap();
+            assert_eq!(roots[0].name.as_path(), Path::new("backup~2"));
+        }
+    }
+
+    #[tokio::test]
+    async fn chosen_name_of_an_earlier_release_stays_unchanged_until_its_shape_changes() {
+        let (catalog, local_path, mut change) = (open_catalog(), Path::new("inbox"), Change::default());
+        let attributes = Attributes { origin: compute_origin(local_path), ..Attributes::default() };
+        let entry = Entry::new("cases/17/a".into(), &MemoryStore::build_deal(1), attributes, 1);
+        change.set_entry(&entry);
+        catalog.apply_change(change).await.unwrap();
+        for (path, expected) in [("cases/17/a", Some(&entry)), ("cases/17/a/b", None)] {
+            list_file(&catalog, local_path, "cases/17", path).await;
+            assert_eq!(catalog.get_local_view().find_entry(&entry.path).await.as_ref(), expected);
+        }
     }
 
     #[tokio::test]
     async fn manifest_entries_belong_only_to_a_tree_with_mostly_equal_files() {
-        let genesis_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.1.0/genesis.json");
-        let scan = Scan::new(&[], &Network::read_genesis_file(&genesis_path).unwrap());
-        let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
-        let (catalog, mut change) =
-            (Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap(), Change::default());
+        let (scan, catalog, mut change) = (build_scan(), open_catalog(), Change::default());
         for name in ["a", "b", "c"] {
             let (path, digest) = (format!("records/{name}").into(), FileDigest::from_bytes(name.as_bytes()));
             let attributes = Attributes { origin: Origin::Manifest, ..Attributes::default() };

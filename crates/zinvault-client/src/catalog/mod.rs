@@ -52,6 +52,7 @@ use manifest_terms::TermCache;
 pub(crate) use name_claim::NameClaim;
 use outbox::Outbox;
 pub use publish::Draft;
+pub(crate) use records::get_root_name;
 pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
 pub use renewal::CatalogTerms;
 use snapshot::Snapshot;

@@ -73,7 +73,7 @@ pub(super) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
 }
 
 /// Returns the first component of `path`.
-pub(super) fn get_root_name(path: &[u8]) -> &[u8] {
+pub(crate) fn get_root_name(path: &[u8]) -> &[u8] {
     path.split(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
@@ -126,6 +126,11 @@ pub struct Attributes {
     pub content_type: Option<String>,
     /// The other stored headers of an S3 object by their lower-case names, such as `etag` and `x-amz-meta-mtime`.
     pub headers: BTreeMap<String, String>,
+}
+
+impl Attributes {
+    /// The key in `headers` for the length of the path's prefix that `put --as` has chosen. It is no S3 header.
+    pub const ROOT_LENGTH_KEY: &str = "x-zinvault-root-length";
 }
 
 /// A path with its current content.

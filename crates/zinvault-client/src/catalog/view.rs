@@ -298,6 +298,8 @@ fn is_unchanged(entry: &Entry, deal: &DealEntry, attributes: &Attributes) -> boo
     let has_deal = entry.expires_at_ms.map_or(deal.sequence == 0, |expiry_ms| expiry_ms >= deal.expires_at_ms);
     let has_attributes = match (entry.attributes.origin, attributes.origin) {
         (Origin::Manifest, Origin::LocalPath(_)) => true,
+        // Earlier releases did not record `ROOT_LENGTH_KEY`, which is the only other attribute of a local file.
+        (Origin::LocalPath(old_hash), Origin::LocalPath(new_hash)) => old_hash == new_hash,
         _ => entry.attributes == *attributes,
     };
     entry.digest.file_id == deal.file_id && has_deal && has_attributes

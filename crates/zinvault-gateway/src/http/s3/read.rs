@@ -5,7 +5,7 @@ use std::ops::Range;
 use axum::http::{HeaderMap, StatusCode};
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_client::catalog::Entry;
+use zinvault_client::catalog::{Attributes, Entry};
 use zinvault_client::wire::WireError;
 
 use super::checksums::CHECKSUM_PREFIX;
@@ -43,7 +43,8 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");
-    let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| *name != UPLOAD_ID_ATTRIBUTE);
+    let internal_keys = [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY];
+    let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| !internal_keys.contains(&name.as_str()));
     let mut headers =
         build_headers(stored_headers.filter(|(name, _)| has_checksum || !name.starts_with(CHECKSUM_PREFIX)));
     let content_range = part.as_ref().map(|part| format!("bytes {}-{}/{size}", part.start, part.end.saturating_sub(1)));
