@@ -21,7 +21,9 @@ use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::receipt::{build_pending_body, build_timed_response};
 use crate::accounts::QUOTE_TIMEOUT;
-use crate::uploads::{Commitment, Listing, ListingReceiver, Submission, build_name_taken_error, build_write};
+use crate::uploads::{
+    Commitment, Listing, ListingReceiver, Submission, build_concurrent_write_error, build_name_taken_error, build_write,
+};
 
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 /// How long an upload with `replaces` waits for the catalog.
@@ -64,7 +66,7 @@ pub(super) async fn post_file(
     let wait_for_result = async {
         let receipt = upload.result.wait().await.clone()?;
         // The sender is dropped if the request has nothing to list.
-        listing_receiver.await.unwrap_or(Ok(true))?.then_some(receipt).ok_or_else(build_name_taken_error)
+        listing_receiver.await.unwrap_or(Ok(true))?.then_some(receipt).ok_or_else(build_concurrent_write_error)
     };
     if let Some(deadline) = deadline
         && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
@@ -106,7 +108,7 @@ async fn accept_upload(
     let (guard, unexpected_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
     // A guard does not supersede an earlier request, which would replace the file once its body has arrived.
     if guard.is_some() && parameters.name.as_ref().is_some_and(|name| catalog.has_pending_write(name.as_bytes())) {
-        return Err(build_name_taken_error());
+        return Err(build_concurrent_write_error());
     }
     // The write begins with the request, so a slow body does not let it replace a later request's.
     let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.take(), get_content_type(headers)) });

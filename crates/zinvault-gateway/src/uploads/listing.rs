@@ -11,7 +11,7 @@ use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::FileId;
 
-use super::names::{NameRequest, PendingName, PendingNames, build_name_taken_error, compute_name_id};
+use super::names::{NameRequest, PendingName, PendingNames, build_concurrent_write_error, compute_name_id};
 use crate::accounts::QUOTE_TIMEOUT;
 
 /// After this time without a waiting client, the name of a [`Commitment::WhileAwaited`] upload is no longer sent.
@@ -217,7 +217,7 @@ impl Listing {
                 Some(Ok(is_applied)) => {
                     let is_taken = !is_applied && self.is_durable_with_guard();
                     let _ = self.result_sender.send(Ok(is_applied));
-                    return if is_taken { Err(build_name_taken_error()) } else { Ok(()) };
+                    return if is_taken { Err(build_concurrent_write_error()) } else { Ok(()) };
                 }
                 Some(Err(error)) => error,
                 None => {

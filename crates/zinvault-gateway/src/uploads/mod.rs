@@ -23,7 +23,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
-pub(crate) use names::{NameId, build_name_taken_error};
+pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
 use registry::Registry;
 pub(crate) use registry::Upload;
 

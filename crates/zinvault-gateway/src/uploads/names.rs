@@ -103,6 +103,12 @@ pub(crate) fn build_name_taken_error() -> WireError {
     WireError::new(ErrorCode::NameTaken, "another upload has given `name` other content than `replaces`")
 }
 
+/// Builds the error for a conflict with another write. The name may still have the content of `replaces`.
+pub(crate) fn build_concurrent_write_error() -> WireError {
+    let message = "a concurrent write to `name` conflicts with this upload; look up the name before sending it again";
+    WireError::new(ErrorCode::NameTaken, message)
+}
+
 impl PendingNames {
     /// Adds `request`. If `is_exclusive`, it fails while other content is pending for the same path.
     pub(super) fn insert_name(
@@ -116,7 +122,7 @@ impl PendingNames {
             (other.account_id, &other.path) == (request.account_id, &request.path) && other.file_id != request.file_id
         };
         if is_exclusive && states.values().any(|state| is_conflict(&state.request)) {
-            return Err(build_name_taken_error());
+            return Err(build_concurrent_write_error());
         }
         let state = Arc::new(NameState {
             request,

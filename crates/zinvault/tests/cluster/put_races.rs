@@ -1,5 +1,7 @@
 //! A `put` of one file that overlaps another writer's change of its path.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
@@ -141,4 +143,26 @@ fn failed_put_keeps_the_directory_or_the_file_of_its_name() {
         assert_eq!(put_file(&devnet, name, Fault::FileChange, || {}).unwrap().failed_count, 1);
     }
     assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"index"), compute_file_id(b"page")]);
+}
+
+#[test]
+fn upload_that_an_unchanged_put_supersedes_reports_a_concurrent_write() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("deed"), b"deed");
+    run_as_first_client(&devnet, "put deed");
+    let (gateway, old_id) = (&devnet.cluster.gateways[0], compute_file_id(b"deed"));
+    let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+    let header = format!(
+        "POST /v1/files?name=deed&replaces={old_id} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: 3\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n",
+        devnet.cluster.clients[0].token
+    );
+    stream.write_all(header.as_bytes()).unwrap();
+    // The gateway sends `100 Continue` after it has evaluated `replaces`.
+    stream.peek(&mut [0]).unwrap();
+    run_as_first_client(&devnet, "put deed");
+    stream.write_all(b"new").unwrap();
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.contains("409 Conflict") && response.contains("a concurrent write"), "{response}");
+    assert_eq!(list_file_ids(&devnet, "ls"), [old_id]);
 }
