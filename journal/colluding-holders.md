@@ -22,3 +22,5 @@ Holders that fail those are replaced, first by the standbys. The receipt's path 
 
 Test: `standby_demands_audits_of_three_holders_that_excuse_each_other` in `zinvault-holder`, in which all three have a demand within 35 time units.
 Cost: three checks a minute for each standby copy, or 4% more spot checks at the peak (calculated).
+
+A volume without standbys still waits for its scheduled audit. `outsider_demands_audits_of_three_holders_that_excuse_each_other` is expected to fail.
