@@ -158,6 +158,7 @@ measure_resume() {
     # Above 30,000 files, the sizes of the catalog's commits depend on timing.
     ((number > 30000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command "put, with nothing left to do" put tree
+    ((initial_balance - paid - $(get_balance) < 10000))
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
 }

@@ -68,6 +68,8 @@ fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u
              {sent_ratio:.3} bytes sent for each saved"
         );
         assert!((1.0..=1.1).contains(&sent_ratio));
+        let trailing_time = usage.last_large_read_time.unwrap().saturating_duration_since(end_time);
+        assert!(trailing_time < Duration::from_secs(30), "large requests follow the files for {trailing_time:?}");
         min_link_share = min_link_share.min(link_share);
     }
     min_link_share

@@ -16,6 +16,8 @@ const QUEUE_DURATION: Duration = Duration::from_millis(20);
 /// A read with this marker belongs to a file, and not to a query or a catalog.
 const PAYLOAD_MARKER: &[u8] = b"<payload>";
 const MARKER_INTERVAL_BYTES: usize = 512;
+/// A poll is shorter than this.
+const MIN_LARGE_READ_LENGTH: usize = 1_200;
 
 /// What the link has carried toward the network.
 #[derive(Debug, Default)]
@@ -23,6 +25,8 @@ pub struct UplinkUsage {
     pub sent_bytes: u64,
     /// The first and the last time at which it carried a file's bytes.
     pub payload_times: Option<(Instant, Instant)>,
+    /// The last time at which it carried more than a poll.
+    pub last_large_read_time: Option<Instant>,
     free_time: Option<Instant>,
 }
 
@@ -79,6 +83,9 @@ async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<M
         let end_time = start_time + Duration::from_secs_f64(length as f64 / bytes_per_second as f64);
         if chunk.windows(PAYLOAD_MARKER.len()).any(|window| window == PAYLOAD_MARKER) {
             usage.payload_times.get_or_insert((start_time, end_time)).1 = end_time;
+        }
+        if length >= MIN_LARGE_READ_LENGTH {
+            usage.last_large_read_time = Some(end_time);
         }
         usage.sent_bytes += length as u64;
         *usage.free_time.insert(end_time)
