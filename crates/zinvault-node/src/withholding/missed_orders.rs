@@ -215,21 +215,22 @@ async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeou
     peers.truncate(MAX_ASKED_OPERATORS);
     let responsive_count = context.network.list_peers().iter().filter(|peer| peers.contains(peer)).count();
     let answer_count = responsive_count.div_ceil(2).clamp(1, REQUIRED_ANSWER_COUNT);
-    let ask_peer = |peer| fetch_orders(context.clone(), view.clone(), peer, timeout);
+    let unverified_scopes = Mutex::new(BTreeSet::new());
+    let ask_peer = |peer| fetch_orders(context.clone(), view.clone(), peer, timeout, &unverified_scopes);
     let requests = futures::stream::iter(peers).map(ask_peer);
     // Anybody can be such a peer, so its answer does not show that there is no further order.
     let unlisted_answers = FuturesUnordered::from_iter(unlisted_peers.into_iter().map(ask_peer))
-        .map(|(outcome, scopes)| (outcome.min(SurveyOutcome::Unsynced), scopes));
+        .map(|outcome| outcome.min(SurveyOutcome::Unsynced));
     let answers = futures::stream::select(requests.buffer_unordered(MAX_CONCURRENT_REQUESTS), unlisted_answers);
     let mut answers = pin!(answers.take_until(sleep(timeout)));
-    let (mut best_outcome, mut synced_count, mut unverified_scopes) = (SurveyOutcome::NoAnswer, 0, BTreeSet::new());
+    let (mut best_outcome, mut synced_count) = (SurveyOutcome::NoAnswer, 0);
     while synced_count < answer_count
-        && let Some((outcome, scopes)) = answers.next().await
+        && let Some(outcome) = answers.next().await
     {
-        unverified_scopes.extend(scopes);
         best_outcome = best_outcome.max(outcome);
         synced_count += usize::from(outcome == SurveyOutcome::Synced);
     }
+    let mut unverified_scopes = std::mem::take(&mut *unverified_scopes.lock());
     if best_outcome == SurveyOutcome::Synced {
         unverified_scopes.clear();
     }
@@ -237,14 +238,16 @@ async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeou
     best_outcome
 }
 
-/// Adds the final orders that `peer` has beyond `view`, and returns the scopes of those that fail verification.
+/// Adds the final orders that `peer` has beyond `view`. Those that fail verification go to `unverified_scopes` at
+/// once, since the survey may end before the last page.
 async fn fetch_orders(
     context: Arc<NodeContext>,
     view: Arc<ChainView>,
     peer: PublicKey,
     timeout: Duration,
-) -> (SurveyOutcome, Vec<OrderScope>) {
-    let (mut first_index, mut retries, mut unverified_scopes) = (0, 0..MAX_RETRY_COUNT, Vec::new());
+    unverified_scopes: &Mutex<BTreeSet<OrderScope>>,
+) -> SurveyOutcome {
+    let (mut first_index, mut retries, mut unverified_count) = (0, 0..MAX_RETRY_COUNT, 0);
     let outcome = loop {
         let request = WithholdingRequest::ListOrders { finalized_height: view.finalized.block.height, first_index };
         match send_request(&context.network, peer, Protocol::Withholding, &request, timeout).await {
@@ -255,8 +258,10 @@ async fn fetch_orders(
                 // Peers may have proven later voters since the start of the survey.
                 let (context, view) = (context.clone(), context.chain.get_view());
                 let add_orders = move || context.missed_orders.add_orders(&view, &page).is_err().then_some(page.scopes);
-                unverified_scopes.extend(run_blocking(add_orders).await.unwrap_or_default());
-                if unverified_scopes.len() >= MAX_UNVERIFIED_SCOPES {
+                let scopes = run_blocking(add_orders).await.unwrap_or_default();
+                unverified_count += scopes.len();
+                unverified_scopes.lock().extend(scopes);
+                if unverified_count >= MAX_UNVERIFIED_SCOPES {
                     break SurveyOutcome::Unverifiable;
                 }
             }
@@ -264,7 +269,7 @@ async fn fetch_orders(
             Err(_) => break SurveyOutcome::NoAnswer,
         }
     };
-    (if unverified_scopes.is_empty() { outcome } else { SurveyOutcome::Unverifiable }, unverified_scopes)
+    if unverified_count == 0 { outcome } else { SurveyOutcome::Unverifiable }
 }
 
 #[cfg(test)]
@@ -295,7 +300,7 @@ mod tests {
     /// Returns whether an unsynced holder serves a file for which its peers claim an order, and another file.
     ///
     /// The peers connect after a first read. Unless `are_peers_listed`, they are no operators of the holder's tip.
-    async fn read_beside_unverifiable_peers(are_peers_listed: bool) -> [bool; 2] {
+    async fn read_beside_unverifiable_peers(are_peers_listed: bool, last_page_delay: Duration) -> [bool; 2] {
         let fixture = SealerFixture::start(Parameters::dev(), 1);
         let (context, file_ids) = (fixture.get_context(), [1, 2].map(|byte| zinvault_ledger::Hash([byte; 32])));
         let (orders, _) = build_later_orders(&fixture, vec![OrderScope { file_id: file_ids[0], account_id: None }]);
@@ -311,7 +316,13 @@ mod tests {
             let responses = responses.clone();
             let answer_request = move |_, request| {
                 let is_first = matches!(request, WithholdingRequest::ListOrders { first_index: 0, .. });
-                std::future::ready(responses[usize::from(!is_first)].clone())
+                let response = responses[usize::from(!is_first)].clone();
+                async move {
+                    if !is_first {
+                        sleep(last_page_delay).await;
+                    }
+                    response
+                }
             };
             let server = async move { serve_protocol(&network, Protocol::Withholding, 1024, answer_request).await };
             context.spawn_service("co-holder order server", server);
@@ -322,19 +333,24 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn unsynced_holder_refuses_only_the_files_of_unverifiable_orders() {
-        assert_eq!(read_beside_unverifiable_peers(true).await, [false, true]);
+        assert_eq!(read_beside_unverifiable_peers(true, Duration::ZERO).await, [false, true]);
     }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn unsynced_holder_learns_orders_from_new_peers_that_its_tip_does_not_list() {
-        assert_eq!(read_beside_unverifiable_peers(false).await, [false, true]);
+        assert_eq!(read_beside_unverifiable_peers(false, Duration::ZERO).await, [false, true]);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn survey_that_times_out_keeps_the_orders_of_its_first_pages() {
+        assert_eq!(read_beside_unverifiable_peers(true, 2 * MAX_SURVEY_DURATION).await, [false, true]);
     }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: an unsynced holder obeys an invented order")]
     async fn unsynced_holder_serves_the_file_of_an_invented_order() {
         assert!(
-            read_beside_unverifiable_peers(true).await[0],
+            read_beside_unverifiable_peers(true, Duration::ZERO).await[0],
             "known issue: an unsynced holder obeys an invented order"
         );
     }
