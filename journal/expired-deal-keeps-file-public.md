@@ -15,6 +15,6 @@ The ledger did not exempt such a deal, so audits and tickets revealed single chu
 - **Fix** (version 4). Any account's order withholds the file's expired deals. Holders keep the next such expiry of each volume, and
   locate the deal then. Its record names no account, so the state's layout is unchanged.
 - **Tests.** `expired_deal_of_another_account_is_withheld`, `expired_deal_is_exempt_while_any_account_withholds_its_file`,
-  `no_block_reveals_the_expired_deal_of_another_account`.
+  `no_block_reveals_the_expired_deal_of_another_account`. The last also passes without the expiry timer, which no test isolates.
 - **Cost.** For the fee of an order, anybody can remove the tickets of an expired file. As after an order, shards are exempt only once a
   block has the location. If all holders are down at the expiry, that waits for their return or for the repair.

@@ -147,7 +147,8 @@ async fn two_holders_prove_only_a_true_absence() {
     let (network, entry) = start_with_two_holders(4).await;
     let error = network.start_client().find_deal(entry.file_id, Some(derive_account_id(1))).await.err();
     assert!(matches!(error, Some(ClientError::NotFound { .. })), "{error:?}");
-    for (behavior, expected_text) in [(Behavior::DeniesFiles, "omit a deal"), (Behavior::WrongAccounts, "unproven")] {
+    for (behavior, expected_text) in [(Behavior::DeniesFiles, "omit a deal"), (Behavior::WrongAccounts, "deal proofs")]
+    {
         network.set_behavior([0, 1], behavior);
         let error = network.start_client().find_deal(entry.file_id, Some(entry.account_id)).await.err();
         assert!(matches!(&error, Some(ClientError::Unavailable(text)) if text.contains(expected_text)), "{error:?}");

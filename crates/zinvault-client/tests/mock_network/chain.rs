@@ -33,7 +33,7 @@ pub struct Chain {
     pub pool: Vec<Deal>,
     pub entries: Vec<DealEntry>,
     pub events: Vec<BlockEvents>,
-    /// Gives new blocks this protocol version, and a state in which operator 0 holds the deals in volume 0.
+    /// Gives new blocks this protocol version, and a state in which volume 0 has the deals.
     pub state_version: Option<u8>,
     volume_states: HashMap<Height, State>,
     /// Gives every voter a new key in each epoch.
