@@ -108,7 +108,7 @@ fn a_tenth_of_thirty_operators_fail_at_peak_load() {
 }
 
 #[test]
-#[ignore = "long run"]
+#[ignore = "needs about 350 GB of disk"]
 fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
     check_mass_failure("--operators 30 --clients 100 --profile production", 20_000, 3);
 }
