@@ -52,6 +52,22 @@ fn four_founders_keep_a_quorum_if_one_fails_just_after_another_has_returned() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a founder that returns after a day cannot replace another in the quorum")]
+fn founder_has_weight_just_after_returning_from_a_day_of_absence() {
+    let (mut chain, founder_id) = (start_with_dead_founder(4, 4), derive_operator_id(0));
+    // A day has more blocks than `run_until` allows.
+    let max_tick = 2 * chain.state.parameters().founder_retention_ticks();
+    while get_weight(&chain.state, founder_id) > 0 {
+        assert!(chain.state.tick() < max_tick, "the founder still has weight at tick {max_tick}");
+        chain.run_block(Vec::new());
+    }
+    chain.offline_ids.clear();
+    run_for_intervals(&mut chain, 3);
+    let has_weight = get_weight(&chain.state, founder_id) > 0;
+    assert!(has_weight, "known issue: a founder that returns after a day cannot replace another in the quorum");
+}
+
 fn has_live_quorum(state: &State, chain: &TestChain) -> bool {
     let dead_weight: u64 = chain.offline_ids.iter().map(|id| get_weight(state, *id)).sum();
     3 * dead_weight < state.voters().compute_total_weight()

@@ -195,22 +195,30 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     let (start_height, started_at) = (devnet.get_tip_height(TARGET_NODE), Instant::now());
     peers.into_iter().for_each(|peer| drop(runtime.spawn(peer.flood_node(node_key))));
     // One upload in each interval keeps the chain at its full pace.
-    let (mut file_ids, mut max_memory_mib) = (Vec::new(), 0);
+    let mut max_memory_mib = 0;
+    let mut start_measured_upload = |seed| {
+        let file_id = devnet.start_upload(&generate_content(seed, FILE_SIZE));
+        max_memory_mib = max_memory_mib.max(measure_memory_mib());
+        file_id
+    };
+    let file_ids: Vec<_> = (0..UPLOAD_COUNT).map(&mut start_measured_upload).collect();
+    for (seed, file_id) in (0..AWAITED_RECEIPT_COUNT).zip(&file_ids) {
+        assert!(devnet.poll_receipt(file_id, devnet.get_intervals(15)).is_some(), "upload {seed} has no receipt");
+        devnet.assert_readable(&generate_content(seed, FILE_SIZE));
+    }
+    let measure_progress = || (devnet.get_tip_height(TARGET_NODE) - start_height, started_at.elapsed());
+    let (block_count, elapsed) = measure_progress();
+    assert!(elapsed <= devnet.get_intervals(2 * block_count as u32), "{block_count} blocks in {elapsed:?}");
+
     // The peers' rate depends on their CPU time, so the uploads and the measurements last until the node has had the flood.
     let is_flood_incomplete = || {
         get_counter(&devnet, "bans") < list_channels().count() as u64
             || get_counter(&devnet, "received_requests") < MIN_REQUEST_COUNT
     };
-    let is_due = |seed: &u64| *seed < UPLOAD_COUNT || (started_at.elapsed() < FLOOD_TIMEOUT && is_flood_incomplete());
-    for seed in (0..).take_while(is_due) {
-        file_ids.push(devnet.start_upload(&generate_content(seed, FILE_SIZE)));
-        max_memory_mib = max_memory_mib.max(measure_memory_mib());
+    for seed in (UPLOAD_COUNT..).take_while(|_| started_at.elapsed() < FLOOD_TIMEOUT && is_flood_incomplete()) {
+        start_measured_upload(seed);
     }
-    for (seed, file_id) in (0..AWAITED_RECEIPT_COUNT).zip(&file_ids) {
-        assert!(devnet.poll_receipt(file_id, devnet.get_intervals(15)).is_some(), "upload {seed} has no receipt");
-        devnet.assert_readable(&generate_content(seed, FILE_SIZE));
-    }
-    let (block_count, elapsed) = (devnet.get_tip_height(TARGET_NODE) - start_height, started_at.elapsed());
+    let (block_count, elapsed) = measure_progress();
     let [ban_count, message_count, request_count] =
         ["bans", "received_messages", "received_requests"].map(|name| get_counter(&devnet, name));
     let summary = format!(

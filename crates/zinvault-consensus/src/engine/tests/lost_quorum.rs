@@ -107,11 +107,12 @@ fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
 }
 
 /// Configures the survivors' restart as `docs/operator.md` describes, and returns the height of its base.
-fn configure_restart(network: &mut Network) -> u64 {
+/// Without `uses_precommits`, the base is the highest certified block.
+fn configure_restart(network: &mut Network, uses_precommits: bool) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
     let views = Vec::from_iter(running.map(|index| network.get_view(index)));
     let certified = views.iter().map(|view| view.get_certified_block()).max().unwrap();
-    let precommits = views.iter().filter_map(|view| view.uncertified_precommit);
+    let precommits = views.iter().filter_map(|view| view.uncertified_precommit).filter(|_| uses_precommits);
     let base = precommits.filter(|it| it.block.height > certified.height).max().map_or(certified, |it| it.block);
     let restart = Restart::new(base, (0..3).map(derive_operator_id).collect());
     let restart = Restart { is_base_uncertified: base != certified, ..restart };
@@ -126,7 +127,7 @@ fn replayed_blocks_of_the_dropped_chain_make_no_survivor_abstain() {
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
     let journal = network.nodes[3].store.load_chain().journal;
-    let base_height = configure_restart(&mut network);
+    let base_height = configure_restart(&mut network, false);
     network.start_nodes(SURVIVORS);
     for record in journal {
         let JournalRecord::Block(stored) = record else { continue };
@@ -159,7 +160,7 @@ fn block_that_only_the_lost_operators_finalized_by_locks_stays_on_the_chain() {
     let final_block = network.get_view(0).finalized.block;
     assert!(SURVIVORS.into_iter().all(|index| network.get_view(index).finalized.block < final_block));
     network.stop_nodes(0..3);
-    let base_height = configure_restart(&mut network);
+    let base_height = configure_restart(&mut network, false);
     network.start_nodes(SURVIVORS);
     network.wait_until_final(SURVIVORS, base_height + 1);
     assert_eq!(network.get_view(3).find_recent_block(final_block.height).unwrap().hash, final_block.hash);
@@ -174,7 +175,7 @@ fn survivor_takes_neither_blocks_nor_a_snapshot_of_the_dropped_chain() {
         network.wait_until_final(ALL_NODES, 2);
         // The survivors come back from these backups, so the chain that node 0 keeps is dropped.
         let backups: Vec<_> = network.nodes.iter().map(|node| (node.store.clone(), node.mark.clone())).collect();
-        let base_height = configure_restart(&mut network);
+        let base_height = configure_restart(&mut network, false);
         network.wait_until_final(ALL_NODES, base_height + 8);
         network.stop_nodes(1..ALL_NODES.end);
         SURVIVORS.for_each(|index| (network.nodes[index].store, network.nodes[index].mark) = backups[index].clone());
@@ -271,7 +272,7 @@ fn lose_operators_with_certificate(network: &mut Network) -> Arc<FinalityProof> 
     let is_behind = |index| network.get_view(index).get_certified_block().height < proof.header.height;
     assert!(SURVIVORS.filter(|&index| network.nodes[index].engine.is_some()).all(is_behind));
     network.stop_nodes(0..3);
-    assert!(configure_restart(network) >= proof.header.height, "the restart drops a final block");
+    assert!(configure_restart(network, true) >= proof.header.height, "the restart drops a final block");
     network.stop_nodes(SURVIVORS);
     // The messages in flight are lost with the connections.
     network.run_for(1_000);
@@ -347,7 +348,7 @@ fn survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_o
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
-    let base_height = configure_restart(&mut network);
+    let base_height = configure_restart(&mut network, true);
     network.stop_nodes(SURVIVORS);
     (3..6).for_each(|index| network.nodes[index].mark = None);
     network.nodes[4].store = MemoryStore::default();
@@ -374,7 +375,7 @@ fn survivor_without_a_mark_votes_after_catching_up_to_the_base() {
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
-    let base_height = configure_restart(&mut network);
+    let base_height = configure_restart(&mut network, true);
     network.stop_nodes(SURVIVORS);
     (network.nodes[5].store, network.nodes[5].mark) = (MemoryStore::default(), None);
     network.start_nodes(3..6);
@@ -389,7 +390,7 @@ fn second_restart_keeps_the_uncertified_base_of_the_first() {
     network.start_nodes(3..5);
     network.wait_for_views(3..5, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
     let lost_ids = Vec::from([0, 1, 2, 5, 6].map(derive_operator_id));
-    assert_eq!(configure_restart(&mut network), base.height);
+    assert_eq!(configure_restart(&mut network, true), base.height);
     (3..5).for_each(|index| network.nodes[index].config.restarts[1].lost_operators.clone_from(&lost_ids));
 
     let low_restart = Restart::new(network.get_view(3).get_certified_block(), lost_ids);

@@ -188,6 +188,7 @@ impl Network {
             let bases =
                 restarts.map(|it| it.base).filter(|base| view.recent_blocks.iter().any(|it| it.hash == base.hash));
             assert!(view.tip.block.height <= bases.fold(view.finalized.block, Ord::max).height + CONFIRMATION_DEPTH);
+            assert!(view.tip.block.height <= view.finalized.block.height + 2 * CONFIRMATION_DEPTH);
             if view.is_synced() {
                 self.perform_duties(index, &mut engine, &view);
             }

@@ -5,11 +5,11 @@ use std::sync::{Arc, LazyLock};
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::GenesisAccount;
-use zinvault_ledger::test_utils::Holdings;
+use zinvault_ledger::test_utils::{Holdings, TestChain};
 
-use super::network::{Network, OBSERVER};
+use super::network::{ALL_NODES, Network, OBSERVER};
 use super::probe::Probe;
-use super::{derive_peer_id, start_chain};
+use super::{OPERATOR_COUNT, derive_peer_id, start_chain};
 use crate::message::TARGET_MESSAGE_LENGTH;
 use crate::*;
 
@@ -28,12 +28,29 @@ struct Fixture {
     status: Status,
 }
 
-static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let mut chain = start_chain();
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_fixture(start_chain()));
+/// A chain whose state root does not commit to the length of a snapshot.
+static VERSION3_FIXTURE: LazyLock<Fixture> =
+    LazyLock::new(|| build_fixture(TestChain::new(start_chain().genesis.parameters.to_version(3), OPERATOR_COUNT, 1)));
+
+/// The order in which a peer answers the requests in flight.
+#[derive(Clone, Copy)]
+enum ResponseOrder {
+    OldestFirst,
+    NewestFirst,
+}
+
+fn build_fixture(mut chain: TestChain) -> Fixture {
     let keys = (0..u32::MAX).map(|index| PublicKey(hash_value("test-key", &index).0)).filter(PublicKey::is_valid);
     chain.genesis.accounts.extend(keys.take(36_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
+    let version = network.get_view(0).finalized.state.protocol_version();
+    if version == 3 {
+        // With the default notice, the chain would upgrade before its snapshot.
+        network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(86_400_000));
+        network.start_nodes(ALL_NODES);
+    }
     // The chain ends at a snapshot.
     for height in 17.. {
         network.wait_until_final(0..1, height);
@@ -42,21 +59,26 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
             break;
         }
     }
+    assert_eq!(network.get_view(0).finalized.state.protocol_version(), version);
     let archive_store = network.nodes[0].store.clone();
     let mut store = archive_store.clone();
     store.prune_blocks(u64::MAX);
     let status = Status { finalized: network.get_view(0).finalized.block, ..Status::default() };
     Fixture { now_ms: network.now_ms, config: network.nodes[OBSERVER].config.clone(), store, archive_store, status }
-});
+}
 
 impl Probe {
     fn start_unsynced() -> Self {
-        Self::start_with_empty_store(false)
+        Self::start_with_empty_store(&FIXTURE, false)
     }
 
-    fn start_with_empty_store(is_archive: bool) -> Self {
-        let (now_ms, config) = (FIXTURE.now_ms, EngineConfig { is_archive, ..FIXTURE.config.clone() });
+    fn start_with_empty_store(fixture: &Fixture, is_archive: bool) -> Self {
+        let (now_ms, config) = (fixture.now_ms, EngineConfig { is_archive, ..fixture.config.clone() });
         Self { engine: Engine::new(now_ms, config, RealBackend, StoredChain::default(), None).unwrap(), now_ms }
+    }
+
+    fn get_fixture(&self) -> &'static Fixture {
+        if self.engine.finalized.state.protocol_version() == 3 { &VERSION3_FIXTURE } else { &FIXTURE }
     }
 
     fn deliver_from_peer(&mut self, index: usize, message: &Message) {
@@ -70,40 +92,47 @@ impl Probe {
 
     fn connect_peer(&mut self, index: usize) {
         self.engine.handle_peer_connected(self.now_ms, derive_peer_id(index));
-        self.deliver_status(index, FIXTURE.status);
+        self.deliver_status(index, self.get_fixture().status);
     }
 
     /// Takes the latest unanswered request to the peer at `index`, so parts are answered out of order.
     fn take_request(&mut self, index: usize) -> Option<Request> {
+        self.take_request_in_order(index, ResponseOrder::NewestFirst)
+    }
+
+    fn take_request_in_order(&mut self, index: usize, order: ResponseOrder) -> Option<Request> {
         let peer_id = derive_peer_id(index);
-        let (position, request) =
-            self.engine.actions.iter().enumerate().rev().find_map(|(position, action)| match action {
-                Action::Send { peer, message: Message::Request(request) } if *peer == peer_id => {
-                    Some((position, *request))
-                }
-                _ => None,
-            })?;
+        let mut requests = self.engine.actions.iter().enumerate().filter_map(|(position, action)| match action {
+            Action::Send { peer, message: Message::Request(request) } if *peer == peer_id => Some((position, *request)),
+            _ => None,
+        });
+        let (position, request) = match order {
+            ResponseOrder::OldestFirst => requests.next()?,
+            ResponseOrder::NewestFirst => requests.next_back()?,
+        };
         self.engine.actions.remove(position);
         Some(request)
     }
 
     /// Answers requests until none is left, each part after `delay_ms`, and returns the number of parts.
     fn serve_snapshot(&mut self, index: usize, delay_ms: u64) -> usize {
-        let (part_count, errors) = self.serve_edited_snapshot(index, delay_ms, |_, _| {});
+        let (part_count, errors) = self.serve_edited_snapshot(index, delay_ms, ResponseOrder::NewestFirst, |_, _| {});
         assert_eq!(errors, []);
         part_count
     }
 
-    /// Does [`Self::serve_snapshot`] with `edit_response`, and also returns the errors of rejected responses.
+    /// Does [`Self::serve_snapshot`] with `order` and `edit_response`. Also returns the error of each rejected
+    /// response, with the number of parts delivered by then.
     fn serve_edited_snapshot(
         &mut self,
         index: usize,
         delay_ms: u64,
+        order: ResponseOrder,
         edit_response: impl Fn(Request, &mut Response),
-    ) -> (usize, Vec<MessageError>) {
+    ) -> (usize, Vec<(usize, MessageError)>) {
         let (mut part_count, mut errors) = (0, Vec::new());
-        while let Some(request) = self.take_request(index) {
-            let Ok(Message::Response { mut response, .. }) = serve_request(&FIXTURE.store, request) else {
+        while let Some(request) = self.take_request_in_order(index, order) {
+            let Ok(Message::Response { mut response, .. }) = serve_request(&self.get_fixture().store, request) else {
                 panic!("no response to {request:?}");
             };
             if let Request::SnapshotBytes { .. } = request {
@@ -113,7 +142,7 @@ impl Probe {
             edit_response(request, Arc::make_mut(&mut response));
             let message = Message::Response { request, response };
             match self.engine.handle_message(self.now_ms, derive_peer_id(index), Delivery::Direct, &message) {
-                Verdict::Reject(error) => errors.push(error),
+                Verdict::Reject(error) => errors.push((part_count, error)),
                 verdict => assert_eq!(verdict, Verdict::Accept),
             }
         }
@@ -123,7 +152,7 @@ impl Probe {
     /// Answers one request from the archive store, with at most `block_count` blocks.
     fn serve_blocks(&mut self, index: usize, block_count: usize, includes_certificates: bool) {
         let Some(request) = self.take_request(index) else { return };
-        let Ok(mut message) = serve_request(&FIXTURE.archive_store, request);
+        let Ok(mut message) = serve_request(&self.get_fixture().archive_store, request);
         if let Message::Response { response, .. } = &mut message
             && let Response::FinalBlocks(blocks) = Arc::make_mut(response)
         {
@@ -138,7 +167,7 @@ impl Probe {
     }
 
     fn has_caught_up(&self) -> bool {
-        self.engine.finalized.block == FIXTURE.status.finalized
+        self.engine.finalized.block == self.get_fixture().status.finalized
     }
 }
 
@@ -162,41 +191,78 @@ fn slow_peer_is_replaced_at_the_deadline() {
     assert!(probe.has_caught_up());
 }
 
+#[test]
+fn slow_peer_is_kept_until_the_deadline() {
+    let mut probe = Probe::start_unsynced();
+    probe.connect_peer(HONEST_PEER);
+    let delay_ms = 4 * probe.engine.timing.download_timeout_ms / PART_COUNT as u64 - 1;
+    assert_eq!(probe.serve_snapshot(HONEST_PEER, delay_ms), PART_COUNT);
+    assert!(probe.has_caught_up());
+}
+
+#[test]
+fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline_in_version_3() {
+    let mut probe = Probe::start_with_empty_store(&VERSION3_FIXTURE, false);
+    probe.connect_peer(FAULTY_PEER);
+    let delay_ms = probe.engine.timing.download_timeout_ms / 5;
+    let (part_count, errors) =
+        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, ResponseOrder::NewestFirst, |request, response| {
+            match (request, response) {
+                (_, Response::SnapshotInfo(info)) => info.length = 1 << 30,
+                // The first part stays valid, since the node checks its format version.
+                (Request::SnapshotBytes { offset: 1.., .. }, response) => {
+                    *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH])
+                }
+                _ => {}
+            }
+        });
+    assert_eq!(errors, []);
+    // The deadline coincides with the 20th part, and three more are requested by then.
+    assert_eq!(part_count, 23);
+    probe.connect_peer(HONEST_PEER);
+    probe.serve_snapshot(HONEST_PEER, 0);
+    assert!(probe.has_caught_up());
+}
+
 /// Has a peer claim `claimed_length`, or else the true length, and send zeros after `valid_part_count` parts. Returns the
-/// number of parts that the node requests before it rejects the snapshot.
-fn count_parts_until_rejection(claimed_length: Option<u64>, valid_part_count: usize) -> usize {
+/// numbers of parts that the node has requested and received when it rejects the snapshot.
+fn count_parts_until_rejection(claimed_length: Option<u64>, valid_part_count: usize) -> (usize, usize) {
     let mut probe = Probe::start_unsynced();
     probe.connect_peer(FAULTY_PEER);
     let length = claimed_length.unwrap_or(FIXTURE.store.read_snapshot_info().unwrap().unwrap().length);
     let delay_ms = probe.engine.timing.download_timeout_ms / 5;
     let (part_count, errors) =
-        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, |request, response| match (request, response) {
-            (_, Response::SnapshotInfo(info)) => info.length = length,
-            (Request::SnapshotBytes { offset, .. }, response)
-                if offset as usize >= valid_part_count * TARGET_MESSAGE_LENGTH =>
-            {
-                *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH.min((length - offset) as usize)]);
+        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, ResponseOrder::OldestFirst, |request, response| {
+            match (request, response) {
+                (_, Response::SnapshotInfo(info)) => info.length = length,
+                (Request::SnapshotBytes { offset, .. }, response)
+                    if offset as usize >= valid_part_count * TARGET_MESSAGE_LENGTH =>
+                {
+                    *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH.min((length - offset) as usize)]);
+                }
+                _ => {}
             }
-            _ => {}
         });
-    assert!(matches!(errors[..], [MessageError::Snapshot { .. }]), "{errors:?} after {part_count} parts");
+    let [(received_count, MessageError::Snapshot { .. })] = errors[..] else {
+        panic!("{errors:?} after {part_count} parts");
+    };
     probe.connect_peer(HONEST_PEER);
     probe.serve_snapshot(HONEST_PEER, 0);
     assert!(probe.has_caught_up());
-    part_count
+    (part_count, received_count)
 }
 
 #[test]
 fn download_with_an_inflated_length_ends_at_the_first_part() {
     let part_counts = [0, 1].map(|valid_part_count| count_parts_until_rejection(Some(1 << 30), valid_part_count));
-    assert_eq!(part_counts, [PART_COUNT - 1; 2]);
+    assert_eq!(part_counts, [(PART_COUNT - 1, 1); 2]);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a snapshot of the true length is verified only after its last part")]
 fn download_ends_at_the_first_invalid_part() {
-    let part_count = count_parts_until_rejection(None, 1);
-    assert!(part_count < PART_COUNT, "known issue: a snapshot of the true length is verified only after its last part");
+    let (_, received_count) = count_parts_until_rejection(None, 1);
+    assert_eq!(received_count, 2, "known issue: a snapshot of the true length is verified only after its last part");
 }
 
 /// Returns the length that is claimed by the first peer from which the node requests a part.
@@ -276,7 +342,7 @@ enum Fault {
 /// Runs an archive node beside two faulty peers for at most 60 download timeouts. The honest peer connects first, lets
 /// its first request time out, and then answers with `serve_honest_peer`.
 fn sync_archive_node(fault: Fault, serve_honest_peer: impl Fn(&mut Probe)) -> Probe {
-    let mut probe = Probe::start_with_empty_store(true);
+    let mut probe = Probe::start_with_empty_store(&FIXTURE, true);
     let timeout_ms = probe.engine.timing.download_timeout_ms;
     let faulty_indices = [1, 2];
     [HONEST_PEER].into_iter().chain(faulty_indices).for_each(|index| probe.connect_peer(index));
@@ -316,7 +382,7 @@ fn archive_node_gets_every_block_from_a_peer_that_failed_once_despite_faulty_pee
 #[test]
 fn archive_node_does_not_skip_blocks_because_its_first_peer_has_pruned_them() {
     const ARCHIVE_PEER: usize = 2;
-    let mut probe = Probe::start_with_empty_store(true);
+    let mut probe = Probe::start_with_empty_store(&FIXTURE, true);
     probe.connect_peer(HONEST_PEER);
     probe.serve_snapshot(HONEST_PEER, 0);
     probe.connect_peer(ARCHIVE_PEER);
