@@ -138,7 +138,6 @@ fn old_header_outlasts_its_deletion_by_its_keepers() {
 }
 
 #[test]
-#[ignore = "long run"]
 fn damaged_and_deleted_copies_of_an_old_header_are_replaced() {
     let mut network = OldHeaderNetwork::start(2);
     let (copies, timeout) = (network.list_copies(), network.devnet.get_intervals(90));

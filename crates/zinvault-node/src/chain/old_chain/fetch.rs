@@ -11,8 +11,9 @@ use futures::stream::FuturesUnordered;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::state::State;
 use zinvault_net::{MAX_BODY_LENGTH, Protocol};
-use zinvault_store::chain::SegmentKind;
+use zinvault_store::chain::{Segment, SegmentKind};
 
 use super::keepers::Keepers;
 use super::use_store;
@@ -42,21 +43,35 @@ fn list_peers(context: &NodeContext, request: BackfillRequest, urgency: Urgency)
         }
     };
     let copy_count = context.config.storage.header_copy_count.get();
-    let state = context.chain.get_view().finalized.state.clone();
-    let keepers = Keepers::new(&state);
+    let (state, network) = (context.chain.get_view().finalized.state.clone(), &context.network);
+    order_peers(&state, segment, copy_count, urgency, network.local_key(), &network.list_peers(), |peer| {
+        network.is_connected(peer)
+    })
+}
+
+fn order_peers(
+    state: &State,
+    segment: Segment,
+    copy_count: usize,
+    urgency: Urgency,
+    local_key: PublicKey,
+    known_peers: &[PublicKey],
+    is_connected: impl Fn(&PublicKey) -> bool,
+) -> VecDeque<PublicKey> {
+    let keepers = Keepers::new(state);
     let mut ranked = Vec::from_iter(keepers.rank_peers(segment).take(ASKED_RANK_FACTOR.saturating_mul(copy_count)));
     for group in ranked.chunks_mut(copy_count) {
         group.shuffle(&mut rand::rng());
-        group.sort_by_cached_key(|peer| !context.network.is_connected(peer));
+        group.sort_by_cached_key(|peer| !is_connected(peer));
     }
-    let mut peers: VecDeque<_> = ranked.into_iter().filter(|peer| *peer != context.network.local_key()).collect();
-    for &peer in context.network.list_peers().choose_multiple(&mut rand::rng(), RANDOM_PEER_COUNT) {
+    let mut peers: VecDeque<_> = ranked.into_iter().filter(|peer| *peer != local_key).collect();
+    for &peer in known_peers.choose_multiple(&mut rand::rng(), RANDOM_PEER_COUNT) {
         if urgency == Urgency::OnDemand { peers.push_back(peer) } else { peers.push_front(peer) }
     }
     if urgency == Urgency::Background {
         let operators = state.list_operators().filter(|operator| !operator.is_suspended);
         let other_peers = (operators.map(|operator| operator.keys.transport_key))
-            .filter(|peer| *peer != context.network.local_key() && !peers.contains(peer));
+            .filter(|peer| *peer != local_key && !peers.contains(peer));
         peers.extend(other_peers.choose_multiple(&mut rand::rng(), FALLBACK_OPERATOR_COUNT));
     }
     peers
@@ -91,5 +106,30 @@ pub(in crate::chain) async fn fetch_items<T: BorshDeserialize, R: Send + 'static
             Ok(value) => return Ok(value),
             Err(error) => last_error = error,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use zinvault_ledger::parameters::Parameters;
+    use zinvault_ledger::test_utils::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn only_a_background_fetch_ends_with_the_operators_beyond_the_asked_ranks() {
+        let state = TestChain::new(Parameters::dev(), 12, 1).state;
+        let segment = Segment { kind: SegmentKind::Headers, index: 0 };
+        let mut ranked = Vec::from_iter(Keepers::new(&state).rank_peers(segment));
+        let local_key = ranked.pop().unwrap();
+        let list_asked_peers = |urgency| Vec::from(order_peers(&state, segment, 1, urgency, local_key, &[], |_| false));
+        let (first_ranks, later_ranks) = ranked.split_at(ASKED_RANK_FACTOR);
+        assert_eq!(list_asked_peers(Urgency::OnDemand), first_ranks);
+
+        let peers = list_asked_peers(Urgency::Background);
+        assert_eq!((&peers[..ASKED_RANK_FACTOR], peers.len()), (first_ranks, 11));
+        assert_eq!(BTreeSet::from_iter(&peers[ASKED_RANK_FACTOR..]), BTreeSet::from_iter(later_ranks));
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::state::State;
 use zinvault_store::chain::{ChainReader, ChainStore, Segment, SegmentKind};
 
@@ -38,9 +38,23 @@ pub(in crate::chain) async fn find_recent_start(context: &Arc<NodeContext>, stat
     .await
 }
 
+/// What determines the segments that a pass keeps.
+#[derive(Default)]
+struct PassInputs {
+    end_height: Height,
+    voter_ids: BTreeSet<OperatorId>,
+}
+
+impl PassInputs {
+    /// A new voter only moves the others to later ranks, so it makes none of them a keeper.
+    fn requires_pass_after(&self, completed: &Self) -> bool {
+        self.end_height != completed.end_height || !completed.voter_ids.is_subset(&self.voter_ids)
+    }
+}
+
 /// Makes a pass whenever another segment has become old or a voter has left, and otherwise checks one segment.
 pub(in crate::chain) async fn retain_segments(context: Arc<NodeContext>) -> Result<()> {
-    let (mut completed_height, mut completed_voter_ids) = (0, BTreeSet::new());
+    let mut completed_inputs = PassInputs::default();
     let (mut failure_count, mut retry_time) = (0u32, Instant::now());
     let mut unchecked_segments = Vec::new();
     loop {
@@ -53,10 +67,10 @@ pub(in crate::chain) async fn retain_segments(context: Arc<NodeContext>) -> Resu
         let keepers = Arc::new(Keepers::new(&state));
         let voter_ids = BTreeSet::from_iter(state.voters().voters.iter().map(|voter| voter.operator_id));
         drop(state);
+        let inputs = PassInputs { end_height: height, voter_ids };
         let fetched_count = &context.old_chain.fetched_count;
-        let is_pass_due = height != completed_height
-            || !completed_voter_ids.is_subset(&voter_ids)
-            || fetched_count.load(Ordering::Relaxed) >= MAX_FETCHED_COUNT;
+        let is_pass_due =
+            inputs.requires_pass_after(&completed_inputs) || fetched_count.load(Ordering::Relaxed) >= MAX_FETCHED_COUNT;
         if !is_pass_due || Instant::now() < retry_time {
             if let Err(error) = check_next_segment(&context, &keepers, height, &mut unchecked_segments).await {
                 tracing::warn!("cannot complete an old segment below height {height}: {error:#}");
@@ -65,7 +79,7 @@ pub(in crate::chain) async fn retain_segments(context: Arc<NodeContext>) -> Resu
         }
         fetched_count.store(0, Ordering::Relaxed);
         match run_pass(&context, &keepers, height).await {
-            Ok(()) => (completed_height, completed_voter_ids, failure_count) = (height, voter_ids, 0),
+            Ok(()) => (completed_inputs, failure_count) = (inputs, 0),
             Err(error) => {
                 failure_count = failure_count.saturating_add(1);
                 retry_time = Instant::now() + context.time_unit() * (1 << failure_count.min(6));
@@ -231,4 +245,31 @@ async fn keep_segment(context: &Arc<NodeContext>, segment: Segment) -> Result<()
         }
     }
     use_store(context, move |_, store| Ok(store.keep_segment(segment)?)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn departure_of_a_voter_requires_a_pass_and_an_arrival_does_not() {
+        let build_inputs = |end_height, indices: &[u8]| PassInputs {
+            end_height,
+            voter_ids: indices.iter().map(|&index| OperatorId([index; 32])).collect(),
+        };
+        let completed = build_inputs(64, &[1, 2, 3]);
+        for (end_height, indices, expected) in [
+            (64, &[1, 2, 3][..], false),
+            (64, &[1, 2, 3, 4], false),
+            (64, &[1, 2], true),
+            (64, &[1, 2, 4], true),
+            (128, &[1, 2, 3], true),
+        ] {
+            assert_eq!(
+                build_inputs(end_height, indices).requires_pass_after(&completed),
+                expected,
+                "{end_height} {indices:?}"
+            );
+        }
+    }
 }
