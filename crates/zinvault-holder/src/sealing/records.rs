@@ -29,6 +29,8 @@ const GROUPING_DIVISOR: u64 = 6;
 /// The time units between the records of unfinished repairs. In a mass failure every operator sends those, and they
 /// only tell spare replacements who is ahead.
 const REPAIR_PROGRESS_UNITS: u64 = 3;
+/// The same while the operator decodes a volume. Other replacements duplicate that work until they see its progress.
+const DECODING_PROGRESS_UNITS: u64 = 1;
 
 /// The lowest leaf hash among the tickets that a version contains.
 #[derive(Debug, Clone, Copy)]
@@ -113,8 +115,8 @@ pub(super) struct SealRecords {
     submitted_records: BTreeMap<VolumeId, (SealRecord, u64)>,
     /// Until this time a version that is still growing is not recorded, so that its one record covers the most.
     partial_record_ms: u64,
-    /// Until this time the progress of unfinished repairs is not recorded again.
-    repair_progress_ms: u64,
+    /// When the progress of unfinished repairs was last recorded.
+    last_progress_ms: Option<u64>,
     /// When the versions may next allow a record.
     search_ms: Option<u64>,
     /// When the records that wait for the round's other uploads are signed without them.
@@ -153,8 +155,13 @@ impl SealRecords {
             return;
         }
         let free_count = MAX_BATCH_RECORDS.saturating_sub(self.records.len());
-        let new_records: Vec<_> =
-            versions.filter_map(|it| Some((self.build_record(context, it)?, it.ticket))).take(free_count).collect();
+        let unit_count = scheduler.find_decoding_volume_id().map_or(REPAIR_PROGRESS_UNITS, |_| DECODING_PROGRESS_UNITS);
+        let interval_ms = context.time_unit_ms().saturating_mul(unit_count);
+        let progress_due_ms = self.last_progress_ms.map_or(0, |time_ms| time_ms.saturating_add(interval_ms));
+        let new_records: Vec<_> = versions
+            .filter_map(|it| Some((self.build_record(context, it, progress_due_ms)?, it.ticket)))
+            .take(free_count)
+            .collect();
         if new_records.is_empty() {
             self.grouping_end_ms = None;
             return;
@@ -168,7 +175,12 @@ impl SealRecords {
     }
 
     /// Builds the record of `version` if it is due, and otherwise schedules a search for the time when it is.
-    fn build_record(&mut self, context: &mut Context, version: &SealedVersion) -> Option<SealRecord> {
+    fn build_record(
+        &mut self,
+        context: &mut Context,
+        version: &SealedVersion,
+        progress_due_ms: u64,
+    ) -> Option<SealRecord> {
         let volume = context.tip().get_volume(version.volume_id)?;
         let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
         let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
@@ -189,7 +201,7 @@ impl SealRecords {
             Some((submitted, resubmit_ms)) if is_same(submitted) && !has_ticket => *resubmit_ms,
             _ if completes_upload || *chunk_count >= volume.prefix.chunk_count => 0,
             _ if *chunk_count >= volume.saved_prefix.chunk_count => self.partial_record_ms,
-            _ => self.partial_record_ms.max(self.repair_progress_ms),
+            _ => self.partial_record_ms.max(progress_due_ms),
         };
         let is_due = context.is_due(due_ms);
         if !is_due {
@@ -221,8 +233,7 @@ impl SealRecords {
             self.unbatched_records.extend((!is_version1).then_some((record, completes_append)));
             self.submitted_records.insert(volume.id, (record, repeat_ms));
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
-                self.repair_progress_ms =
-                    context.add_delay(context.time_unit_ms().saturating_mul(REPAIR_PROGRESS_UNITS));
+                self.last_progress_ms = Some(context.now_ms);
             }
             if let Some(ticket) = ticket.filter(|ticket| ticket.challenge == view.challenge)
                 && self.best_leaf.is_none_or(|best_leaf| ticket.leaf < best_leaf)

@@ -52,6 +52,10 @@ impl Scheduler {
         self.running_tasks.contains_key(&volume_id)
     }
 
+    pub fn find_decoding_volume_id(&self) -> Option<VolumeId> {
+        self.running_tasks.values().find(|running| running.is_decoding_retry).map(|running| running.task.volume_id)
+    }
+
     pub fn list_new_upload_volumes(&self) -> impl Iterator<Item = VolumeId> {
         let is_new_upload = |it: &&RunningTask| it.is_of_current_round && it.task.kind == TaskKind::Upload;
         self.running_tasks.values().filter(is_new_upload).map(|running| running.task.volume_id)
@@ -106,7 +110,7 @@ impl Scheduler {
 
     /// Selects the failed repair whose retry may decode its volume. That reads a whole parity group, so one runs at a time.
     fn select_decoding_retry(&self, context: &Context) -> Option<VolumeId> {
-        if self.running_tasks.values().any(|running| running.is_decoding_retry) {
+        if self.find_decoding_volume_id().is_some() {
             return None;
         }
         self.find_next_decoding(context).map(|(volume_id, _)| volume_id)
@@ -118,7 +122,7 @@ impl Scheduler {
     /// repairs yield to the others in the same way.
     pub fn start_round(&mut self, context: &mut Context) {
         self.waiting_tasks = plan_sealing_tasks(context.tip(), &context.operator_id);
-        let decoding_id = self.running_tasks.values().find(|it| it.is_decoding_retry).map(|it| it.task.volume_id);
+        let decoding_id = self.find_decoding_volume_id();
         self.progress.handle_tip(context, &self.waiting_tasks, decoding_id);
         self.waiting_tasks.sort_by_cached_key(|task| self.progress.is_redundant(context, task.volume_id));
         let has_task = |volume_id: VolumeId| self.waiting_tasks.iter().any(|task| task.volume_id == volume_id);
