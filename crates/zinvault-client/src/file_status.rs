@@ -172,9 +172,15 @@ impl Client {
             Some(_) => Some(Availability::Unreachable),
         };
         let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));
+        let protection =
+            match volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()) {
+                // The probe has tried to decode the file. The ledger learns of damage only from a failed audit.
+                Some(Protection::Parity) if availability == Some(Availability::Unreachable) => Some(Protection::None),
+                protection => protection,
+            };
         Ok(FileStatus {
             standbys: standbys.map(|standby| ReplicaStatus { operator_id: standby.operator_id }).collect(),
-            protection: volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()),
+            protection,
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },

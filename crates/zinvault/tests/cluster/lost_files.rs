@@ -14,13 +14,13 @@ fn list_packs(devnet: &Devnet, index: usize, volume_id: u64) -> Vec<PathBuf> {
     list_files(&devnet.cluster.nodes[index].replica_dir).into_iter().filter(is_pack).collect()
 }
 
-/// Writes zeros to `offsets` in every pack of the volume `volume_id`.
-fn damage_copies(devnet: &mut Devnet, volume_id: u64, offsets: std::ops::Range<usize>) {
+/// Writes zeros to `offsets` in every pack of the volumes `volume_ids`.
+fn damage_copies(devnet: &mut Devnet, volume_ids: &[u64], offsets: std::ops::Range<usize>) {
     let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
     devnet.kill_nodes(&indices);
     for &index in &indices {
         std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
-        for path in list_packs(devnet, index, volume_id) {
+        for path in volume_ids.iter().flat_map(|&volume_id| list_packs(devnet, index, volume_id)) {
             std::fs::File::options()
                 .write(true)
                 .open(path)
@@ -52,7 +52,7 @@ fn file_of_a_directory_with_a_damaged_first_segment_does_not_count_as_stored() {
     run_as_first_client(&devnet, "put scans");
     let file_id = compute_file_id(&content);
     let volume_id = devnet.get_file_status(&file_id)["volume_id"].as_u64().unwrap();
-    damage_copies(&mut devnet, volume_id, 500_000..500_016);
+    damage_copies(&mut devnet, &[volume_id], 500_000..500_016);
     assert_put_waits(&devnet, "scans");
     assert_eq!(devnet.get_file_status(&file_id)["availability"], "unreachable");
 }
@@ -102,7 +102,7 @@ fn copy_in_another_volume_of_the_same_operators_does_not_count_for_a_lost_deal()
     run_as_first_client(&devnet, "put deed");
     let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
     parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deed").output().unwrap());
-    damage_copies(&mut devnet, volume_id, 0..240_000);
+    damage_copies(&mut devnet, &[volume_id], 0..240_000);
     devnet.assert_readable(&content);
     assert_put_waits(&devnet, "deed");
 }
@@ -115,7 +115,43 @@ fn copy_of_another_account_does_not_hide_a_damaged_segment() {
     run_as_first_client(&devnet, "put deed");
     let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
     parse_success(build_client_command(&devnet, &devnet.cluster.clients[1].config, "put deed").output().unwrap());
-    damage_copies(&mut devnet, volume_id, 500_000..500_016);
+    damage_copies(&mut devnet, &[volume_id], 500_000..500_016);
     devnet.assert_readable(&content);
     assert_put_waits(&devnet, "deed");
+}
+
+/// Returns the status of a file of `size` bytes, after damage at one offset of its volume and of both parity shards.
+fn get_status_of_undecodable_file(size: usize) -> serde_json::Value {
+    let mut devnet =
+        Devnet::start("--operators 7 --set volume_bytes=200000 --set parity_group_size=1 --set standby_count=0");
+    let receipt = devnet.save_file(&generate_content(1, size));
+    let file_id = receipt["file_id"].as_str().unwrap();
+    wait_until("the parity is final", devnet.get_intervals(120), || {
+        devnet.get_file_status(file_id)["protection"] == "parity"
+    });
+    let has_large_pack = |volume_id: &u64| {
+        let mut packs = (0..7).flat_map(|index| list_packs(&devnet, index, *volume_id));
+        packs.any(|path| path.metadata().is_ok_and(|metadata| metadata.len() >= size as u64))
+    };
+    let first_id = devnet.get_file_status(file_id)["volume_id"].as_u64().unwrap();
+    let volume_ids = Vec::from_iter((first_id..first_id + 200).filter(has_large_pack));
+    assert_eq!(volume_ids.len(), 3);
+    damage_copies(&mut devnet, &volume_ids, 100_000..600_000);
+    devnet.get_file_status(file_id)
+}
+
+#[test]
+fn status_reports_no_parity_for_a_file_that_it_cannot_decode() {
+    let status = get_status_of_undecodable_file(900_000);
+    assert_eq!([&status["availability"], &status["protection"]], ["unreachable", "none"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the status reports parity despite damage that nobody has read")]
+fn status_reports_no_parity_for_undecodable_bytes_outside_its_probe() {
+    let status = get_status_of_undecodable_file(6 << 20);
+    assert_ne!(
+        status["protection"], "parity",
+        "known issue: the status reports parity despite damage that nobody has read"
+    );
 }
