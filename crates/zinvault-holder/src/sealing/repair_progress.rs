@@ -18,6 +18,8 @@ const MAX_DURATION_FACTOR: u64 = 2;
 const PROGRESS_STEP_COUNT: u64 = 8;
 /// A decoding behind a leader must be expected to take less than this percentage of the leader's remaining time.
 const MAX_SPECULATIVE_DURATION_PERCENT: u64 = 67;
+/// A leader's rate counts for this many time units after its last record. A decoding has a record in each.
+const LEADER_RATE_LIFETIME_UNITS: u64 = 3;
 
 fn get_max_duration_ms(context: &Context) -> u64 {
     context.parameters().deadline_ms.saturating_mul(MAX_DURATION_FACTOR)
@@ -83,7 +85,7 @@ impl RepairProgress {
                 if new_chunk_count > 0 {
                     known.update_rate(new_chunk_count, now_ms);
                     if decoding_id.map(|id| (id, context.operator_id)) == Some(key) && known.rate.chunk_count > 0 {
-                        self.decoding_rate = Some((known.rate, context.add_delay(max_duration_ms)));
+                        self.decoding_rate = Some((known.rate, context.add_delay(max_active_ms)));
                     }
                 }
                 let earned_ms = max_duration_ms.saturating_mul(new_chunk_count).checked_div(volume.prefix.chunk_count);
@@ -127,10 +129,13 @@ impl RepairProgress {
         };
         // A leader whose rate is unknown counts as the slowest that stays active.
         let min_rate = Rate { chunk_count: volume.prefix.chunk_count, duration_ms: get_max_duration_ms(context) };
+        let max_age_ms = context.time_unit_ms().saturating_mul(LEADER_RATE_LIFETIME_UNITS);
         let is_faster = |leader: &Replica| {
-            let rate = self.replacements.get(&(volume.id, leader.operator_id)).map(|progress| progress.rate);
-            let leader_ms = rate.into_iter().chain([min_rate]).find_map(|it| it.estimate_remaining_ms(volume, leader));
-            own_ms >= leader_ms.unwrap_or(0).saturating_mul(MAX_SPECULATIVE_DURATION_PERCENT) / 100
+            let Some(progress) = self.replacements.get(&(volume.id, leader.operator_id)) else { return false };
+            let leader_ms =
+                [progress.rate, min_rate].into_iter().find_map(|it| it.estimate_remaining_ms(volume, leader));
+            context.now_ms.saturating_sub(progress.last_record_ms) < max_age_ms
+                && own_ms >= leader_ms.unwrap_or(0).saturating_mul(MAX_SPECULATIVE_DURATION_PERCENT) / 100
         };
         self.list_leaders(context, volume).into_iter().any(|it| !volume.is_fully_attested(it) && is_faster(it))
     }
