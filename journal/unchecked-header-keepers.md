@@ -11,7 +11,8 @@ Found by a model's review of the keepers. A node completed a segment once and ne
 
 An emptied disk was refilled already, since it loses `kept-segments` too.
 
-Test: `damaged_and_deleted_copies_of_an_old_header_are_replaced`, a long cluster test, covers the first two rows. The other two have no test.
+Tests: `damaged_and_deleted_copies_of_an_old_header_are_replaced`, a cluster test, covers the first two rows. The unit tests
+`departure_of_a_voter_requires_a_pass_and_an_arrival_does_not` and `only_a_background_fetch_ends_with_the_operators_beyond_the_asked_ranks` cover the other two.
 
 Cost: in every 10 s a node reads 2.3 MB, or fetches nine pages of 17 KB or nine proofs. If half of the voters are unreachable, the others keep further
 segments for good, up to twice their share.

@@ -94,9 +94,7 @@ fn fetch_parent_hash(devnet: &Devnet) -> Option<zinvault_ledger::Hash> {
 
 impl OldHeaderNetwork {
     fn start(copy_count: usize) -> Self {
-        let mut devnet = Devnet::start(
-            "--operators 4 --set idle_delay_ms=50 --set min_delay_ms=50 --set lottery_mean_ms=20 --set epoch_ms=2000",
-        );
+        let mut devnet = Devnet::start("--operators 4 --set idle_delay_ms=200 --set epoch_ms=2000");
         (0..4).for_each(|index| set_header_copy_count(&devnet, index, copy_count));
         devnet.resume_network();
         let timeout = devnet.get_intervals(400);
