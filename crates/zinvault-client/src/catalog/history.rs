@@ -42,9 +42,11 @@ impl Catalog {
                 continue;
             }
             for path in std::mem::take(&mut paths) {
-                match view.find_guarded_entry(&path).await {
-                    (_, guard) if guard.time_ms > time_ms => paths.push(path),
-                    (entry, guard) => changes.push((path, (guard.time_ms, entry.map(|it| it.digest.file_id)))),
+                match view.find_last_change(&path).await {
+                    (_, change_time_ms) if change_time_ms > time_ms => paths.push(path),
+                    (entry, change_time_ms) => {
+                        changes.push((path, (change_time_ms, entry.map(|it| it.digest.file_id))))
+                    }
                 }
             }
             view.check_complete().map_err(build_error)?;

@@ -32,6 +32,7 @@ pub(super) struct AppliedLog {
     pub charges: Vec<(u64, Credits)>,
     /// No entry was recorded in a later block.
     pub max_height: Height,
+    pub has_expired_location: bool,
     /// Why an entry may be missing or wrongly evaluated.
     pub error: Option<ClientError>,
 }
@@ -77,8 +78,9 @@ impl Catalog {
                 order_records.clone(),
             ];
             let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
-            let entries = self.entry_cache.lock().get(location).cloned().unwrap_or_default();
-            for stored in entries.iter() {
+            let entries = self.entry_cache.lock().get(location).cloned();
+            snapshot.log.has_expired_location |= entries.as_ref().is_some_and(|entries| entries.is_empty());
+            for stored in entries.unwrap_or_default().iter() {
                 let leaf = &stored.leaves.entry;
                 let time_ms = snapshot.advance_clock(leaf.recorded_at_ms);
                 snapshot.log.charges.push((time_ms, leaf.price));

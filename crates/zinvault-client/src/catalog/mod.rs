@@ -252,8 +252,10 @@ impl Catalog {
             }
             // A view reports the same error if it reads the affected keys.
             drop(self.resolve_adopted_records(&snapshot).await);
+            let log_time_ms = self.store.estimate_log_time().unwrap_or(0);
             *self.snapshot.lock() = Arc::new(Snapshot {
                 height,
+                max_expired_record_time_ms: log_time_ms.saturating_sub(self.store.get_min_term_ms() / 2),
                 has_log,
                 has_exclusive_commits,
                 open_intents: Default::default(),

@@ -42,12 +42,19 @@ pub(super) struct Snapshot {
     pub open_intents: OpenIntents,
     /// The block whose state it shows.
     pub height: Height,
+    /// No record in an expired file or entry has a later time, since each is stored for at least half a term.
+    pub max_expired_record_time_ms: u64,
 }
 
 impl Snapshot {
     /// Returns the time of the last position.
     pub fn get_clock(&self) -> u64 {
         self.head.log_state.as_ref().map_or(0, |state| state.clock_ms)
+    }
+
+    /// Returns whether a head, a manifest or a log entry is missing. In a complete snapshot, it has expired.
+    pub fn has_missing_source(&self) -> bool {
+        !self.head.unread_files.is_empty() || self.log.has_expired_location
     }
 
     pub fn is_complete(&self) -> bool {

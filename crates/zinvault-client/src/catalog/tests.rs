@@ -2,6 +2,7 @@
 
 mod adoption;
 mod confirmation;
+mod expiry;
 mod history;
 mod log;
 mod model;

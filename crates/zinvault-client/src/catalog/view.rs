@@ -18,6 +18,9 @@ use super::{Attributes, Change, Entry, Guard, ListedDeal, ListedFile, Naming, Or
 use crate::ClientError;
 use crate::time::get_current_time_ms;
 
+/// The sections with records that a user can list. The others only order writes or record prices.
+const LISTED_SECTIONS: [u8; 4] = [BUCKET_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION];
+
 /// A cursor looks up the terms of this many paths for each entry that it has returned.
 const PREFETCH_FACTOR: usize = 8;
 
@@ -145,14 +148,22 @@ impl View {
         self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
     }
 
-    /// Fails if the account had a catalog, and the network has dropped all of it.
+    /// Fails if the account had a catalog, and the network has dropped all of it but log entries that list nothing.
     pub fn check_unexpired(&self) -> Result<(), ClientError> {
-        let Snapshot { head_id, ledger_log, file_ids, log, .. } = &*self.snapshot;
-        let was_used = head_id.is_some() || ledger_log.end_position() > 0;
-        if was_used && file_ids.is_empty() && log.charges.is_empty() && self.snapshot.is_complete() {
+        let Snapshot { file_ids, log, .. } = &*self.snapshot;
+        let has_section = |section| log.records.list_records_below(vec![section]).next().is_some();
+        let is_empty = file_ids.is_empty() && !LISTED_SECTIONS.into_iter().any(has_section);
+        if self.has_expired_clock() || is_empty && self.snapshot.has_missing_source() && self.snapshot.is_complete() {
             return Err(ClientError::Catalog("the account's catalog has expired, and its paths are lost".into()));
         }
         Ok(())
+    }
+
+    /// Returns whether the account had a catalog, and no head or log entry is left to give its time.
+    fn has_expired_clock(&self) -> bool {
+        let Snapshot { head_id, ledger_log, file_ids, log, .. } = &*self.snapshot;
+        let was_used = head_id.is_some() || ledger_log.end_position() > 0;
+        was_used && file_ids.is_empty() && log.charges.is_empty() && self.snapshot.is_complete()
     }
 
     /// Lists the current entries whose paths start with `prefix`.
@@ -173,16 +184,33 @@ impl View {
 
     /// Like [`View::find_entry`], and returns the time for a change that replaces the entry or its deletion.
     pub async fn find_entry_to_replace(&self, path: &[u8]) -> (Option<Entry>, u64) {
-        let (entry, guard) = self.find_guarded_entry(path).await;
-        (entry, compute_next_time(Some(guard.time_ms)))
+        let (entry, time_ms) = self.find_last_change(path).await;
+        (entry, compute_next_time(Some(time_ms)))
+    }
+
+    /// Like [`View::find_entry`], and returns the time of the entry or its deletion, or else zero.
+    pub(super) async fn find_last_change(&self, path: &[u8]) -> (Option<Entry>, u64) {
+        self.decode_name(path, self.sources.get_value(build_key(NAME_SECTION, path)).await).await
+    }
+
+    async fn decode_name(&self, path: &[u8], value: Option<bytes::Bytes>) -> (Option<Entry>, u64) {
+        let value = value.unwrap_or_default();
+        let time_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.time_ms);
+        let entry = OptionFuture::from(Entry::decode(path, &value).map(|entry| Box::pin(self.resolve_term(entry, 0))));
+        (entry.await, time_ms)
     }
 
     /// Like [`View::find_entry`], and returns the guard for a write that depends on the result.
+    ///
+    /// An expired record, which another reader may have in its cache, does not fail it. The view's own time would be too
+    /// late a bound, because a write that is resumed afterwards keeps an earlier one.
     pub async fn find_guarded_entry(&self, path: &[u8]) -> (Option<Entry>, Guard) {
-        let value = self.sources.get_value(build_key(NAME_SECTION, path)).await.unwrap_or_default();
-        let time_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.time_ms);
-        let entry = OptionFuture::from(Entry::decode(path, &value).map(|entry| Box::pin(self.resolve_term(entry, 0))));
-        (entry.await, Guard { path: path.to_vec(), time_ms })
+        let (value, has_expired_run) = self.sources.search_key(build_key(NAME_SECTION, path)).await;
+        let (entry, mut time_ms) = self.decode_name(path, value).await;
+        if has_expired_run || self.snapshot.has_missing_source() {
+            time_ms = time_ms.max(self.snapshot.max_expired_record_time_ms);
+        }
+        (entry, Guard { path: path.to_vec(), time_ms })
     }
 
     /// Like [`View::find_entry`], and returns a guard that only a change after this view's state fails.
@@ -192,7 +220,7 @@ impl View {
     pub(crate) async fn find_entry_with_state_guard(&self, path: &[u8]) -> (Option<Entry>, Option<Guard>) {
         let (entry, mut guard) = self.find_guarded_entry(path).await;
         guard.time_ms = guard.time_ms.max(self.snapshot.get_clock());
-        (entry, self.check_unexpired().is_ok().then_some(guard))
+        (entry, (!self.has_expired_clock()).then_some(guard))
     }
 
     /// Lists every file with its deals and paths.

@@ -10,7 +10,7 @@ fn build_local_naming(path: &str) -> Naming {
 
 impl Fixture {
     /// Stores file 1 at `paths` as `put` does, from a new process.
-    async fn put_files(&self, root: &str, paths: &[&str]) {
+    pub(super) async fn put_files(&self, root: &str, paths: &[&str]) {
         self.put_files_around(root, paths, || ()).await;
     }
 

@@ -165,7 +165,7 @@ impl<'a> Commit<'a> {
         let max_height = merge.inputs.iter().map(|run| run.order.max_height).max().unwrap_or(0);
         let order = RunOrder { time: RunTime::Stored, max_height };
         let mut writer = RunWriter {
-            input: sources.open_cursor(Vec::new()),
+            input: sources.open_merge_cursor(),
             parts: Vec::new(),
             run: merge.output,
             max_expiry_ms,

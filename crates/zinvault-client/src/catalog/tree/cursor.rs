@@ -48,13 +48,24 @@ impl Sources {
 
     /// Opens a cursor over the keys that start with `prefix`.
     pub fn open_cursor(&self, prefix: Vec<u8>) -> Cursor {
-        Cursor { sources: self.clone(), positions: None, expired_run: None, min_key: prefix.clone(), prefix }
+        let (sources, min_key) = (self.clone(), prefix.clone());
+        Cursor { sources, positions: None, expired_run: None, hides_names: true, min_key, prefix }
+    }
+
+    /// Opens a cursor over all keys. It includes the names that readers skip, since those replace older records.
+    pub(super) fn open_merge_cursor(&self) -> Cursor {
+        Cursor { hides_names: false, ..self.open_cursor(Vec::new()) }
     }
 
     pub async fn get_value(&self, key: Vec<u8>) -> Option<Bytes> {
-        let key_length = key.len();
-        let record = self.open_cursor(key).read_record().await;
-        record.filter(|(key, _)| key.len() == key_length).map(|(_, value)| value)
+        self.search_key(key).await.0
+    }
+
+    /// Returns the value of `key`, and whether the search has passed an expired run.
+    pub async fn search_key(&self, key: Vec<u8>) -> (Option<Bytes>, bool) {
+        let (key_length, mut cursor) = (key.len(), self.open_cursor(key));
+        let record = cursor.read_record().await.filter(|(key, _)| key.len() == key_length);
+        (record.map(|(_, value)| value), cursor.expired_run.is_some())
     }
 
     /// `source_index` counts the runs, then the tables.
@@ -108,6 +119,8 @@ pub struct Cursor {
     positions: Option<Vec<Position>>,
     /// Of the runs with an expired part that it has passed, that with the latest expiry.
     pub(super) expired_run: Option<Run>,
+    /// Whether it skips the names that `expired_run` may have replaced.
+    hides_names: bool,
     prefix: Vec<u8>,
     min_key: Vec<u8>,
 }
@@ -137,7 +150,7 @@ impl Cursor {
                 let expiry_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.expiry_ms);
                 key.starts_with(&[NAME_SECTION]) && !is_newer && (1..=expired_run.max_expiry_ms).contains(&expiry_ms)
             };
-            if !run.zip(self.expired_run).is_some_and(may_be_replaced) {
+            if !self.hides_names || !run.zip(self.expired_run).is_some_and(may_be_replaced) {
                 return Some((key, value));
             }
             self.min_key = get_next_key(&key);

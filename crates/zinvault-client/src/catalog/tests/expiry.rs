@@ -1,0 +1,93 @@
+//! Writes and merges in a catalog of which a part has expired.
+
+use super::log::{build_write, write_file};
+use super::*;
+use crate::time::{get_current_time_ms, set_current_time_ms};
+
+const DAY_MS: u64 = 24 * 3_600_000;
+const TERM_MS: u64 = 100 * DAY_MS;
+
+impl Fixture {
+    /// Advances the clock by `day_count` days, and drops the files that have expired by then.
+    fn advance_days(&self, day_count: u64) {
+        let (now_ms, state) = (get_current_time_ms() + day_count * DAY_MS, &mut *self.store.0.lock());
+        set_current_time_ms(now_ms);
+        (state.new_term_ms, state.min_term_ms) = (Some((now_ms, now_ms + TERM_MS)), TERM_MS);
+        state.files.retain(|file_id, _| state.file_deals[file_id].expires_at_ms > now_ms);
+    }
+}
+
+fn build_new_deal(number: u64) -> DealEntry {
+    DealEntry { expires_at_ms: get_current_time_ms() + TERM_MS, ..make_deal(number) }
+}
+
+#[tokio::test]
+async fn cached_expired_name_does_not_fail_a_guard() {
+    for (is_committed, has_later_commit) in [(true, true), (true, false), (false, false)] {
+        let fixture = Fixture::new();
+        fixture.advance_days(0);
+        match is_committed {
+            true => drop(fixture.publish_file("a", &build_new_deal(1)).await),
+            false => write_file(&fixture.open_catalog(), "a", 1).await,
+        }
+        let client = fixture.open_catalog();
+        assert!(client.fetch_view().await.unwrap().find_entry(b"a").await.is_some());
+        fixture.advance_days(90);
+        if has_later_commit {
+            fixture.publish_file("b", &build_new_deal(2)).await;
+        }
+        fixture.advance_days(20);
+        let (gateway, mut spooled_writes) = (fixture.open_catalog(), Vec::new());
+        for _ in 0..2 {
+            let (entry, guard) = gateway.fetch_view().await.unwrap().find_guarded_entry(b"a").await;
+            assert_eq!(entry, None);
+            spooled_writes.push(gateway.begin_write(Write { guard: Some(guard), ..build_write("a") }).to_resumable());
+            // The first write keeps a time before the state that the second has read, and must still fail its guard.
+            fixture.advance_days(1);
+            write_file(&gateway, "c", 3).await;
+        }
+        for (write, number) in spooled_writes.into_iter().zip(4..) {
+            let is_applied = gateway.apply_write(&gateway.resume_write(write), Some(make_deal(number))).await.unwrap();
+            assert_eq!(is_applied, number == 4);
+        }
+        assert_eq!(list_sizes(&client.fetch_view().await.unwrap(), "a").await, [("a".into(), 4)]);
+    }
+}
+
+#[tokio::test]
+async fn merge_keeps_the_hidden_name_that_replaced_a_live_version() {
+    let fixture = Fixture::new();
+    fixture.advance_days(0);
+    let (first_deal, catalog) = (build_new_deal(1), fixture.open_catalog());
+    fixture.publish_file("order", &first_deal).await;
+    fixture.advance_days(30);
+    // The further files put this run into a tier that the others are not merged with.
+    for number in 100..400 {
+        add_file(&catalog, &format!("scans/{number}"), &build_new_deal(number)).await;
+    }
+    add_file(&catalog, "order", &build_new_deal(2)).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.publish_file("order", &first_deal).await;
+    fixture.advance_days(80);
+    for number in 3..30 {
+        fixture.publish_file("other", &build_new_deal(number)).await;
+        let view = fixture.open_catalog().fetch_view().await.unwrap();
+        assert_ne!(view.find_entry(b"order").await.map(|entry| entry.digest.size), Some(2));
+    }
+    assert!(catalog.fetch_view().await.unwrap().sources.runs.iter().any(|run| run.is_tombstone()));
+}
+
+#[tokio::test]
+async fn confirmation_does_not_hide_the_expiry_of_the_catalog() {
+    let fixture = Fixture::new();
+    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().is_err();
+    for day_count in [0, 30] {
+        fixture.advance_days(day_count);
+        fixture.put_files("a", &["a"]).await;
+    }
+    assert!(!is_expired().await);
+    fixture.advance_days(80);
+    assert!(is_expired().await);
+    write_file(&fixture.open_catalog(), "b", 2).await;
+    assert!(!is_expired().await);
+}
