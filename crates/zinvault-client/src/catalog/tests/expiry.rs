@@ -67,7 +67,7 @@ async fn merge_keeps_the_hidden_name_that_replaced_a_live_version() {
     }
     add_file(&catalog, "order", &build_new_deal(2)).await;
     catalog.publish_changes().await.unwrap();
-    fixture.publish_file("order", &first_deal).await;
+    catalog.apply_write(&catalog.begin_write(build_write("order")), Some(first_deal)).await.unwrap();
     fixture.advance_days(80);
     for number in 3..30 {
         fixture.publish_file("other", &build_new_deal(number)).await;
