@@ -12,3 +12,5 @@ so anyone could get that work, and its lottery tickets, for free. Both writers c
 and a gateway evaluates the condition against the catalog and its own pending uploads. Reserving the name first would still charge the loser for its reservation.
 
 Test: `put_that_fails_for_a_changed_file_costs_nothing`.
+
+The file of a conditional write that has lost has no path, so `renew --stop BUCKET` does not cover it (read from the code; no test). A fix would record the intended path, and was not tried.
