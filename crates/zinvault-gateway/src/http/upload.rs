@@ -28,6 +28,7 @@ use crate::uploads::{
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 /// How long an upload with `replaces` waits for the catalog.
 const REPLACES_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLACES_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize)]
 #[serde(default)]
@@ -147,16 +148,23 @@ async fn evaluate_replaces(
         let result = evaluate_in(catalog.find_view_with_own_writes()?).await;
         result.ok().filter(|(_, unexpected_id)| unexpected_id.is_none())
     };
+    let evaluate_in_current_state = async {
+        loop {
+            match evaluate_in(catalog.get_recent_view().await).await {
+                Ok(result) => return result,
+                Err(_) => tokio::time::sleep(REPLACES_RETRY_INTERVAL).await,
+            }
+        }
+    };
     let evaluation = async {
         tokio::select! {
-            Ok(result) = async { evaluate_in(catalog.get_recent_view().await).await } => Some(result),
-            Some(result) = evaluate_in_last_state => Some(result),
-            else => None,
+            result = evaluate_in_current_state => result,
+            Some(result) = evaluate_in_last_state => result,
         }
     };
     let message = "cannot check `replaces`, because the account's catalog is unreachable";
     let result = tokio::time::timeout(REPLACES_TIMEOUT, evaluation).await;
-    result.ok().flatten().ok_or_else(|| WireError::new(ErrorCode::Unavailable, message))
+    result.map_err(|_| WireError::new(ErrorCode::Unavailable, message))
 }
 
 /// Ignores the types that HTTP clients send when their user states none.
