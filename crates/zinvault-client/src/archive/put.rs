@@ -82,6 +82,7 @@ struct Run {
     archive: Archive,
     catalog: Arc<Catalog>,
     uses_log: bool,
+    confirms_paths: bool,
     /// The paths of the current pass.
     paths: Mutex<PutPaths>,
     options: PutOptions,
@@ -112,12 +113,13 @@ impl Archive {
         apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
         let (mut scan, totals) = self.prepare_scan(paths, options).await?;
         let uses_log = self.uses_log(&scan).await?;
-        self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
+        let confirms_paths = self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
         progress.0.lock().file_count = totals.file_count;
         let run = Arc::new(Run {
             archive: self.clone(),
             catalog: catalog.clone(),
             uses_log,
+            confirms_paths,
             paths: PutPaths::new(&catalog).into(),
             options: options.clone(),
             progress: progress.clone(),

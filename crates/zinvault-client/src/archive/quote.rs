@@ -51,16 +51,17 @@ impl Archive {
     ) -> Result<Quote, ArchiveError> {
         let (scan, _) = self.prepare_scan(paths, options).await?;
         let uses_log = self.uses_log(&scan).await?;
-        self.quote_scan(scan, options, uses_log, report_failure).await
+        Ok(self.quote_scan(scan, options, uses_log, report_failure).await?.0)
     }
 
+    /// Also returns whether the run has only confirmations to save.
     async fn quote_scan(
         &self,
         scan: Arc<Scan>,
         options: &PutOptions,
         uses_log: bool,
         report_failure: impl Fn(FileReport),
-    ) -> Result<Quote, ArchiveError> {
+    ) -> Result<(Quote, bool), ArchiveError> {
         let (mut quote, mut new_file_ids, mut draft) = (Quote::default(), HashSet::new(), Draft::default());
         let (mut paths, root_prefixes) = (PutPaths::new(&*self.catalog()?), scan.list_root_prefixes());
         let (catalog, mut batches) =
@@ -108,6 +109,8 @@ impl Archive {
                 quote.manifest_price += catalog.quote_draft(std::mem::take(&mut draft)).await?;
             }
         }
+        let record_count = draft.count_records() + catalog.count_unpublished_records();
+        let is_unchanged = quote.new_file_count == 0 && quote.manifest_price == 0 && record_count == 0;
         let confirmations = paths.build_confirmations(&view, &root_prefixes).await?;
         let needs_entry = draft.count_records() == 0 && catalog.needs_confirmation_entry(&confirmations);
         match needs_entry {
@@ -118,7 +121,7 @@ impl Archive {
             quote.manifest_price += catalog.quote_compaction().await?;
         }
         quote.manifest_price += catalog.quote_draft(draft).await?;
-        Ok(Quote { price: quote.price + quote.manifest_price, ..quote })
+        Ok((Quote { price: quote.price + quote.manifest_price, ..quote }, is_unchanged))
     }
 
     async fn find_live_deal(&self, content: &ScannedContent) -> Result<Option<DealEntry>, ClientError> {
@@ -145,13 +148,15 @@ impl Archive {
     }
 
     /// Fails if the balance or the local disk cannot cover the run. Only a run that may fail hashes its files for this.
+    ///
+    /// Returns `false` for a run that changes nothing and cannot pay for its confirmations.
     pub(super) async fn check_run_can_finish(
         &self,
         scan: &Arc<Scan>,
         totals: &ScanTotals,
         options: &PutOptions,
         uses_log: bool,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<bool, ArchiveError> {
         self.check_directories()?;
         let (account_id, directory) = (self.account.id, self.receipts.directory());
         let balance = self.client.get_account(account_id).await?.balance;
@@ -162,9 +167,14 @@ impl Archive {
             + MAX_CATALOG_BYTES_PER_PATH_BYTE * totals.path_byte_count;
         let max_price = totals.max_price.saturating_add(self.client.network().compute_price(max_catalog_bytes));
         if max_price <= balance && RECEIPT_BYTES * totals.file_count <= free_bytes {
-            return Ok(());
+            return Ok(true);
         }
-        let Quote { price, new_file_count, .. } = self.quote_scan(scan.clone(), options, uses_log, |_| {}).await?;
+        let (Quote { price, new_file_count, .. }, is_unchanged) =
+            self.quote_scan(scan.clone(), options, uses_log, |_| {}).await?;
+        if price > balance && is_unchanged {
+            tracing::warn!(balance, price, "the unchanged paths are not confirmed, since the balance is too low");
+            return Ok(false);
+        }
         if price > balance {
             let message = format!(
                 "account {account_id} has a balance of {balance} credits, below the price of {price}; nothing was stored"
@@ -175,6 +185,6 @@ impl Archive {
             let message = format!("it has {free_bytes} free bytes, too few for {new_file_count} receipts");
             return Err(std::io::Error::other(message)).with_path("save the receipts in", directory);
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -165,3 +165,13 @@ fn put_of_a_renewed_file_saves_its_first_receipt_in_a_new_directory() {
         assert_eq!(serde_json::from_slice::<Value>(&receipt).unwrap()["expires_at"], stored["expires_at"]);
     }
 }
+
+#[test]
+fn unchanged_put_succeeds_with_an_empty_balance() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("land/deed"), b"deed");
+    run_as_first_client(&devnet, "put land");
+    let balance = run_as_first_client(&devnet, "balance").remove(0);
+    run_as_first_client(&devnet, &format!("withdraw {} --reference all", balance["balance"]));
+    assert_eq!(run_as_first_client(&devnet, "put land")[0]["file_id"], compute_file_id(b"deed"));
+}

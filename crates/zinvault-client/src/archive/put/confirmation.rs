@@ -17,7 +17,9 @@ impl Run {
             (std::mem::replace(&mut *self.paths.lock(), PutPaths::new(&self.catalog)), &self.catalog);
         let publication = async {
             let prefixes = scan.list_root_prefixes();
-            catalog.confirm_paths(&paths, &prefixes).await?;
+            if self.confirms_paths {
+                catalog.confirm_paths(&paths, &prefixes).await?;
+            }
             catalog.publish_changes().await?;
             if !paths.has_skipped_path() {
                 return Ok(());

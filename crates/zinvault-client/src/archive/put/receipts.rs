@@ -9,14 +9,15 @@ use crate::time::get_current_time_ms;
 impl Run {
     /// Saves `receipt`, and the file's first receipt if the directory lacks it.
     ///
-    /// The result has the first receipt only while most of its term is left, as if the directory had contained it.
+    /// The result has the first receipt only while most of its term is left and its deal is readable.
     pub(super) async fn save_receipts(&self, receipt: Receipt, form: ReceiptForm) -> Result<StoredFile, ArchiveError> {
         let latest = self.archive.keep_receipt(receipt, form).await?;
         let Some(receipt) = Box::pin(self.fetch_missing_first_receipt(&latest.receipt)).await else {
             return Ok(latest);
         };
         let first = self.archive.keep_receipt(receipt, form).await?;
-        Ok(if has_most_of_term_left(first.receipt.entry(), get_current_time_ms()) { first } else { latest })
+        let is_recent = has_most_of_term_left(first.receipt.entry(), get_current_time_ms());
+        Ok(if is_recent && Box::pin(self.is_still_stored(&first.receipt)).await { first } else { latest })
     }
 
     /// A failure is only a warning, since the file is stored and the next run repeats the request.
