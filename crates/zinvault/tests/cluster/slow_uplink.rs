@@ -4,17 +4,24 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tokio::time::Instant;
 use zinvault::devnet::cluster::ProcessInfo;
 use zinvault::devnet::processes::{ProcessSet, signal_if_running};
 
 use crate::harness::{Devnet, Uplink, build_command, generate_content, parse_success, wait_until};
+
+/// The last large request may follow the last byte of the files by this long.
+const MAX_DELAY_AFTER_FILES: Duration = Duration::from_secs(30);
+/// Or it may follow the receipt of a single file by this long: the catalog entry needs the receipt, which waits for the sealing.
+const MAX_DELAY_AFTER_RECEIPT: Duration = Duration::from_secs(10);
 
 /// Makes a client reach the loopback nodes through `uplink`.
 fn list_proxy_variables(uplink: &Uplink) -> [(&'static str, &str); 4] {
     [("http_proxy", &uplink.url), ("HTTP_PROXY", &uplink.url), ("no_proxy", ""), ("NO_PROXY", "")]
 }
 
-fn save_with_put(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
+/// Returns the time of the last receipt.
+fn save_with_put(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) -> Instant {
     let directory = tempfile::tempdir_in(devnet.get_path("")).unwrap();
     for (index, content) in contents.iter().enumerate() {
         std::fs::write(directory.path().join(format!("{index}.pdf")), content).unwrap();
@@ -23,10 +30,15 @@ fn save_with_put(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
     let mut command: Command =
         build_command(&[&"put", &directory.path(), &"--config", config, &"--receipt-dir", &receipt_directory]);
     let lines = parse_success(command.envs(list_proxy_variables(uplink)).stdin(Stdio::null()).output().unwrap());
-    assert_eq!(lines.iter().filter(|line| line["receipt_path"].is_string()).count(), contents.len());
+    let receipt_paths = Vec::from_iter(lines.iter().filter_map(|line| line["receipt_path"].as_str()));
+    assert_eq!(receipt_paths.len(), contents.len());
+    let write_times = receipt_paths.iter().map(|path| std::fs::metadata(path).unwrap().modified().unwrap());
+    let last_write_time = write_times.max().unwrap();
+    Instant::now() - last_write_time.elapsed().unwrap()
 }
 
-fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
+/// Returns the time of the last receipt.
+fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) -> Instant {
     let gateway = &devnet.cluster.gateways[0];
     let is_running = || devnet.build_get("/v1/status").send().is_ok();
     signal_if_running(gateway, Signal::KILL).unwrap();
@@ -43,6 +55,7 @@ fn save_with_gateway(devnet: &Devnet, uplink: &Uplink, contents: &[Vec<u8>]) {
             scope.spawn(|| chunk.iter().for_each(|file_id| drop(devnet.wait_for_receipt(file_id))));
         }
     });
+    Instant::now()
 }
 
 /// Saves as many files of `file_size` as the link carries in `duration_s`, first with `put` and then with the gateway.
@@ -53,23 +66,30 @@ fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u
     let (uplink, file_count) = (Uplink::start(bytes_per_second), (duration_s * bytes_per_second).div_ceil(file_size));
     let mut min_link_share = f64::MAX;
     for (name, save_files) in
-        [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>])), ("gateway", save_with_gateway)]
+        [("put", save_with_put as fn(&Devnet, &Uplink, &[Vec<u8>]) -> Instant), ("gateway", save_with_gateway)]
     {
         let contents = Vec::from_iter(
             (0..file_count).map(|_| Uplink::mark_payload(generate_content(rand::random(), file_size as usize))),
         );
-        save_files(devnet, &uplink, &contents);
+        let receipt_time = save_files(devnet, &uplink, &contents);
         let (usage, saved_bytes) = (uplink.take_usage(), (file_count * file_size) as f64);
         let (start_time, end_time) = usage.payload_times.unwrap();
         let link_share = saved_bytes / (end_time - start_time).as_secs_f64() / bytes_per_second as f64;
         let sent_ratio = usage.sent_bytes as f64 / saved_bytes;
-        println!(
+        let [delay_after_files, delay_after_receipt] =
+            [end_time, receipt_time].map(|time| usage.last_large_read_time.unwrap().saturating_duration_since(time));
+        let summary = format!(
             "{name}, {link_mbit_s} Mbit/s, {file_count} x {file_size} bytes: {link_share:.3} of the link, \
-             {sent_ratio:.3} bytes sent for each saved"
+             {sent_ratio:.3} bytes sent for each saved, {} trailing bytes until {delay_after_files:.1?} after the files \
+             and {delay_after_receipt:.1?} after the last receipt",
+            usage.trailing_bytes
         );
-        assert!((1.0..=1.1).contains(&sent_ratio));
-        let trailing_time = usage.last_large_read_time.unwrap().saturating_duration_since(end_time);
-        assert!(trailing_time < Duration::from_secs(30), "large requests follow the files for {trailing_time:?}");
+        println!("{summary}");
+        assert!((1.0..=1.1).contains(&sent_ratio), "{summary}");
+        assert!((usage.trailing_bytes as f64) < saved_bytes / 100.0, "{summary}");
+        // The sealing of several files overlaps their transfer.
+        let follows_receipt = file_count == 1 && delay_after_receipt < MAX_DELAY_AFTER_RECEIPT;
+        assert!(delay_after_files < MAX_DELAY_AFTER_FILES || follows_receipt, "{summary}");
         min_link_share = min_link_share.min(link_share);
     }
     min_link_share

@@ -27,6 +27,8 @@ pub struct UplinkUsage {
     pub payload_times: Option<(Instant, Instant)>,
     /// The last time at which it carried more than a poll.
     pub last_large_read_time: Option<Instant>,
+    /// The bytes of such reads after the last byte of a file.
+    pub trailing_bytes: u64,
     free_time: Option<Instant>,
 }
 
@@ -83,6 +85,9 @@ async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<M
         let end_time = start_time + Duration::from_secs_f64(length as f64 / bytes_per_second as f64);
         if chunk.windows(PAYLOAD_MARKER.len()).any(|window| window == PAYLOAD_MARKER) {
             usage.payload_times.get_or_insert((start_time, end_time)).1 = end_time;
+            usage.trailing_bytes = 0;
+        } else if length >= MIN_LARGE_READ_LENGTH {
+            usage.trailing_bytes += length as u64;
         }
         if length >= MIN_LARGE_READ_LENGTH {
             usage.last_large_read_time = Some(end_time);
