@@ -19,7 +19,9 @@ use super::tree::{
 use super::writer::QueuedWrite;
 use super::{Catalog, Change, compute_next_time};
 use crate::ClientError;
+use crate::time::get_current_time_ms;
 
+const DAY_MS: u64 = 86_400_000;
 const MAX_HEAD_CHARGES: usize = 16;
 /// Keeps the sum of the absorbed entries' prices apart from their commit's own charge, which has the same time.
 pub(super) const ENTRY_CHARGE_ID: FileId = zinvault_ledger::Hash([u8::MAX; 32]);
@@ -147,8 +149,13 @@ impl Catalog {
         let [log_rank, own_rank] = [&log.records, &batch.table].map(|table| summarize_records(table, &mut head));
         let max_expiry_ms = head.list_runs().map(|run| run.max_expiry_ms);
         let max_expiry_ms = max_expiry_ms.fold(log_rank.expiry_ms.max(own_rank.expiry_ms), u64::max);
-        // The charges of one time are listed as one commit.
         let mut time_ms = log_rank.time_ms.max(own_rank.time_ms);
+        if batch.table.is_empty() {
+            // The day instead of the time gives racing and repeated attempts one head, which is paid for once.
+            let day_start_ms = get_current_time_ms() / DAY_MS * DAY_MS;
+            time_ms = head.charges.iter().map(|charge| charge.time_ms).fold(time_ms.max(day_start_ms), u64::max);
+        }
+        // The charges of one time are listed as one commit.
         while head.charges.iter().any(|it| it.time_ms == time_ms && it.previous_id != Some(ENTRY_CHARGE_ID)) {
             time_ms += 1;
         }

@@ -68,7 +68,7 @@ pub struct UnreadFile {
 /// What one commit paid for one of its files.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Charge {
-    /// The time of the commit's newest change.
+    /// The time of the commit's newest change. Without changes, it is a time on the commit's day.
     pub time_ms: u64,
     /// Identifies the charge: the previous head's id for a head, and any other file's own id.
     pub previous_id: Option<FileId>,
