@@ -170,7 +170,8 @@ impl RenewalService {
         }
         let _guard = self.renewal_lock.lock().await;
         let timeout = UPLOAD_TIMEOUT_TIME_UNITS * archive.client.network().time_unit();
-        let options = RenewalOptions { end_ms, is_forced: false, saves_receipts: false, timeout };
+        let options =
+            RenewalOptions { end_ms, renews_withheld_files: false, is_forced: false, saves_receipts: false, timeout };
         let last_result = Mutex::new(Ok(()));
         let report_file = |file_id, result| match result {
             Ok(_) => tracing::debug!(%file_id, "renewed a file"),

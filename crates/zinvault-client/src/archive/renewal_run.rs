@@ -25,9 +25,11 @@ const FILES_PER_PUBLICATION: usize = 30_000;
 /// Settings of [`Archive::renew_files`] and [`Archive::quote_renewals`].
 #[derive(Debug, Clone, Copy)]
 pub struct RenewalOptions {
-    /// A file whose term ends later gets no new deal. `u64::MAX` is for files that the user names, and alone renews
-    /// withheld ones.
+    /// A file whose term ends later gets no new deal. `u64::MAX` is for files that the user names, and renews no
+    /// other part of the catalog.
     pub end_ms: u64,
+    /// Whether withheld files are renewed, as they are if the user names them.
+    pub renews_withheld_files: bool,
     /// Also renews a file whose last renewal has over half of its term left.
     pub is_forced: bool,
     /// Whether each file's first and last receipt are written to the receipt directory.
@@ -108,9 +110,6 @@ impl Archive {
             let own_renewals = apply_timeout(options.timeout, catalog.renew_own_files(&mut terms, has_new_deals));
             let renewals = futures::stream::iter(renewals).for_each_concurrent(MAX_TEMPORARY_MIB as usize, run_renewal);
             catalog_result = catalog_result.and(tokio::join!(own_renewals.boxed(), renewals.boxed()).0);
-            if has_new_deals {
-                catalog.apply_change(catalog.get_local_view().copy_settings().await).await?;
-            }
             self.publish_catalog(options.timeout).await?;
         }
         catalog_result.and(apply_timeout(options.timeout, catalog.absorb_due_entries(&terms)).await)
@@ -133,7 +132,7 @@ impl Archive {
         let term_ms = self.client.get_recent_parameters().await.retention_ms;
         let plan_file = |file_id: FileId| async move {
             let report_error = |error| report_file(file_id, Err(error));
-            if options.end_ms < u64::MAX {
+            if !options.renews_withheld_files {
                 let order = self.client.find_active_order(file_id, self.account.id).await;
                 order.map_err(|error| report_error(error.into())).ok().filter(Option::is_none)?;
             }
@@ -155,9 +154,6 @@ impl Archive {
                 quote.file_count += 1;
                 quote.price += self.client.network().compute_price(renewal.last_deal().size);
             }
-        }
-        if quote.file_count > 0 {
-            draft.add_change(catalog.get_local_view().copy_settings().await);
         }
         let manifest_price = catalog.quote_renewal(terms, quote.file_count > 0, draft).await?;
         Ok(RenewalQuote { price: quote.price + manifest_price, manifest_price, ..quote })

@@ -169,8 +169,11 @@ impl Catalog {
         has_new_deals: bool,
         draft: Draft,
     ) -> Result<Credits, ClientError> {
-        let mut price = 0;
-        for (file_id, size, _) in terms.list_due_files(has_new_deals) {
+        let (due_files, mut price) = (terms.list_due_files(has_new_deals), 0);
+        if has_new_deals || !due_files.is_empty() {
+            draft.add_change(self.get_local_view().copy_settings().await);
+        }
+        for (file_id, size, _) in due_files {
             price += self.store.compute_price(size);
             draft.add_change(describe_charge(file_id, terms.now_ms, 0));
         }
@@ -182,9 +185,13 @@ impl Catalog {
 
     /// Stores the due files of `terms` again, and adds their charges to the next commit. One failure stops no other.
     ///
-    /// `has_new_deals` says that listed files are being renewed, which will outlive every catalog file.
+    /// `has_new_deals` says that listed files are being renewed, which will outlive every catalog file. The commit
+    /// also repeats the settings, so that they outlast those files and any overridden setting in a renewed catalog file.
     pub async fn renew_own_files(&self, terms: &mut CatalogTerms, has_new_deals: bool) -> Result<(), ClientError> {
         let due_files = terms.list_due_files(has_new_deals);
+        if has_new_deals || !due_files.is_empty() {
+            self.apply_change(self.get_local_view().copy_settings().await).await?;
+        }
         terms.restorable_files.clear();
         terms.file_deals.retain(|deal| due_files.iter().all(|(file_id, ..)| *file_id != deal.file_id));
         let renew_file = |(file_id, _, sequence): (FileId, u64, u32)| async move {

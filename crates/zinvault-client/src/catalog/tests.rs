@@ -7,6 +7,7 @@ mod history;
 mod log;
 mod model;
 mod renewal;
+mod settings;
 mod write_order;
 
 use std::collections::BTreeMap;
@@ -178,6 +179,16 @@ async fn commits_of_changes_with_one_time_have_separate_charges() {
         catalog.publish_changes().await.unwrap();
     }
     assert_eq!(catalog.get_local_view().list_charges().await.len(), 2);
+}
+
+#[tokio::test]
+async fn commit_without_changes_is_charged_on_the_current_day() {
+    let fixture = Fixture::new();
+    fixture.publish_file("a", &make_deal(1)).await;
+    let (catalog, first_day) = (fixture.open_catalog(), crate::time::get_current_time_ms() / 86_400_000);
+    catalog.rotate_key(&Keyring::from_seed(&[9; 32])).await.unwrap();
+    let charges = catalog.fetch_view().await.unwrap().list_charges().await;
+    assert_eq!(charges.iter().filter(|(time_ms, _)| time_ms / 86_400_000 >= first_day).count(), 2, "{charges:?}");
 }
 
 #[tokio::test]

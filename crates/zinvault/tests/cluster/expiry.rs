@@ -141,3 +141,15 @@ fn files_are_renewed_or_reported_at_the_end_of_their_term() {
         check_automatic_renewal(&devnet);
     });
 }
+
+#[test]
+fn stop_rule_that_the_balance_does_not_cover_is_not_queued() {
+    let devnet = Devnet::start("--operators 4");
+    write_file(&devnet.get_path("land/deed"), b"deed");
+    run_as_first_client(&devnet, "put land");
+    let balance = run_as_first_client(&devnet, "balance").remove(0);
+    run_as_first_client(&devnet, &format!("withdraw {} --reference all", balance["balance"]));
+    let output = build_client_command(&devnet, &devnet.cluster.clients[0].config, "renew --stop land").output();
+    assert_failure(output.unwrap(), "balance");
+    assert_eq!(run_as_first_client(&devnet, "expiries --within 20years")[0]["renew"], true);
+}

@@ -270,9 +270,6 @@ impl Scenario {
             return;
         }
         catalog.renew_own_files(&mut terms, has_new_deals).await.unwrap();
-        if has_new_deals {
-            change.append(view.copy_settings().await);
-        }
         catalog.apply_change(change).await.unwrap();
         catalog.publish_changes().await.unwrap();
         catalog.absorb_due_entries(&terms).await.unwrap();

@@ -8,13 +8,13 @@ const TERM_MS: u64 = 100 * DAY_MS;
 
 impl Fixture {
     /// Makes new catalog files and entries expire in `day_count` days, and returns that time.
-    fn set_remaining_days(&self, day_count: u64) -> u64 {
+    pub(super) fn set_remaining_days(&self, day_count: u64) -> u64 {
         let expiry_ms = get_current_time_ms() + day_count * DAY_MS;
         self.store.0.lock().new_term_ms = Some((expiry_ms - TERM_MS, expiry_ms));
         expiry_ms
     }
 
-    fn drop_expired_files(&self, time_ms: u64) {
+    pub(super) fn drop_expired_files(&self, time_ms: u64) {
         let state = &mut *self.store.0.lock();
         state.files.retain(|file_id, _| state.file_deals[file_id].expires_at_ms > time_ms);
     }
@@ -26,7 +26,7 @@ async fn fetch_terms(catalog: &Catalog) -> CatalogTerms {
 }
 
 /// Renews what is due for a whole term, and checks the price against the quote.
-async fn renew_catalog(fixture: &Fixture, catalog: &Catalog) {
+pub(super) async fn renew_catalog(fixture: &Fixture, catalog: &Catalog) {
     fixture.set_remaining_days(100);
     let mut terms = fetch_terms(catalog).await;
     let quote = catalog.quote_renewal(&terms, false, Draft::default()).await.unwrap();
@@ -38,7 +38,7 @@ async fn renew_catalog(fixture: &Fixture, catalog: &Catalog) {
     assert!(!fetch_terms(catalog).await.is_due());
 }
 
-async fn add_many_files(catalog: &Catalog, expires_at_ms: u64) {
+pub(super) async fn add_many_files(catalog: &Catalog, expires_at_ms: u64) {
     for number in 100..400 {
         add_file(catalog, &format!("scans/{number}"), &DealEntry { expires_at_ms, ..make_deal(number) }).await;
     }

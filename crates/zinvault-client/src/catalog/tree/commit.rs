@@ -16,6 +16,7 @@ use super::head::{MAGIC, Merge};
 use super::{BlockReader, Charge, Cursor, Head, Record, Run, RunOrder, RunTime, Secret, Sources, Table, get_next_key};
 use crate::ClientError;
 use crate::catalog::CatalogStore;
+use crate::catalog::records::{BUCKET_SECTION, RENEWAL_SECTION};
 
 const LEAF_LENGTH: u64 = 16 << 10;
 const PART_LENGTH: u64 = 2 << 20;
@@ -66,6 +67,22 @@ fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
     }
 }
 
+/// Reads the current buckets if `inputs` has any, and likewise the renewal rules.
+///
+/// A merge gives its inputs a new term. A setting in them would otherwise outlive one in another run that overrides it.
+async fn read_overriding_settings(inputs: &Sources, all_runs: &Sources) -> Arc<Table> {
+    let settings = Arc::<Table>::default();
+    for section in [BUCKET_SECTION, RENEWAL_SECTION] {
+        if inputs.open_cursor(vec![section]).peek_record().await.is_some() {
+            let mut cursor = all_runs.open_cursor(vec![section]);
+            while let Some(record) = cursor.read_record().await {
+                settings.insert_records([record]);
+            }
+        }
+    }
+    settings
+}
+
 impl Run {
     /// Returns whether it only keeps the expiry of a run that a merge has found expired.
     pub fn is_tombstone(&self) -> bool {
@@ -108,8 +125,9 @@ impl<'a> Commit<'a> {
     /// That price includes `earlier_prices`, which attempts that lost against other writers have paid.
     pub async fn finish(mut self, time_ms: u64, earlier_prices: HashMap<FileId, Credits>) -> (FileId, Credits) {
         self.start_merges();
+        let all_runs = Sources::new(self.reader, self.head.list_runs(), Vec::new());
         for mut merge in std::mem::take(&mut self.head.merges) {
-            let result = self.continue_merge(&mut merge).await;
+            let result = self.continue_merge(&mut merge, &all_runs).await;
             match result.inspect_err(|error| tracing::warn!(%error, "postponing a merge of catalog files")) {
                 Ok(true) => self.new_runs.extend(merge.output),
                 _ => self.head.merges.push(merge),
@@ -156,11 +174,12 @@ impl<'a> Commit<'a> {
     }
 
     /// Writes as many parts as the allowance covers, and returns whether `merge` is complete.
-    async fn continue_merge(&mut self, merge: &mut Merge) -> Result<bool, ClientError> {
+    async fn continue_merge(&mut self, merge: &mut Merge, all_runs: &Sources) -> Result<bool, ClientError> {
         if !self.is_next_part_allowed(merge) {
             return Ok(false);
         }
-        let sources = Sources::new(self.reader, merge.inputs.clone(), Vec::new());
+        let mut sources = Sources::new(self.reader, merge.inputs.clone(), Vec::new());
+        sources.tables = vec![read_overriding_settings(&sources, all_runs).await];
         let max_expiry_ms = merge.inputs.iter().map(|run| run.max_expiry_ms).max().unwrap_or(0);
         let max_height = merge.inputs.iter().map(|run| run.order.max_height).max().unwrap_or(0);
         let order = RunOrder { time: RunTime::Stored, max_height };

@@ -146,12 +146,18 @@ impl RenewArguments {
         for path in paths {
             archive.add_renewal_rule(view, &mut change, path.as_os_str().as_bytes(), is_renewed).await?;
         }
+        let draft = Draft::default();
+        draft.add_change(change.clone());
+        let price = archive.catalog()?.quote_draft(draft).await?;
         if self.payment.dry_run {
-            let draft = Draft::default();
-            draft.add_change(change);
-            let price = archive.catalog()?.quote_draft(draft).await?;
             return Ok(Some(RenewalQuote { file_count: 0, price, manifest_price: price }));
         }
+        // An applied change stays in the outbox after a failure, and a later command would publish it.
+        let (account_id, balance) = (archive.account.id, archive.client.get_account(archive.account.id).await?.balance);
+        anyhow::ensure!(
+            price <= balance,
+            "account {account_id} has a balance of {balance} credits, below the price of {price}; no rule was changed"
+        );
         archive.catalog()?.apply_change(change).await?;
         archive.publish_catalog(self.payment.get_timeout(&archive.client)).await?;
         for path in paths {
@@ -169,6 +175,7 @@ impl RenewArguments {
     ) -> Result<Option<RenewalQuote>> {
         let options = RenewalOptions {
             end_ms: compute_end_time(self.within.unwrap_or(Duration::MAX)),
+            renews_withheld_files: !self.file_ids.is_empty(),
             is_forced: self.force,
             saves_receipts: true,
             timeout: self.payment.get_timeout(&archive.client),

@@ -134,12 +134,12 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     run_command(&[&"get", &file_id, &"-o", &output, &"--config", configs[0]]);
     assert!(std::fs::read(&output).unwrap() == content);
     run_command(&[&"audit", &file_id, &"--config", configs[0]]);
-    let renew_files = |selection: &str| {
-        let lines =
-            run_command(&[&"renew", &selection, &"--force", &"--receipt-dir", &receipts, &"--config", configs[0]]);
+    let renew_files = |selection: &str, option: &str| {
+        let lines = run_command(&[&"renew", &selection, &option, &"--receipt-dir", &receipts, &"--config", configs[0]]);
         lines.iter().any(|line| line["file_id"] == file_id)
     };
-    assert_eq!([renew_files("--within=20years"), renew_files(&file_id)], [false, true]);
+    assert!(renew_files(&file_id, "--within=20years"), "`renew FILE_ID --within` skipped the withheld file");
+    assert_eq!([renew_files("--within=20years", "--force"), renew_files(&file_id, "--force")], [false, true]);
     assert_eq!(list_read_statuses(&devnet, &content), [451, 200, 451]);
 
     save_file_as(&devnet, 1, &content);
