@@ -147,9 +147,14 @@ async fn two_holders_prove_only_a_true_absence() {
     let (network, entry) = start_with_two_holders(4).await;
     let error = network.start_client().find_deal(entry.file_id, Some(derive_account_id(1))).await.err();
     assert!(matches!(error, Some(ClientError::NotFound { .. })), "{error:?}");
-    for (behavior, expected_text) in [(Behavior::DeniesFiles, "omit a deal"), (Behavior::WrongAccounts, "deal proofs")]
-    {
+    for (behavior, third_behavior, expected_text) in [
+        (Behavior::DeniesFiles, Behavior::Unavailable, "omit a deal"),
+        (Behavior::WrongAccounts, Behavior::Unavailable, "cannot get the deal proofs of volume 0"),
+        // The error names only the last holder's failure, and the order of the holders is random.
+        (Behavior::WrongAccounts, Behavior::OnlyWrongAccounts, "the deals of volume 0 are unproven"),
+    ] {
         network.set_behavior([0, 1], behavior);
+        network.set_behavior([2], third_behavior);
         let error = network.start_client().find_deal(entry.file_id, Some(entry.account_id)).await.err();
         assert!(matches!(&error, Some(ClientError::Unavailable(text)) if text.contains(expected_text)), "{error:?}");
     }

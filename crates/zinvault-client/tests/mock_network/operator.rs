@@ -53,6 +53,8 @@ pub enum Behavior {
     DeniesFiles,
     /// Lists no deal, and gives each deal another account in the proofs that it is asked for.
     WrongAccounts,
+    /// Sends the same proofs, and fails every other request.
+    OnlyWrongAccounts,
     /// Has no volume's deals, like a node that holds no copy.
     LacksDeals,
     /// Acknowledges uploads and never submits them.
@@ -137,7 +139,10 @@ async fn filter_request(
     }
     match operator.get_behavior() {
         Behavior::Frozen => std::future::pending().await,
-        Behavior::Unavailable => Err(WireError::new(ErrorCode::Unavailable, "mock failure")),
+        Behavior::OnlyWrongAccounts if path == DealProofsRequest::PATH => Ok(next.run(request).await),
+        Behavior::Unavailable | Behavior::OnlyWrongAccounts => {
+            Err(WireError::new(ErrorCode::Unavailable, "mock failure"))
+        }
         Behavior::Syncing if path != SegmentRequest::PATH => Err(WireError::new(ErrorCode::Syncing, "mock sync")),
         _ => Ok(next.run(request).await),
     }
@@ -263,7 +268,7 @@ async fn list_deal_indices(operator: Operator, request: DealIndicesRequest) -> R
 async fn prove_deals(operator: Operator, request: DealProofsRequest) -> Result<Vec<DealProof>, WireError> {
     let prove_deal = |&deal_index| {
         let mut proof = operator.network.chain.lock().prove_deal(deal_index, &request.prefix).unwrap();
-        if operator.get_behavior() == Behavior::WrongAccounts {
+        if matches!(operator.get_behavior(), Behavior::WrongAccounts | Behavior::OnlyWrongAccounts) {
             proof.entry.account_id = AccountId::ZERO;
         }
         proof

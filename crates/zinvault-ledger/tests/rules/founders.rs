@@ -64,8 +64,11 @@ fn founder_has_weight_just_after_returning_from_a_day_of_absence() {
     }
     chain.offline_ids.clear();
     run_for_intervals(&mut chain, 3);
-    let has_weight = get_weight(&chain.state, founder_id) > 0;
-    assert!(has_weight, "known issue: a founder that returns after a day cannot replace another in the quorum");
+    let keeps_quorum = (1..4).map(derive_operator_id).all(|failed_id| {
+        chain.offline_ids = [failed_id].into();
+        has_live_quorum(&chain.state, &chain)
+    });
+    assert!(keeps_quorum, "known issue: a founder that returns after a day cannot replace another in the quorum");
 }
 
 fn has_live_quorum(state: &State, chain: &TestChain) -> bool {

@@ -38,6 +38,8 @@ static VERSION3_FIXTURE: LazyLock<Fixture> =
 enum ResponseOrder {
     OldestFirst,
     NewestFirst,
+    /// The first part, which lets the node request the last, and then the newest.
+    FirstPartThenNewest,
 }
 
 fn build_fixture(mut chain: TestChain) -> Fixture {
@@ -109,6 +111,9 @@ impl Probe {
         let (position, request) = match order {
             ResponseOrder::OldestFirst => requests.next()?,
             ResponseOrder::NewestFirst => requests.next_back()?,
+            ResponseOrder::FirstPartThenNewest => {
+                requests.max_by_key(|(_, request)| matches!(request, Request::SnapshotBytes { offset: 0, .. }))?
+            }
         };
         self.engine.actions.remove(position);
         Some(request)
@@ -128,7 +133,7 @@ impl Probe {
         index: usize,
         delay_ms: u64,
         order: ResponseOrder,
-        edit_response: impl Fn(Request, &mut Response),
+        mut edit_response: impl FnMut(Request, &mut Response),
     ) -> (usize, Vec<(usize, MessageError)>) {
         let (mut part_count, mut errors) = (0, Vec::new());
         while let Some(request) = self.take_request_in_order(index, order) {
@@ -173,10 +178,20 @@ impl Probe {
 
 #[test]
 fn snapshot_is_assembled_from_parts_that_arrive_out_of_order() {
-    let mut probe = Probe::start_unsynced();
-    probe.connect_peer(HONEST_PEER);
-    assert_eq!(probe.serve_snapshot(HONEST_PEER, 0), PART_COUNT);
-    assert!(probe.has_caught_up());
+    for (order, expected_indices) in
+        [(ResponseOrder::NewestFirst, [3, 2, 1, 0, 4]), (ResponseOrder::FirstPartThenNewest, [0, 4, 3, 2, 1])]
+    {
+        let (mut probe, mut part_indices) = (Probe::start_unsynced(), Vec::new());
+        probe.connect_peer(HONEST_PEER);
+        let (_, errors) = probe.serve_edited_snapshot(HONEST_PEER, 0, order, |request, _| {
+            if let Request::SnapshotBytes { offset, .. } = request {
+                part_indices.push(offset as usize / TARGET_MESSAGE_LENGTH);
+            }
+        });
+        assert_eq!(errors, []);
+        assert_eq!(part_indices, expected_indices);
+        assert!(probe.has_caught_up());
+    }
 }
 
 #[test]
@@ -226,22 +241,24 @@ fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline_in_version_3() 
 
 /// Has a peer claim `claimed_length`, or else the true length, and send zeros after `valid_part_count` parts. Returns the
 /// numbers of parts that the node has requested and received when it rejects the snapshot.
-fn count_parts_until_rejection(claimed_length: Option<u64>, valid_part_count: usize) -> (usize, usize) {
+fn count_parts_until_rejection(
+    claimed_length: Option<u64>,
+    valid_part_count: usize,
+    order: ResponseOrder,
+) -> (usize, usize) {
     let mut probe = Probe::start_unsynced();
     probe.connect_peer(FAULTY_PEER);
     let length = claimed_length.unwrap_or(FIXTURE.store.read_snapshot_info().unwrap().unwrap().length);
     let delay_ms = probe.engine.timing.download_timeout_ms / 5;
     let (part_count, errors) =
-        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, ResponseOrder::OldestFirst, |request, response| {
-            match (request, response) {
-                (_, Response::SnapshotInfo(info)) => info.length = length,
-                (Request::SnapshotBytes { offset, .. }, response)
-                    if offset as usize >= valid_part_count * TARGET_MESSAGE_LENGTH =>
-                {
-                    *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH.min((length - offset) as usize)]);
-                }
-                _ => {}
+        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, order, |request, response| match (request, response) {
+            (_, Response::SnapshotInfo(info)) => info.length = length,
+            (Request::SnapshotBytes { offset, .. }, response)
+                if offset as usize >= valid_part_count * TARGET_MESSAGE_LENGTH =>
+            {
+                *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH.min((length - offset) as usize)]);
             }
+            _ => {}
         });
     let [(received_count, MessageError::Snapshot { .. })] = errors[..] else {
         panic!("{errors:?} after {part_count} parts");
@@ -254,14 +271,17 @@ fn count_parts_until_rejection(claimed_length: Option<u64>, valid_part_count: us
 
 #[test]
 fn download_with_an_inflated_length_ends_at_the_first_part() {
-    let part_counts = [0, 1].map(|valid_part_count| count_parts_until_rejection(Some(1 << 30), valid_part_count));
-    assert_eq!(part_counts, [(PART_COUNT - 1, 1); 2]);
+    // A peer that delays the first part gets no request beyond the initial ones.
+    for (order, received_count) in [(ResponseOrder::OldestFirst, 1), (ResponseOrder::NewestFirst, PART_COUNT - 1)] {
+        let part_counts = [0, 1].map(|valid_count| count_parts_until_rejection(Some(1 << 30), valid_count, order));
+        assert_eq!(part_counts, [(PART_COUNT - 1, received_count); 2]);
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue: a snapshot of the true length is verified only after its last part")]
 fn download_ends_at_the_first_invalid_part() {
-    let (_, received_count) = count_parts_until_rejection(None, 1);
+    let (_, received_count) = count_parts_until_rejection(None, 1, ResponseOrder::OldestFirst);
     assert_eq!(received_count, 2, "known issue: a snapshot of the true length is verified only after its last part");
 }
 
