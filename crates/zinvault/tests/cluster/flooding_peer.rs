@@ -1,6 +1,7 @@
 //! Mock peers flood one node of the test's network, on every topic and protocol, while uploads continue.
 
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -27,11 +28,11 @@ const FILE_SIZE: usize = 30_000;
 /// More than the requests of one protocol that a node reads from a peer at a time.
 const CONCURRENT_REQUEST_COUNT: u64 = 32;
 const MESSAGES_PER_MILLISECOND: u64 = 8;
+/// More than the malformed gossip that causes a ban. A peer that queues more spends its CPU time on messages that it drops.
+const MAX_GOSSIP_BACKLOG_BYTES: u64 = 4 << 20;
 const MAX_MEMORY_GROWTH_MIB: u64 = 128;
-const MIN_REQUEST_COUNT: u64 = 1_001;
-const FLOOD_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Shared by all malformed messages. Generating each one would use up the CPU time of the peers' two threads.
+/// Shared by all malformed messages. Generating each one would use up the peers' CPU time.
 static MALFORMED_SUFFIX: LazyLock<Vec<u8>> = LazyLock::new(|| generate_content(0, 512 << 10));
 
 #[derive(Debug, Clone, Copy)]
@@ -113,8 +114,16 @@ impl FloodingPeer {
     }
 
     async fn send_messages(&self, node_key: PublicKey, first_sequence: u64) {
+        let mut large_gossip_bytes = 0;
         for sequence in first_sequence.. {
             let body = (self.build_body)(self.channel, sequence);
+            if matches!(self.channel, Channel::Gossip(_)) && body.len() > 16 << 10 {
+                large_gossip_bytes += body.len() as u64;
+                let sent_bytes = self.network.statistics().sent_bytes.load(Ordering::Relaxed);
+                if large_gossip_bytes > sent_bytes + MAX_GOSSIP_BACKLOG_BYTES {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
             match self.channel {
                 Channel::Gossip(topic) => self.network.publish(topic, body),
                 Channel::Direct => self.network.send(node_key, body),
@@ -135,6 +144,7 @@ fn list_channels() -> impl Iterator<Item = Channel> {
     Topic::ALL.map(Channel::Gossip).into_iter().chain([Channel::Direct]).chain(Protocol::ALL.map(Channel::Request))
 }
 
+/// Lists a malformed flood for each channel, and then the valid floods.
 fn list_floods() -> Vec<(Channel, BodyBuilder)> {
     // An unregistered peer cannot make valid messages for the other channels.
     let has_valid_body = |channel: &Channel| {
@@ -175,13 +185,19 @@ pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyri
 #[test]
 fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages() {
     let devnet = Devnet::start("--operators 4");
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let build_runtime = |thread_count| {
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build().unwrap()
+    };
+    let runtime = build_runtime(2);
+    // Each malformed flood has its own thread, so that the endless valid floods cannot delay its ban.
+    let malformed_runtimes = Vec::from_iter(list_channels().map(|_| build_runtime(1)));
     let node = &devnet.cluster.nodes[TARGET_NODE];
     let genesis = Genesis::from_json(&std::fs::read_to_string(&devnet.cluster.genesis).unwrap()).unwrap();
     let node_key =
         State::from_genesis(&genesis).unwrap().get_operator(&node.operator_id.unwrap()).unwrap().keys.transport_key;
+    let get_runtime = |index: u8| malformed_runtimes.get(usize::from(index)).unwrap_or(&runtime);
     let start_peer = |(index, (channel, build_body))| {
-        let network = start_mock_peer(&devnet, &runtime, &Keyring::from_seed(&[index; 32]));
+        let network = start_mock_peer(&devnet, get_runtime(index), &Keyring::from_seed(&[index; 32]));
         FloodingPeer { network, channel, build_body }
     };
     let peers: Vec<_> = (0..).zip(list_floods()).map(start_peer).collect();
@@ -193,32 +209,18 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     let start_memory_mib = measure_memory_mib();
 
     let (start_height, started_at) = (devnet.get_tip_height(TARGET_NODE), Instant::now());
-    peers.into_iter().for_each(|peer| drop(runtime.spawn(peer.flood_node(node_key))));
+    (0..).zip(peers).for_each(|(index, peer)| drop(get_runtime(index).spawn(peer.flood_node(node_key))));
     // One upload in each interval keeps the chain at its full pace.
-    let mut max_memory_mib = 0;
-    let mut start_measured_upload = |seed| {
-        let file_id = devnet.start_upload(&generate_content(seed, FILE_SIZE));
+    let (mut file_ids, mut max_memory_mib) = (Vec::new(), 0);
+    for seed in 0..UPLOAD_COUNT {
+        file_ids.push(devnet.start_upload(&generate_content(seed, FILE_SIZE)));
         max_memory_mib = max_memory_mib.max(measure_memory_mib());
-        file_id
-    };
-    let file_ids: Vec<_> = (0..UPLOAD_COUNT).map(&mut start_measured_upload).collect();
+    }
     for (seed, file_id) in (0..AWAITED_RECEIPT_COUNT).zip(&file_ids) {
         assert!(devnet.poll_receipt(file_id, devnet.get_intervals(15)).is_some(), "upload {seed} has no receipt");
         devnet.assert_readable(&generate_content(seed, FILE_SIZE));
     }
-    let measure_progress = || (devnet.get_tip_height(TARGET_NODE) - start_height, started_at.elapsed());
-    let (block_count, elapsed) = measure_progress();
-    assert!(elapsed <= devnet.get_intervals(2 * block_count as u32), "{block_count} blocks in {elapsed:?}");
-
-    // The peers' rate depends on their CPU time, so the uploads and the measurements last until the node has had the flood.
-    let is_flood_incomplete = || {
-        get_counter(&devnet, "bans") < list_channels().count() as u64
-            || get_counter(&devnet, "received_requests") < MIN_REQUEST_COUNT
-    };
-    for seed in (UPLOAD_COUNT..).take_while(|_| started_at.elapsed() < FLOOD_TIMEOUT && is_flood_incomplete()) {
-        start_measured_upload(seed);
-    }
-    let (block_count, elapsed) = measure_progress();
+    let (block_count, elapsed) = (devnet.get_tip_height(TARGET_NODE) - start_height, started_at.elapsed());
     let [ban_count, message_count, request_count] =
         ["bans", "received_messages", "received_requests"].map(|name| get_counter(&devnet, name));
     let summary = format!(
@@ -228,5 +230,5 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     println!("{summary}");
     assert!(elapsed <= devnet.get_intervals(2 * block_count as u32), "{summary}");
     assert!(max_memory_mib <= start_memory_mib + MAX_MEMORY_GROWTH_MIB, "{summary}");
-    assert!(ban_count >= list_channels().count() as u64 && request_count >= MIN_REQUEST_COUNT, "{summary}");
+    assert!(ban_count >= list_channels().count() as u64 && request_count > 1_000, "{summary}");
 }
