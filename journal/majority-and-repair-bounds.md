@@ -9,4 +9,4 @@ repair within 15 minutes of any failure. The manual assumes over two thirds of t
 - **Why a file can be lost.** If a tenth of the operators vanishes, any bounded number of copies and shards can all lie with them. More of them lower the odds, and none makes them zero.
 - **Why sabotage can delay a repair.** A replacement that never seals looks like a slow one until its deadline, and each draw can pick another. More concurrent replacements lower the odds, but take the sealing rate that the other repairs need.
 
-Expected failures: `coalition_of_two_in_seven_stays_under_a_third_while_two_others_are_partitioned`, and the test of the known issue about mass failures.
+Expected failures: `coalition_of_two_in_seven_stays_under_a_third_while_two_others_are_partitioned`, `repair_is_recorded_while_three_of_seven_operators_are_offline`, and the test of the known issue about mass failures.

@@ -7,4 +7,4 @@ Found by a model tester of the operator's tools.
 - **Fix.** It now also ends at the base of a restart that neither the mark nor the chain store records, once a quorum of the survivors reports no final block above the base.
   Ending it at every base was rejected, because a node with an empty disk crosses old bases too.
 - **Test.** `survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_one`.
-- **Cost.** A survivor that loses both its disk and its mark between its first vote and the restart's first final block may vote twice, unless a peer shows it the earlier vote. It then counts toward the faulty third.
+- **Cost.** A survivor that loses both its disk and its mark between its first vote and the restart's first final block may vote twice, unless a peer shows it the earlier vote. It then counts toward the faulty third. A heavier survivor could [finalize two chains](survivor-finalizes-twice.md).

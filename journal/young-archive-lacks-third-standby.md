@@ -8,3 +8,4 @@ groups lost a file with a chance of up to 1.4% instead of 0.2% (calculated).
 - **Test.** `first_file_of_an_archive_outlasts_the_loss_of_a_tenth_of_fifty_operators` in `zinvault-ledger`.
 - **Cost.** Such an archive stores six bytes instead of five for each byte that parity does not cover yet: 1.5 TiB more at the peak, or 2.5 GiB for each
   operator (calculated). Its uploads take a fifth more sealing and traffic. Volumes that were opened earlier keep two standbys.
+  `young_archive_of_fifty_operators_stores_at_most_five_times_its_size` is expected to fail.

@@ -83,9 +83,21 @@ impl Peers {
 
     /// Does [`Self::has_heard_quorum`] without the peers that claim a final block above `max_height`.
     pub fn has_quorum_up_to(&self, max_height: Height) -> bool {
+        self.voter_weights.own_weight + self.sum_weights_up_to(max_height) >= self.voter_weights.quorum_weight
+    }
+
+    /// Returns whether this node holds a quorum with the voters that may have a final block above `max_height`, because
+    /// they claim one or have sent no status. It is `false` if there is no such voter.
+    pub fn may_have_finalized_above(&self, max_height: Height) -> bool {
         let VoterWeights { quorum_weight, own_weight, by_peer, .. } = &self.voter_weights;
+        let other_weight = by_peer.values().sum::<u64>() - self.sum_weights_up_to(max_height);
+        other_weight > 0 && own_weight + other_weight >= *quorum_weight
+    }
+
+    /// Sums the weights of the peers whose status has no final block above `max_height`.
+    fn sum_weights_up_to(&self, max_height: Height) -> u64 {
         let heard_peers = self.by_id.iter().filter(|(_, it)| it.status.is_some() && it.claimed_height() <= max_height);
-        own_weight + heard_peers.filter_map(|(id, _)| by_peer.get(id)).sum::<u64>() >= *quorum_weight
+        heard_peers.filter_map(|(id, _)| self.voter_weights.by_peer.get(id)).sum()
     }
 
     /// Returns whether this node or a peer that has sent a status has any weight.

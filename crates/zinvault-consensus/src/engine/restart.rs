@@ -152,13 +152,15 @@ impl<B: Backend> Engine<B> {
 
     /// Ends an abstention at the base of a restart that the mark does not record, since no certificate may be possible
     /// without this node. It waits until a quorum reports no later final block: otherwise the node may be crossing an old
-    /// base after the loss of its disk.
+    /// base after the loss of its disk. The node may have forgotten votes above the base, so it also waits while it is a
+    /// quorum with the voters that have made no such report.
     pub(super) fn end_abstention_at_restart(&mut self) {
         let (config, root) = (&self.chain.config, self.chain.tree.root());
         if self.is_abstaining()
             && self.chain.is_synced
             && config.restarts.iter().any(|restart| restart.base == root.block())
             && self.peers.has_quorum_up_to(root.block().height)
+            && !self.peers.may_have_finalized_above(root.block().height)
             && self.mark.reset_for_restart(config, root.state(), false)
         {
             self.restart_finality(Some(self.mark.vote.clone()));

@@ -144,3 +144,16 @@ fn first_file_of_an_archive_outlasts_the_loss_of_a_tenth_of_fifty_operators() {
     });
     assert_eq!(copy_counts, [5, 6]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an archive of fifty operators stores six bytes for each byte")]
+fn young_archive_of_fifty_operators_stores_at_most_five_times_its_size() {
+    let compute_first_factor = |operator_count| {
+        let mut network = start_network(build_parameters(), operator_count, 0);
+        save_file(&mut network, 1 << 20);
+        compute_storage_factor(network.state())
+    };
+    assert_eq!(compute_first_factor(49), 5.0);
+    let is_within_bound = compute_first_factor(50) <= 5.0;
+    assert!(is_within_bound, "known issue: an archive of fifty operators stores six bytes for each byte");
+}

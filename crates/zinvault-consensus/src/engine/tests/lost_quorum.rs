@@ -12,7 +12,7 @@ use super::network::{ALL_NODES, Network, OBSERVER};
 use crate::finality::FinalityMessage;
 use crate::{Delivery, JournalRecord, MemoryStore, Message, PauseReason, Restart, RestoreError};
 
-const SURVIVORS: std::ops::Range<usize> = 3..ALL_NODES.end;
+pub(super) const SURVIVORS: std::ops::Range<usize> = 3..ALL_NODES.end;
 
 #[test]
 fn survivors_continue_from_the_last_final_block_and_old_proofs_stay_valid() {
@@ -108,7 +108,7 @@ fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
 
 /// Configures the survivors' restart as `docs/operator.md` describes, and returns the height of its base.
 /// Without `uses_precommits`, the base is the highest certified block.
-fn configure_restart(network: &mut Network, uses_precommits: bool) -> u64 {
+pub(super) fn configure_restart(network: &mut Network, uses_precommits: bool) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
     let views = Vec::from_iter(running.map(|index| network.get_view(index)));
     let certified = views.iter().map(|view| view.get_certified_block()).max().unwrap();
@@ -259,7 +259,7 @@ fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
 }
 
 /// Stops three operators that alone have a certificate, configures the restart, and returns their last final block's proof.
-fn lose_operators_with_certificate(network: &mut Network) -> Arc<FinalityProof> {
+pub(super) fn lose_operators_with_certificate(network: &mut Network) -> Arc<FinalityProof> {
     network.filter = Box::new(|from, to, message| {
         let has_precommits = match &message {
             Message::Finality(FinalityMessage::Votes(votes)) => votes.kind == VoteKind::Precommit,

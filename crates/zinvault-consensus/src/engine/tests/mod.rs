@@ -12,6 +12,8 @@ mod lost_quorum;
 mod network;
 mod pool;
 mod probe;
+mod quorum_limits;
+mod restart_marks;
 mod snapshots;
 mod upgrade;
 mod witnessing;
