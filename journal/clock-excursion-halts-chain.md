@@ -24,3 +24,12 @@ by its date, but `--as-of` with the true time omits the write. `first_blocks_aft
 
 No fix can keep both the true time and the order of dates. Receipts with the false date are signed and cannot be recalled. A later write with the true time would be dated before them,
 and `--as-of` would show a state that never existed.
+
+## A failed attempt: timestamps that fall
+
+A trial build let a block's timestamp fall by over two minutes, down to the expiry time, which a clock step does not advance. Nodes then produced on their system clocks instead of slewing.
+In the engine test, dates were back 7.6 s after a correction of a day. But after a real outage of a day, one of seven nodes with a clock 12 hours behind got a final block
+that was 12 hours early. A receipt would then claim that a file existed before it did, which is worse than a late date, so the change was dropped.
+
+Having each voter check such a block against its clock was not built. It would only raise the number of wrong clocks to a quorum: "a day ahead, then corrected" and
+"down for a day, then a day behind" give every restarted node the same inputs, and the first needs the date that backdates the second.
