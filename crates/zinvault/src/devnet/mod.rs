@@ -133,10 +133,14 @@ async fn wait_for_exit(processes: &mut ProcessSet) -> Vec<String> {
 }
 
 /// Waits until every local process serves this network, and not another one that holds the same ports.
+///
+/// A node is synced at the genesis too, but proves the ledger state only once a block is final.
 async fn wait_until_ready(cluster: &Cluster) -> Result<()> {
     let network_id = zinvault_client::Network::read_genesis_file(&cluster.genesis)?.id().to_string();
     let http = reqwest::Client::builder().no_proxy().build()?;
-    let is_ready = |status: serde_json::Value| status["network_id"] == network_id && status["synced"] != false;
+    let is_ready = |status: serde_json::Value| {
+        status["network_id"] == network_id && status["synced"] != false && status["finalized_height"] != 0
+    };
     for process in cluster.list_processes().filter(|process| process.is_local()) {
         while !probe::get_json(&http, format!("{}/v1/status", process.url)).await.is_ok_and(is_ready) {
             sleep(POLL_INTERVAL).await;

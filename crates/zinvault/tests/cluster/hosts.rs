@@ -6,7 +6,9 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use zinvault::devnet::processes::ProcessSet;
 
-use crate::harness::{acquire_slot, build_command, parse_success, run_failing_command, start_network};
+use crate::harness::{
+    Devnet, acquire_slot, build_command, parse_success, run_command, run_failing_command, start_network,
+};
 
 fn run_in_directory(directory: &TempDir, arguments: &str) -> Value {
     let mut command = build_command(&[]);
@@ -59,4 +61,13 @@ fn network_on_three_hosts_takes_phased_load_and_each_host_kills_its_own_nodes() 
     std::fs::write(&record_file, format!("{entry}\n")).unwrap();
     let message = run_failing_command(&[&"bench", &"--cluster", &cluster_file, &"--check-record", &record_file]);
     assert!(message.contains("names block"), "{message}");
+}
+
+#[test]
+fn host_without_a_gateway_is_ready_only_once_a_block_is_final() {
+    let devnet = Devnet::start("--operators 4 --gateways 0");
+    for index in 0..4 {
+        assert_ne!(devnet.get_node_json(index, "/v1/status").unwrap()["finalized_height"], 0);
+    }
+    run_command(&[&"ls", &"--config", &devnet.cluster.clients[0].config]);
 }
