@@ -22,8 +22,8 @@ const EXPLANATIONS = {
     "Nothing was charged. Check the account's balance, and then try again.",
   ],
   name_taken: [
-    "Another file has taken this name meanwhile.",
-    "To keep both in “My files”, remove this one and choose it again under another name.",
+    "Another upload or change has used this name meanwhile.",
+    "It may be this same file, and it may not have finished. Look the name up in “My files”. To keep two different files, remove this one and choose it again under another name.",
   ],
   file_too_large: ["This file is too large for the archive.", "Split it into smaller files, and store those."],
   busy: ["The gateway is busy.", "Try again in a minute."],

@@ -74,10 +74,23 @@ test("a name whose other upload is still pending gets a warning", async (context
   };
   await page.route(/\/v1\/files\?/, storeOtherFileFirst, { times: 1 });
   await clickButton(page, "Store 1 file publicly");
-  await waitForText(page, "Another file has taken this name meanwhile.");
+  await waitForText(page, "Another upload or change has used this name meanwhile.");
   await clickButton(page, "Store it anyway");
   await waitForText(page, "1 of 1 file saved.");
   assert.equal((await callGateway("account/files?prefix=lease.pdf", owner.token)).files[0].size, 100);
+});
+
+test("a pending upload of the same file is not reported as another file", async (context) => {
+  const [page, content] = [await openPage(context, owner.token), randomBytes(100)];
+  await selectFile(page, "will.pdf", content);
+  const storeSameFileFirst = async (/** @type {import("playwright-core").Route} */ route) => {
+    await callGateway("files?wait=false&name=will.pdf", owner.token, content);
+    await route.continue();
+  };
+  await page.route(/\/v1\/files\?/, storeSameFileFirst, { times: 1 });
+  await clickButton(page, "Store 1 file publicly");
+  await page.getByText(/Store it anyway|1 of 1 file saved/).waitFor();
+  await assertNoText(page, "Another file");
 });
 
 test("the stated maximum covers the charge, and an objection ends with the other upload", async (context) => {
