@@ -13,4 +13,4 @@ and a gateway evaluates the condition against the catalog and its own pending up
 
 Test: `put_that_fails_for_a_changed_file_costs_nothing`.
 
-The file of a conditional write that has lost has no path, so `renew --stop BUCKET` does not cover it (read from the code; no test). A fix would record the intended path, and was not tried.
+The loser of a conditional write has [its own entry](failed-conditional-write-is-charged.md).

@@ -11,3 +11,7 @@ That client got 202 without end, and now gets 402 with the reason. Neither a rec
 
 Tests: `further_name_that_the_account_cannot_pay_for_is_refused`.
 Cost: one read of the account for each upload of stored bytes.
+
+That such an upload ends in neither a receipt nor 410 is open. A 410 without `name_id` would also reach the senders of the file's saved names.
+A reservation of the price in the gateway would not bind the account's other gateways and commands. Neither change was written.
+Expected failure: `accepted_upload_with_an_unpaid_name_ends_without_its_name_id`.

@@ -355,3 +355,71 @@ async fn repeated_upload_does_not_wait_for_frozen_nodes() {
     // A single call to a frozen node takes 8 s.
     expect_status(fixture.build_upload("first", "?wait_ms=0", bytes).timeout(Duration::from_secs(8)), 202).await;
 }
+
+/// Saves `bytes` under a name, and sends them again while no node answers. Returns the first request's `name_id`.
+async fn repeat_upload_during_outage(fixture: &Fixture, bytes: &[u8]) -> String {
+    let response = expect_status(fixture.build_upload("first", "?name=deed&wait=false", bytes), 202).await;
+    let name_id = response.json::<Value>().await.unwrap()["name_id"].as_str().unwrap().to_owned();
+    fixture
+        .expect_receipt(fixture.build_read(bytes, &format!("/receipt?name_id={name_id}&wait_ms=60000")), 200, bytes)
+        .await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
+    expect_status(fixture.build_upload("first", "?wait=false", bytes), 202).await;
+    name_id
+}
+
+#[tokio::test]
+async fn finished_name_keeps_its_receipt_during_a_repeated_upload() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    let suffix = format!("/receipt?name_id={}", repeat_upload_during_outage(&fixture, bytes).await);
+    fixture.expect_receipt(fixture.build_read(bytes, &suffix), 200, bytes).await;
+    fixture.expect_receipt(fixture.build_read(bytes, &suffix).bearer_auth("first"), 200, bytes).await;
+
+    // The copies may be lost, so the sender of a repeated upload must not get the earlier receipt.
+    let response = expect_status(fixture.build_upload("first", "?name=deed&wait=false", bytes), 202).await;
+    let body: Value = response.json().await.unwrap();
+    expect_status(fixture.build_read(bytes, &format!("/receipt?name_id={}", body["name_id"].as_str().unwrap())), 202)
+        .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a saved file is pending again")]
+async fn request_without_name_id_keeps_its_receipt_during_a_repeated_upload() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    repeat_upload_during_outage(&fixture, bytes).await;
+    let status = fixture.build_read(bytes, "/receipt").send().await.unwrap().status();
+    assert_ne!(status, 202, "known issue: a saved file is pending again");
+    assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn body_above_max_spool_bytes_gets_a_permanent_error() {
+    let fixture = Fixture::start(GatewayLimits { max_spool_bytes: 2 * MIB as u64, ..GatewayLimits::default() }).await;
+    let bytes = generate_bytes(1, 2 * MIB + 1);
+    expect_error(fixture.build_upload("first", "", &bytes), 413, "file_too_large").await;
+    expect_error(fixture.build_upload("first", "", b"").body(make_chunked_body(&bytes)), 413, "file_too_large").await;
+    let prices: Value =
+        expect_status(fixture.build_request(Method::GET, "/v1/prices"), 200).await.json().await.unwrap();
+    assert_eq!(prices["max_file_bytes"], 2 * MIB);
+    fixture.expect_receipt(fixture.build_upload("first", "", &bytes[1..]), 201, &bytes[1..]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unpaid name waits for a deposit")]
+async fn accepted_upload_with_an_unpaid_name_ends_without_its_name_id() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"unpaid name");
+    fixture.expect_receipt(fixture.build_upload("first", "?name=deed", bytes), 201, bytes).await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::RefusesUploads);
+    expect_status(fixture.build_upload("first", "?name=copy&wait=false", bytes), 202).await;
+    let poll_status = async {
+        loop {
+            let response = fixture.build_read(bytes, "/receipt?wait_ms=100").bearer_auth("first").send().await.unwrap();
+            if response.status() != 202 {
+                return response.status();
+            }
+        }
+    };
+    let status = tokio::time::timeout(Duration::from_secs(120), poll_status).await.unwrap();
+    assert_ne!(status, 402, "known issue: an unpaid name waits for a deposit");
+    assert_eq!(status, 410);
+}

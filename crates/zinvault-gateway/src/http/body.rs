@@ -77,7 +77,7 @@ pub(super) async fn receive_upload(
     chunks: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
 ) -> Result<ReceivedUpload, WireError> {
-    services.client.network().check_file_size(declared_size.unwrap_or(0))?;
+    services.uploads.check_file_size(declared_size.unwrap_or(0))?;
     let mut admission = services.uploads.admit_upload(account_id, declared_size.unwrap_or(0))?;
     // A body that goes to disk has one part being written while the next is read.
     let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
@@ -117,7 +117,7 @@ async fn receive_body(
 }
 
 fn check_size(services: &Services, spool_bytes: &mut Reservation, size: u64) -> Result<(), WireError> {
-    services.client.network().check_file_size(size)?;
+    services.uploads.check_file_size(size)?;
     spool_bytes.try_grow_to(size)
 }
 

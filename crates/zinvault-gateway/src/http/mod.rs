@@ -7,6 +7,7 @@ mod extract;
 mod range;
 mod read;
 mod receipt;
+mod recheck;
 pub(crate) mod s3;
 mod status;
 mod upload;

@@ -83,11 +83,15 @@ async fn wait_for_file(
     headers: &HeaderMap,
     deadline: Instant,
 ) -> Result<Response, WireError> {
+    let list_uploads = || match &parameters.name_id {
+        Some(name_id) => services.uploads.list_name_uploads(name_id, &file_id),
+        None => services.uploads.list_uploads(&file_id),
+    };
     let token_account_id = authenticate_account(&services.accounts, headers).ok().map(|account| account.key.id);
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         let search_network =
             || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);
-        if let Some(upload) = services.uploads.find_upload(&file_id, &account_id) {
+        if let Some(upload) = list_uploads().into_iter().find(|upload| upload.account_id == account_id) {
             if parameters.name_id.is_none() && timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
                 services.uploads.pending_names.check_names_paid(&file_id, &account_id)?;
                 return Ok(build_pending_response(file_id, upload.get_progress()));
@@ -115,7 +119,7 @@ async fn wait_for_file(
             result => return Ok(result?),
         }
     }
-    let uploads = services.uploads.list_uploads(&file_id);
+    let uploads = list_uploads();
     if let Some(upload) = uploads.iter().rfind(|upload| upload.result.get().is_none()) {
         return wait_for_upload(upload, deadline).await;
     }

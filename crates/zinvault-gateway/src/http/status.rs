@@ -58,7 +58,7 @@ pub(super) async fn get_prices(State(services): State<Arc<Services>>) -> Json<Va
     Json(json!({
         "price_per_file": parameters.price_per_file,
         "price_per_byte": parameters.price_per_byte,
-        "max_file_bytes": parameters.max_file_bytes,
+        "max_file_bytes": parameters.max_file_bytes.min(services.uploads.spool_quota.get_limit()),
         "retention_ms": parameters.retention_ms,
     }))
 }

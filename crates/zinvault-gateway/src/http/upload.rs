@@ -20,6 +20,7 @@ use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::receipt::{build_pending_body, build_timed_response};
+use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::uploads::{
     Commitment, Listing, ListingReceiver, Submission, build_concurrent_write_error, build_name_taken_error, build_write,
@@ -100,7 +101,7 @@ async fn accept_upload(
     body: &mut BodyDataStream,
 ) -> Result<(Option<Instant>, Submission, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
-    let mut parameters: Parameters = parse_query(uri)?;
+    let parameters: Parameters = parse_query(uri)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
         return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
     }
@@ -112,10 +113,19 @@ async fn accept_upload(
         return Err(build_concurrent_write_error());
     }
     // The write begins with the request, so a slow body does not let it replace a later request's.
-    let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.take(), get_content_type(headers)) });
+    let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.clone(), get_content_type(headers)) });
+    let transfer_start = Instant::now();
     let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
     if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
         return Err(build_name_taken_error());
+    }
+    if let (Some(name), Some(replaces)) = (&parameters.name, &parameters.replaces) {
+        let refresh_timeout = transfer_start.elapsed().min(QUOTE_TIMEOUT);
+        let entry = Box::pin(find_current_entry(catalog, name.as_bytes(), refresh_timeout)).await;
+        let accepted_ids = [replaces.parse().ok(), Some(received.digest.file_id)];
+        if entry.is_some_and(|entry| !accepted_ids.contains(&Some(entry.digest.file_id))) {
+            return Err(build_name_taken_error());
+        }
     }
     let (mut listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
     listing.is_exclusive = parameters.replaces.is_some();

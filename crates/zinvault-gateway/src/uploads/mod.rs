@@ -197,6 +197,27 @@ impl Uploads {
         self.registry.lock().find_upload(file_id, account_id)
     }
 
+    /// Fails with a permanent error if the network or an empty spool cannot take a file of `size` bytes.
+    pub fn check_file_size(&self, size: u64) -> Result<(), WireError> {
+        self.check_size_limit(size, self.spool_quota.get_limit(), "the gateway's `max_spool_bytes`")
+    }
+
+    /// Like [`Self::check_file_size`], for the parts of a multipart upload. Their assembled copy needs as much space
+    /// again, which an account gets only while it holds less than what is free.
+    pub fn check_multipart_size(&self, size: u64) -> Result<(), WireError> {
+        let max_size = self.spool_quota.get_limit().saturating_sub(1) / 2;
+        self.check_size_limit(size, max_size, "the parts must total under half of the gateway's `max_spool_bytes`")
+    }
+
+    fn check_size_limit(&self, size: u64, max_size: u64, limit_description: &str) -> Result<(), WireError> {
+        self.client.network().check_file_size(size)?;
+        if size > max_size {
+            let message = format!("the file's {size} bytes exceed the limit of {max_size} ({limit_description})");
+            return Err(WireError::new(ErrorCode::FileTooLarge, message));
+        }
+        Ok(())
+    }
+
     /// Reserves room for an upload of `size` bytes, before any of them is read.
     pub fn admit_upload(&self, account_id: AccountId, size: u64) -> Result<Admission, WireError> {
         Ok(Admission {
@@ -308,27 +329,36 @@ impl Uploads {
         if let Some(request) = &task.request {
             let result = task.listing.upload_file(&self.client, request).await.map_err(WireError::from);
             match &result {
-                Ok(receipt) => Box::pin(self.finish_listing(task.listing, receipt, true, task.name.as_ref())).await,
+                Ok(receipt) => {
+                    Box::pin(self.finish_listing(task.listing, &task.upload, receipt, true, task.name.as_ref())).await
+                }
                 Err(error) => Box::pin(self.record_failure(task.upload.file_id, task.upload.account_id, error)).await,
             }
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else if let Ok(receipt) = task.upload.result.wait().await {
-            Box::pin(self.finish_listing(task.listing, receipt, false, task.name.as_ref())).await;
+            Box::pin(self.finish_listing(task.listing, &task.upload, receipt, false, task.name.as_ref())).await;
         }
         self.spool.release_record(task.record);
         drop(task.spool_bytes);
     }
 
     /// The failure of a name is kept like that of a file, under the name's id.
-    async fn finish_listing(&self, listing: Listing, receipt: &Receipt, is_sender: bool, name: Option<&PendingName>) {
+    async fn finish_listing(
+        &self,
+        listing: Listing,
+        upload: &Arc<Upload>,
+        receipt: &Receipt,
+        is_sender: bool,
+        name: Option<&PendingName>,
+    ) {
         let result = listing.finish_write(&self.client, receipt, is_sender, name).await;
         let Some(name) = name else { return };
         if let Err(error) = result {
             self.record_failure(name.id, receipt.entry().account_id, &error).await;
             self.register_failure(name.id, receipt.entry().account_id, error);
         } else {
-            self.listed_names.insert_name(name.id);
+            self.listed_names.insert_name(name.id, upload);
         }
     }
 

@@ -1,8 +1,8 @@
 //! The names that the gateway has accepted and the network does not have yet.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use hashlink::LruCache;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{AccountId, FileId};
 
-use super::Uploads;
+use super::{Upload, Uploads};
 
 const MAX_CACHED_NAMES: usize = 65_536;
 
@@ -44,16 +44,16 @@ pub(super) struct PendingName {
     names: PendingNames,
 }
 
-/// The latest names that have succeeded at this gateway.
-pub(super) struct ListedNames(Mutex<LruCache<NameId, ()>>);
+/// The latest names that have succeeded at this gateway, with their uploads.
+pub(super) struct ListedNames(Mutex<LruCache<NameId, Weak<Upload>>>);
 
 impl ListedNames {
     pub fn new() -> Self {
         Self(Mutex::new(LruCache::new(MAX_CACHED_NAMES)))
     }
 
-    pub fn insert_name(&self, id: NameId) {
-        self.0.lock().insert(id, ());
+    pub fn insert_name(&self, id: NameId, upload: &Arc<Upload>) {
+        self.0.lock().insert(id, Arc::downgrade(upload));
     }
 }
 
@@ -74,6 +74,20 @@ pub(super) async fn has_name(catalog: &Catalog, id: NameId, file_id: &FileId) ->
 }
 
 impl Uploads {
+    /// Lists the uploads that answer for the name `id` of `file_id`, which is not pending.
+    ///
+    /// A pending upload belongs to a later request, and may have replaced the name's own in the registry.
+    pub fn list_name_uploads(&self, id: &NameId, file_id: &FileId) -> Vec<Arc<Upload>> {
+        let mut uploads = self.list_uploads(file_id);
+        uploads.retain(|upload| upload.result.get().is_some());
+        let own_upload = self.listed_names.0.lock().get(id).and_then(Weak::upgrade);
+        if let Some(own_upload) = own_upload.filter(|upload| upload.file_id == *file_id) {
+            uploads.retain(|upload| matches!(upload.result.get(), Some(Ok(_))));
+            uploads.push(own_upload);
+        }
+        uploads
+    }
+
     /// Fails unless the name `id` of `file_id` has succeeded, here or at another gateway.
     pub async fn check_name_listed(
         &self,

@@ -46,6 +46,11 @@ impl Quota {
         Arc::new(Self { unit_name, limit, usage: Mutex::default() })
     }
 
+    /// Returns the amount that all accounts together may reserve.
+    pub fn get_limit(&self) -> u64 {
+        self.limit
+    }
+
     /// Returns the amount in use.
     pub fn get_usage(&self) -> u64 {
         self.usage.lock().total

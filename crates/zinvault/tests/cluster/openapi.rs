@@ -121,7 +121,7 @@ fn gateway_responds_as_its_openapi_document_says() {
         (devnet.build_get("/v1/status"), 200),
         (devnet.build_get(&format!("/v1/files/{}", compute_file_id(b"unknown"))), 404),
         (devnet.build_upload(token, &[0; 2001]), 413),
-        (devnet.build_upload(token, &[0; 1001]), 429),
+        (devnet.build_upload(token, &[0; 1001]), 413),
         (devnet.build_upload(&clients[1].token, b"unpaid"), 402),
         (devnet.build_upload(&clients[2].token, b"unsigned"), 400),
     ] {
@@ -140,6 +140,8 @@ fn gateway_responds_as_its_openapi_document_says() {
     // While no node answers, the gateway cannot know that the key is wrong.
     (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
     checker.check_request(devnet.build_upload(&clients[2].token, b"accepted"), 202);
+    // That upload occupies a part of the spool.
+    checker.check_request(devnet.build_upload(token, &[0; 1000]), 429);
     (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
     let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
     checker.check_request(devnet.build_get(&receipt_path), 410);

@@ -50,12 +50,14 @@ def list_keys(client, bucket):
 
 
 class TlsGateway:
-    def __init__(self, fixture, name):
+    def __init__(self, fixture, name, max_spool_bytes=None):
         command = fixture.gateway["command"]
         self.config_path = Path(command[-1]).with_name(f"{name}.toml")
         self.command = [*command[:-1], self.config_path, "--json"]
         config = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', Path(command[-1]).read_text())
         config = re.sub(r'data_dir = ".*"', f'data_dir = "{fixture.directory / name}"', config)
+        if max_spool_bytes:
+            config = re.sub(r"max_spool_bytes = .*", f"max_spool_bytes = {max_spool_bytes}", config)
         tls = f'[tls]\ncertificate_file = "{fixture.certificate}"\nkey_file = "{fixture.directory / "tls.key"}"\n'
         self.config_path.write_text(config + tls)
         self.start_process()

@@ -113,3 +113,20 @@ def check_repeated_upload_gives_its_name_a_new_time(fixture):
         assert send_request(f"{url}/v1/files?name=repeated&wait_ms=180000", "POST", b"repeated", headers)[0] == 201
         files += json.loads(send_request(f"{url}/v1/account/files?prefix=repeated", headers=headers)[1])["files"]
     assert files[0]["modified_at"] < files[1]["modified_at"]
+
+
+def check_condition_that_fails_during_the_transfer_costs_nothing(fixture):
+    client, target = fixture.create_client("outdated"), {"Bucket": "outdated", "Key": "key"}
+    url, contents = fixture.gateway["url"], [os.urandom(4321), os.urandom(4322)]
+    upload_url = f"{url}/v1/files?name=outdated/key&replaces=none&wait_ms=180000"
+    requests = [
+        start_slow_request("POST", upload_url, contents[0], build_token_header(fixture)),
+        start_slow_request(
+            "PUT", client.generate_presigned_url("put_object", target), contents[1], {"if-none-match": "*"}
+        ),
+    ]
+    fixture.create_client(url=fixture.tls_gateway.s3_url).put_object(**target, Body=b"other writer")
+    wait_until(lambda: list_keys(client, "outdated") == ["key"])
+    assert [finish_request() for finish_request in requests] == [409, 412]
+    paid_sizes = {row.get("size") for row in fixture.run_zinvault("ls", "--versions")}
+    assert paid_sizes.isdisjoint(map(len, contents))

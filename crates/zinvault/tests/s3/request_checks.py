@@ -12,7 +12,7 @@ from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-from fixture import expect_error, list_keys, send_request, wait_until
+from fixture import TlsGateway, expect_error, list_keys, send_request, wait_until
 from object_checks import encode_crc32, upload_parts
 
 PAST, FUTURE = "Sat, 01 Jan 2000 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
@@ -228,3 +228,15 @@ def check_search_finds_a_decomposed_name(fixture):
     url = f"{fixture.gateway['url']}/v1/account/files?prefix=composition&search=m%C3%BCller"
     _, body = send_request(url, headers={"authorization": f"Bearer {fixture.get_credentials()[1]}"})
     assert len(json.loads(body)["files"]) == 1
+
+
+def check_object_that_never_fits_the_spool_gets_a_permanent_error(fixture):
+    client = fixture.create_client("spool", TlsGateway(fixture, "spool", max_spool_bytes=1000).s3_url)
+    with expect_error("EntityTooLarge"):
+        client.put_object(Bucket="spool", Key="key", Body=bytes(1001))
+    with expect_error("EntityTooLarge"):
+        start_upload(client, "spool", "key", bytes(500))
+    upload, completion = start_upload(client, "spool", "key", bytes(499))
+    with expect_error("EntityTooLarge"):
+        client.upload_part(**upload, PartNumber=2, Body=bytes(1))
+    client.complete_multipart_upload(**completion)

@@ -103,6 +103,8 @@ pub(super) async fn assemble_parts(
         return Err(s3_error!(InvalidPartOrder));
     }
     let mut stored_parts = upload.read_parts().await;
+    // Concurrent parts were checked without each other's sizes.
+    services.uploads.check_multipart_size(stored_parts.values().map(|part| part.size).sum()).map_err(to_s3_error)?;
     let match_part = |stated: CompletedPart| {
         let (number, md5) = (stated.part_number.unwrap_or_default(), stated.e_tag.as_ref().map(|etag| etag.value()));
         let part = stored_parts.remove(&number).filter(|part| Some(&*part.md5) == md5);

@@ -148,7 +148,7 @@ impl Session<'_> {
         let (services, account_id, parts) = (&self.backend.services, self.account_id(), upload.read_parts().await);
         let other_size: u64 = parts.iter().filter(|(other, _)| **other != number).map(|(_, part)| part.size).sum();
         drop(parts);
-        services.client.network().check_file_size(other_size.saturating_add(body.size)).map_err(to_s3_error)?;
+        services.uploads.check_multipart_size(other_size.saturating_add(body.size)).map_err(to_s3_error)?;
         let spool_bytes = services.uploads.spool_quota.try_reserve(account_id, body.size).map_err(to_s3_error)?;
         let file = receive_part(services, upload.clone(), &mut body).await.map_err(to_s3_error)?;
         let digests = body.verify_body()?;

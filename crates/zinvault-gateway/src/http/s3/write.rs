@@ -16,7 +16,9 @@ use super::object::{
 };
 use super::session::{PathClaim, Session, build_path};
 use super::{Backend, to_s3_error};
+use crate::accounts::QUOTE_TIMEOUT;
 use crate::http::body::receive_upload;
+use crate::http::recheck::find_current_entry;
 use crate::uploads::{Commitment, Listing, ReceivedUpload};
 
 /// A write whose conditions held when it started.
@@ -117,6 +119,11 @@ impl<'a> Session<'a> {
         received: ReceivedUpload,
         attributes: Attributes,
     ) -> S3Result<Entry> {
+        if !condition.is_empty()
+            && let Some(entry) = Box::pin(find_current_entry(self.catalog, &path, QUOTE_TIMEOUT)).await
+        {
+            check_condition(&condition, Some(&entry))?;
+        }
         pending.set_attributes(attributes.clone());
         let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
         let upload =

@@ -1,0 +1,15 @@
+# A repeated upload made a saved file pending again
+
+Found by a model tester of the gateway.
+
+- **Symptom.** While a saved file's holders were down, its bytes were sent again. The receipt route then answered `202` to everyone, also for the first upload's `name_id`.
+- **Cause.** The gateway could not read the file back, so it began a new upload, which replaced the saved one in its registry.
+- **Fix.** A name that has ended belongs to no pending upload. A request with its `name_id` now gets the receipt of the name's own upload, or searches the network after a restart.
+- **Test.** `finished_name_keeps_its_receipt_during_a_repeated_upload`.
+- **Cost.** A pointer for each of at most 65,536 cached names.
+
+A request without `name_id` still gets `202` until the file is read back or stored anew. This is open. The sender of the repeated upload
+polls with the same request, and an outage looks like the loss of all copies. The earlier receipt would tell that sender that a lost file is
+saved again, which is the worse error. So that change was rejected without being written. A fix needs an id in every receipt request, which would break existing clients.
+
+Expected failure: `request_without_name_id_keeps_its_receipt_during_a_repeated_upload`.
