@@ -13,3 +13,5 @@ Found by the project's long test of slow uplinks, which failed in some runs.
 - **So was a third.** A new assertion limited large requests to 30 s after the files, and a `put` of 800 MB failed it with 33 s and 57 s. The request was the catalog entry of 1,207 bytes,
   which `put` sends once it has the receipt. For a single file, the last large request may now instead follow the receipt by 10 s. In all cases, the large requests after the files
   must have under 1% of their bytes. A repeated transfer counts as the file, so it lowers the share of the link and raises the bytes sent.
+- **Result.** All 18 cases pass on 34ce80a, with 32 cores: 96.7% to 100% of the link, and at most 1.035 bytes sent for each byte. The entry of the 800 MB file came 52.7 s after its last byte,
+  and no large request came over 0.77 s after the last receipt. So the delay is the wait for the receipt.
