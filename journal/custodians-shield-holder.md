@@ -18,4 +18,19 @@ already and could delete its copy at any moment, so the file loses no copy that 
 More confirmers would lower both errors, but each gets withheld bytes. The only other way is a zero-knowledge proof of sealed chunks and their BLAKE3 paths,
 which was not built.
 
+## Attempts
+
+Three rules were written and run against the ledger's tests of withholding. The simulator has no orders, so it was not used.
+
+| rule | the cheater with half of the custodians | an intact copy whose other half refuses |
+| --- | --- | --- |
+| A majority must confirm. | is refused | is refused: 2 confirmations of 3 |
+| Over two thirds must confirm scheduled audits, which nobody can repeat. | is refused | is refused: 2 of 4 |
+| Two fifths pass an audit, and pay needs over two thirds. | passes | passes with a payment of 0 |
+
+`intact_copy_is_paid_although_half_of_the_custodians_refuse` defeated all three. Each also only moves the threshold at which liars shield a holder.
+
+No rule over these records can do better. Lying custodians can sign exactly what honest ones sign for an intact copy, with a hash from the same distribution, and the public
+part needs no withheld chunk. A rule that refuses the cheater of t liars therefore refuses the honest holder that only t confirm, and even unanimity accepts a cheater whose custodians all lie.
+
 Test, expected to fail: `holder_that_drops_withheld_chunks_fails_although_half_of_the_custodians_lie` in `zinvault-ledger`.

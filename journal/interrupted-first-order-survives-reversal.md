@@ -8,4 +8,5 @@ Found by a model tester of the client and gateway fixes.
 - **Rejected.** Waiting alone misses a record that stays in a pool. A free reinstatement for each file would grow the state without bound. The account's nonce as the sequence would let a busy gateway starve `withhold`.
 - **Also fixed.** A repeated `reinstate` counted as the end of a withholding, so holders refused the public file until it was final.
 - **Tests.** `reversals_supersede_a_killed_first_order_and_a_killed_approval`, `reinstatement_invalidates_a_pending_first_order`.
+  The second fails if either the shared counter or the free first reinstatement is removed.
 - **Cost.** Both refusals take one free record and its finality. One more state entry for each account that does this.

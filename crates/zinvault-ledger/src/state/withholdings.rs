@@ -120,6 +120,13 @@ impl State {
         self.globals.withholdings.scope_counts.get(file_id).is_some()
     }
 
+    /// Returns whether [`Self::has_withheld_deals`] held after any block from `min_height` on.
+    ///
+    /// It misses an account's order that was reinstated before protocol version 4.
+    pub fn had_withheld_deals_since(&self, file_id: FileId, min_height: Height) -> bool {
+        self.has_withheld_deals(file_id) || self.was_withheld_since(file_id, EXPIRED_ACCOUNT_ID, min_height)
+    }
+
     /// Returns whether the deal's account or the treasury withholds its file, or any account once the deal has expired.
     pub fn is_withheld(&self, entry: &DealEntry) -> bool {
         self.has_withheld_deals(entry.file_id)
@@ -142,10 +149,10 @@ impl State {
         LocatedDeal { positions: entry.first_chunk..entry.end_chunk(), file_id, account_id }
     }
 
-    /// Returns whether `deal` was withheld after any block from `min_height` on or, if it has expired, is so now.
+    /// Returns whether `deal` was withheld after any block from `min_height` on.
     pub(crate) fn is_exempt(&self, deal: &LocatedDeal, min_height: Height) -> bool {
         let is_expired = deal.account_id == EXPIRED_ACCOUNT_ID && self.rules().withholds_expired_deals;
-        is_expired && self.has_withheld_deals(deal.file_id)
+        is_expired && self.had_withheld_deals_since(deal.file_id, min_height)
             || self.was_withheld_since(deal.file_id, deal.account_id, min_height)
     }
 

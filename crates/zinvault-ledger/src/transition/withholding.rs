@@ -5,7 +5,8 @@ use crate::balance::BalanceCause;
 use crate::error::{BatchError, FormatError, ProofError, ensure};
 use crate::records::KeyedSignature;
 use crate::withholding::{
-    DealLocations, Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, strip_repetition,
+    DealLocations, EXPIRED_ACCOUNT_ID, Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch,
+    WithholdingRecord, strip_repetition,
 };
 
 /// Bounds the length of a proof. A scope's earlier orders remain only in their blocks.
@@ -67,12 +68,16 @@ impl Transition<'_> {
 
         orders.drain(..orders.len().saturating_sub(MAX_KEPT_ORDERS));
         let withholdings = &mut self.state.globals.withholdings;
-        withholdings.orders.insert(order.scope().compute_key(), orders);
         let old_count = withholdings.scope_counts.remove(order.file_id).map_or(0, |count| *count);
         let new_count = if order.kind == OrderKind::Withhold { old_count + 1 } else { old_count - 1 };
         if new_count > 0 {
             withholdings.scope_counts.insert(order.file_id, new_count);
+        } else if order.account_id.is_some() && self.parameters.rules().withholds_expired_deals {
+            // Open obligations keep their exemption of the expired deals, whose records name no author.
+            let scope = OrderScope { file_id: order.file_id, account_id: Some(EXPIRED_ACCOUNT_ID) };
+            withholdings.orders.insert(scope.compute_key(), orders[orders.len() - 2..].to_vec());
         }
+        withholdings.orders.insert(order.scope().compute_key(), orders);
         Ok(())
     }
 

@@ -49,6 +49,8 @@ pub struct RecordedOrder {
 }
 
 /// Replaces the account of an expired [`LocatedDeal`], to which any account's order applies. No key has this id.
+///
+/// Its scope for a file keeps the last pair of orders with which an account ended all withholding of that file.
 pub(crate) const EXPIRED_ACCOUNT_ID: AccountId = crate::parity::SHARD_ACCOUNT_ID;
 
 /// The chunks of a deal that is withheld, or once was.

@@ -13,7 +13,9 @@ use zinvault_ledger::ids::{FileId, OperatorId, VolumeId};
 use zinvault_ledger::obligation::{Demander, Obligation, Scan};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{AccountAction, AuditAnswer, AuditDemand, OperatorAction, OperatorRecord, Signable};
+use zinvault_ledger::records::{
+    AccountAction, AuditAnswer, AuditDemand, KeyedSignature, OperatorAction, OperatorRecord, Signable,
+};
 use zinvault_ledger::state::State;
 use zinvault_ledger::storage_estimate::MIN_STORED_PPM;
 use zinvault_ledger::test_utils::*;
@@ -47,6 +49,12 @@ impl Fixture {
 
     fn start_at(version: ProtocolVersion) -> Self {
         Self::start_with(version, Parameters { retention_ms: 1 << 22, ..build_parameters() })
+    }
+
+    fn start_with_short_terms(version: ProtocolVersion) -> Self {
+        let parameters =
+            Parameters { retention_ms: 200_000, volume_age_ms: 190_000, volume_bytes: 1 << 20, ..build_parameters() };
+        Self::start_with(version, parameters)
     }
 
     fn start_with(version: ProtocolVersion, parameters: Parameters) -> Self {
@@ -107,6 +115,14 @@ impl Fixture {
         include_batch(&mut self.chain, batch);
     }
 
+    fn expire_both_deals(&mut self) {
+        let expires_at_ms = self.get_entry(1).expires_at_ms;
+        self.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms - 100_000);
+        let upload = self.chain.build_upload(derive_account_id(0), self.volume_id, b"extends the volume's term");
+        include_batch(&mut self.chain, upload);
+        self.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms);
+    }
+
     /// Runs until the holder must scan most of both files.
     fn wait_for_scan(&mut self) -> Obligation {
         let holder_id = self.holder_id;
@@ -135,8 +151,12 @@ impl Fixture {
         signer_ids: &[OperatorId],
     ) -> ConfirmedAnswer {
         let confirmation = Confirmation::new(&self.holder_id, obligation, 1);
+        ConfirmedAnswer { public_part, confirmation, signers: self.sign_confirmation(confirmation, signer_ids) }
+    }
+
+    fn sign_confirmation(&self, confirmation: Confirmation, signer_ids: &[OperatorId]) -> Vec<KeyedSignature> {
         let sign_as = |id| confirmation.sign(self.chain.state.network_id(), self.chain.get_operator_keyring(id)).signer;
-        ConfirmedAnswer { public_part, confirmation, signers: signer_ids.iter().map(sign_as).collect() }
+        signer_ids.iter().map(sign_as).collect()
     }
 
     fn list_confirmer_ids(&self) -> Vec<OperatorId> {
@@ -449,6 +469,22 @@ fn holder_that_drops_withheld_chunks_fails_although_half_of_the_custodians_lie()
     assert!(result.is_err(), "known issue: two fifths of the custodians shield a holder");
 }
 
+/// A holder without the withheld chunks can send such a record too, so no rule passes both this test and the previous one.
+#[test]
+fn intact_copy_is_paid_although_half_of_the_custodians_refuse() {
+    let mut fixture = Fixture::new();
+    fixture.withhold_first_file();
+    let obligation = fixture.wait_for_scan();
+    let ids = fixture.list_confirmer_ids();
+    let Fixture { chain, volume_id, holder_id, .. } = &fixture;
+    let complete_answer = chain.holdings.build_partial_answer(*volume_id, &obligation, |_| true);
+    let confirmation = chain.state.confirm_answer(holder_id, &obligation, &complete_answer).unwrap();
+    let public_part = fixture.build_answer(&obligation, SECOND_FILE);
+    let signers = fixture.sign_confirmation(confirmation, &ids[..ids.len() / 2]);
+    let batch = fixture.sign_confirmed_answer(ConfirmedAnswer { public_part, confirmation, signers });
+    assert_matches!(&include_batch(&mut fixture.chain, batch)[0], Outcome::AuditPassed { payment: 1.., .. });
+}
+
 #[test]
 fn minority_of_custodians_neither_shields_a_cheater_nor_fails_an_honest_holder() {
     let mut fixture = Fixture::new();
@@ -581,9 +617,7 @@ fn expired_deal_of_another_account_is_withheld() {
 #[test]
 fn expired_deal_is_exempt_while_any_account_withholds_its_file() {
     for (version, was_located) in [(3, false), (4, false), (4, true)] {
-        let parameters =
-            Parameters { retention_ms: 200_000, volume_age_ms: 190_000, volume_bytes: 1 << 20, ..build_parameters() };
-        let mut fixture = Fixture::start_with(version, parameters);
+        let mut fixture = Fixture::start_with_short_terms(version);
         fixture.withhold_first_file();
         if was_located {
             fixture.record_order(Withhold, Some(1));
@@ -595,11 +629,7 @@ fn expired_deal_is_exempt_while_any_account_withholds_its_file() {
             chain.state.find_exemption(*volume_id, SECOND_FILE, chain.state.height()).contains(SECOND_FILE.start)
         };
         assert_eq!((fixture.list_withheld_flags(), is_exempt(&fixture)), ([true, false], false));
-        let expires_at_ms = fixture.get_entry(1).expires_at_ms;
-        fixture.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms - 100_000);
-        let upload = fixture.chain.build_upload(derive_account_id(0), fixture.volume_id, b"extends the volume's term");
-        include_batch(&mut fixture.chain, upload);
-        fixture.chain.run_until(|state| state.timestamp_ms() >= expires_at_ms);
+        fixture.expire_both_deals();
         assert_eq!(fixture.list_withheld_flags(), [true, version == 4]);
         let batch = fixture.sign_locations(1, |_| {});
         fixture.chain.produce_block(vec![batch]);
@@ -607,6 +637,31 @@ fn expired_deal_is_exempt_while_any_account_withholds_its_file() {
         fixture.record_order(Reinstate, Some(0));
         assert_eq!((fixture.list_withheld_flags(), is_exempt(&fixture)), ([false; 2], false));
     }
+}
+
+#[test]
+fn reinstatement_keeps_an_answer_without_an_expired_deal_valid() {
+    let mut fixture = Fixture::start_with_short_terms(PROTOCOL_VERSION);
+    let Fixture { volume_id, holder_id, .. } = fixture;
+    fixture.withhold_first_file();
+    fixture.expire_both_deals();
+    let batch = fixture.sign_locations(1, |_| {});
+    include_batch(&mut fixture.chain, batch);
+    let demand = AuditDemand { volume_id, holder_id, positions: vec![SECOND_FILE.start] };
+    let batch = fixture.chain.sign_account_action(derive_account_id(2), AccountAction::DemandAudit(demand));
+    include_batch(&mut fixture.chain, batch);
+    let (_, obligation) =
+        fixture.chain.state.list_obligations(&holder_id).find(|(_, it)| it.demander.is_some()).unwrap();
+    let answer = fixture.sign_answer(obligation, fixture.build_answer(obligation, 0..u64::MAX));
+    assert_eq!(fixture.check_batch(&answer), Ok(()));
+    for kind in [Reinstate, Reinstate, Withhold, Withhold, Reinstate] {
+        fixture.record_order(kind, Some(0));
+        assert_eq!(fixture.check_batch(&answer), Ok(()), "after {kind:?}");
+    }
+    let header = fixture.chain.produce_block(Vec::new()).block.header().clone();
+    let state = State::from_snapshot(&fixture.chain.genesis, &header, &fixture.chain.state.encode_snapshot()).unwrap();
+    assert_eq!(state.check_batch(&answer), Ok(()));
+    assert_eq!(state.list_scopes_withheld_after(0).count(), 0);
 }
 
 #[test]

@@ -109,7 +109,9 @@ impl Access {
             }
             // A volume outlasts most of its deals, and an expired one must not keep a withheld file public.
             _ if entry.expires_at_ms <= self.now_ms
-                && (state.has_withheld_deals(entry.file_id) || self.has_missed_order(entry)) =>
+                && (state.had_withheld_deals_since(entry.file_id, min_height)
+                    || self.view.finalized.state.has_withheld_deals(entry.file_id)
+                    || self.has_missed_order(entry)) =>
             {
                 true
             }
@@ -207,13 +209,13 @@ mod tests {
     use super::*;
     use crate::SealerFixture;
 
-    /// Builds the first account's order to withhold `file_id`.
-    fn build_order(fixture: &SealerFixture, file_id: FileId) -> VerifiedBatch {
+    /// Builds the first account's first order of `kind` for `file_id`.
+    fn build_order(fixture: &SealerFixture, kind: OrderKind, file_id: FileId) -> VerifiedBatch {
         let order = Order {
-            kind: OrderKind::Withhold,
+            kind,
             file_id,
             account_id: Some(derive_account_id(0)),
-            sequence: 0,
+            sequence: (kind == OrderKind::Reinstate).into(),
             reason: "sealed".into(),
         };
         let keyring = derive_account_keyring(0);
@@ -227,7 +229,7 @@ mod tests {
         let upload = fixture.build_upload(b"sealed filing");
         let Batch::Deals(batch) = upload.batch() else { panic!("expected a deal batch") };
         let (file_id, account_id, volume_id) = (batch.deals[0].deal.file_id, derive_account_id(0), fixture.volume_id);
-        let (order, keyring) = (build_order(&fixture, file_id), derive_account_keyring(0));
+        let (order, keyring) = (build_order(&fixture, OrderKind::Withhold, file_id), derive_account_keyring(0));
         let view = fixture.build_view(&[&order, &upload], Hash::ZERO);
         let state = &view.tip.state;
         let get_custodian = |volume_id| {
@@ -250,7 +252,7 @@ mod tests {
     async fn expired_deal_of_another_account_does_not_keep_a_withheld_file_public() {
         let fixture = SealerFixture::start(Parameters::dev(), 1);
         let (file_id, other_id, volume_id) = (Hash::ZERO, derive_account_id(1), fixture.volume_id);
-        let order = build_order(&fixture, file_id);
+        let order = build_order(&fixture, OrderKind::Withhold, file_id);
         let view = fixture.build_view(&[&order], Hash::ZERO);
         let now_ms = view.tip.state.timestamp_ms();
         let founding_entry = fixture.get_context().genesis.list_founding_deals().into_iter().next().unwrap().entries[0];
@@ -271,6 +273,31 @@ mod tests {
         let unverified_scopes = Arc::new([OrderScope { file_id, account_id: Some(derive_account_id(0)) }].into());
         for access in [Access { view, ..build_access() }, Access { unverified_scopes, ..build_access() }] {
             assert_eq!(access.check_chunks(volume_id, &entry, 0..1), Err(Refusal::Withheld));
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn expired_deal_stays_withheld_until_the_reinstatement_is_final() {
+        // `final_index` counts the final orders.
+        for (version, final_index, is_served) in [(3, 1, false), (4, 0, false), (4, 1, false), (4, 2, true)] {
+            let mut fixture = SealerFixture::start(Parameters::dev().to_version(version), 1);
+            let mut views = vec![fixture.get_context().chain.get_view()];
+            for kind in [OrderKind::Withhold, OrderKind::Reinstate] {
+                let order = build_order(&fixture, kind, Hash([1; 32]));
+                views.push(fixture.build_view(&[&order], Hash::ZERO));
+                assert_eq!(fixture.chain.produce_block(vec![order]).skipped, []);
+            }
+            let view = ChainView { finalized: views[final_index].tip.clone(), ..ChainView::clone(&views[2]) };
+            let founding_entry = fixture.chain.genesis.list_founding_deals().into_iter().next().unwrap().entries[0];
+            let entry = DealEntry {
+                file_id: Hash([1; 32]),
+                account_id: derive_account_id(1),
+                expires_at_ms: 0,
+                ..founding_entry
+            };
+            let access = Access { view: view.into(), ..Access::new(fixture.get_context(), Reader::Public) };
+            let result = access.check_chunks(fixture.volume_id, &entry, 0..1);
+            assert_eq!(result.is_ok(), is_served, "version {version}, final_index {final_index}");
         }
     }
 }
