@@ -8,6 +8,16 @@ Test: `founder_without_a_copy_has_only_the_fallback_ticket`. Cost: the lottery i
 The late ticket cannot go, nor can the founding file's tickets end with its term. A deal and a repair each need a block first, so a chain without one readable, paid copy
 would never get another. `no_block_is_won_while_no_paid_file_is_stored` is expected to fail.
 
+Two rules were written and run against the ledger's tests of tickets:
+
+| rule | result |
+| --- | --- |
+| The founding file has no ticket after its term. | That test passes, because no voter has a ticket and the chain has halted. |
+| It has none after its term while any paid file is saved. | That test still fails. |
+
+Both fail `chain_outlives_the_founding_file_and_then_every_client_file` and `outage_of_the_only_file_is_recorded_after_the_term_of_the_founding_file`.
+In the second, three of ten operators stop, and the other seven cannot produce the block that would record it.
+
 Two other designs were examined and not built:
 
 - A block could take its ticket from a deal that it records itself. Its producer would choose that file after it has seen the challenge, which is the cheap

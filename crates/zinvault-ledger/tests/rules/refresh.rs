@@ -65,6 +65,18 @@ fn no_block_is_won_while_no_paid_file_is_stored() {
 }
 
 #[test]
+fn outage_of_the_only_file_is_recorded_after_the_term_of_the_founding_file() {
+    let mut chain = start_chain_with(Parameters { retention_ms: 300_000, ..build_parameters() }, 10);
+    chain.run_until(|state| state.timestamp_ms() >= GENESIS_TIMESTAMP_MS + 200_000);
+    let (_, holder_ids) = save_upload(&mut chain, 3_000);
+    chain.run_until(|state| state.timestamp_ms() >= GENESIS_TIMESTAMP_MS + 300_000);
+    chain.offline_ids.extend(holder_ids);
+    let sender_id = chain.state.list_operators().find(|operator| !holder_ids.contains(&operator.id)).unwrap().id;
+    chain.run_block(vec![sign_heartbeat_requests(&chain, sender_id, &holder_ids)]);
+    assert!(holder_ids.iter().all(|id| get_operator(&chain, *id).must_resume()));
+}
+
+#[test]
 fn founding_file_gives_no_tickets_from_the_block_that_saves_a_client_file() {
     let mut chain = start_chain_with(build_parameters(), 3);
     let (volume_id, [holder_id, ..]) = record_upload(&mut chain, 3_000);
