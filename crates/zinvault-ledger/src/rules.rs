@@ -71,7 +71,7 @@ define_rules! {
     /// Whether a signer can invalidate its pending records, with `ConsumeNonce` or by repeating its last order.
     pub cancels_pending_records: bool = false => false => true;
     /// Whether an account's order also withholds the expired deals of other accounts for its file.
-    pub(crate) withholds_expired_deals: bool = false => false => true;
+    pub withholds_expired_deals: bool = false => false => true;
 
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use zinvault_ledger::batch::MAX_HEARTBEAT_REQUESTS;
-use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::operator::HeartbeatRequest;
 use zinvault_ledger::records::OperatorAction;
-use zinvault_ledger::state::State;
 
 use super::SpotCheck;
+use super::spot_checks::{ReplicaKey, find_checkable_replica};
 use crate::context::Context;
 use crate::outbox::Outbox;
 
@@ -30,31 +30,49 @@ struct FailureStreak {
 
 #[derive(Default)]
 pub(super) struct Escalation {
-    streaks: BTreeMap<(VolumeId, OperatorId), FailureStreak>,
+    streaks: BTreeMap<ReplicaKey, FailureStreak>,
+    /// The one replica outside the operator's volumes that keeps its streak, since its co-holders may excuse it.
+    outside_suspect: Option<ReplicaKey>,
+    /// A holder can refuse checks and answer the demand, so an outsider risks one deposit in each `audit_period_ms`.
+    next_outside_suspect_ms: u64,
     /// The operators that failed a check and are not yet obliged to a heartbeat.
     suspect_ids: BTreeSet<OperatorId>,
     next_request_ms: u64,
 }
 
 impl Escalation {
+    /// Returns the replica outside the operator's volumes that needs further checks.
+    pub fn outside_suspect(&self) -> Option<ReplicaKey> {
+        self.outside_suspect
+    }
+
     pub fn handle_success(&mut self, check: &SpotCheck) {
-        self.streaks.remove(&(check.volume_id, check.holder_id));
+        let key = (check.volume_id, check.holder_id);
+        self.streaks.remove(&key);
+        self.outside_suspect.take_if(|suspect| *suspect == key);
     }
 
     /// Returns whether the failure deserves a demand. Each further demand takes twice the failures, because its sender
     /// pays if the holder answers it.
-    pub fn handle_failure(&mut self, state: &State, check: &SpotCheck) -> bool {
+    pub fn handle_failure(&mut self, context: &Context, check: &SpotCheck) -> bool {
+        let (state, key) = (context.tip(), (check.volume_id, check.holder_id));
         self.suspect_ids.insert(check.holder_id);
         let request = state.get_operator(&check.holder_id).and_then(|holder| holder.last_heartbeat_request);
-        let streak = (self.streaks.entry((check.volume_id, check.holder_id)))
-            .or_insert(FailureStreak { request, live_failure_count: 0 });
+        let streak = self.streaks.entry(key).or_insert(FailureStreak { request, live_failure_count: 0 });
         let previous = std::mem::replace(&mut streak.request, request);
         let has_new_heartbeat = previous != request
             && (previous.is_some_and(|it| !it.is_answered) || request.is_some_and(|it| it.is_answered));
         streak.live_failure_count = streak.live_failure_count.saturating_add(has_new_heartbeat.into());
-        has_new_heartbeat
+        let deserves_demand = has_new_heartbeat
             && streak.live_failure_count >= FAILURES_PER_DEMAND
-            && streak.live_failure_count.is_power_of_two()
+            && streak.live_failure_count.is_power_of_two();
+        if !shares_volume(context, key) && self.next_outside_suspect_ms <= context.now_ms {
+            self.outside_suspect.get_or_insert(key);
+        }
+        if self.outside_suspect.take_if(|suspect| deserves_demand && *suspect == key).is_some() {
+            self.next_outside_suspect_ms = context.add_delay(context.parameters().audit_period_ms);
+        }
+        deserves_demand
     }
 
     /// Requests heartbeats at most once a time unit. Each checker names other suspects, so a few records cover all.
@@ -62,11 +80,9 @@ impl Escalation {
         if context.now_ms < self.next_request_ms {
             return;
         }
-        let (state, own_id) = (context.tip(), context.operator_id);
-        self.streaks.retain(|(volume_id, holder_id), _| {
-            let volume = state.get_volume(*volume_id);
-            volume.is_some_and(|it| it.find_replica(holder_id).and(it.find_recorded_version(&own_id)).is_some())
-        });
+        let state = context.tip();
+        self.outside_suspect.take_if(|key| find_checkable_replica(state, *key).is_none());
+        self.streaks.retain(|key, _| shares_volume(context, *key) || self.outside_suspect == Some(*key));
         self.suspect_ids.retain(|id| {
             let has_volumes = state.list_operator_volumes(id).next().is_some();
             has_volumes && state.get_operator(id).is_some_and(|suspect| !suspect.must_resume())
@@ -80,4 +96,10 @@ impl Escalation {
             self.next_request_ms = context.add_delay(context.time_unit_ms());
         }
     }
+}
+
+/// Returns whether the replica exists, and the operator has a copy of its volume too.
+fn shares_volume(context: &Context, (volume_id, holder_id): ReplicaKey) -> bool {
+    let volume = context.tip().get_volume(volume_id);
+    volume.is_some_and(|it| it.find_replica(&holder_id).and(it.find_recorded_version(&context.operator_id)).is_some())
 }

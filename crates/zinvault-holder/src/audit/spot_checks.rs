@@ -13,6 +13,7 @@ use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditDemand, BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, ReplicaStatus};
+use zinvault_ledger::withholding::Exemption;
 use zinvault_seal::merkle::compute_root_before;
 
 use super::escalation::Escalation;
@@ -99,7 +100,7 @@ pub struct CheckFailure {
     pub report: Option<Box<BadChunkReport>>,
 }
 
-type ReplicaKey = (VolumeId, OperatorId);
+pub(super) type ReplicaKey = (VolumeId, OperatorId);
 
 struct WatchedReplica {
     version: ReplicaVersion,
@@ -175,18 +176,23 @@ impl SpotChecks {
         let view = context.view.clone();
         let state = &view.tip.state;
         while let Some(&(time_ms, key)) = self.schedule.first().filter(|(time_ms, _)| *time_ms <= context.now_ms) {
-            let ((volume_id, holder_id), next_check_ms) = (key, self.draw_check_time_ms(context, 75..=125));
+            let ((volume_id, _), next_check_ms) = (key, self.draw_check_time_ms(context, 75..=125));
             self.schedule.remove(&(time_ms, key));
             self.schedule.insert((next_check_ms, key));
             self.replicas.entry(key).and_modify(|watched| watched.next_check_ms = next_check_ms);
-            let replica = state.get_volume(volume_id).and_then(|volume| volume.find_replica(&holder_id));
-            if let Some(replica) = replica.filter(|it| is_checkable(it) && self.running_count < MAX_RUNNING_COUNT) {
+            if let Some(replica) = find_checkable_replica(state, key).filter(|_| self.running_count < MAX_RUNNING_COUNT)
+            {
                 self.start_check(context, volume_id, replica, None);
             }
         }
         if self.next_outside_check_ms <= context.now_ms && state.get_operator(&context.operator_id).is_some() {
             self.next_outside_check_ms = context.add_delay(context.time_unit_ms().saturating_mul(OUTSIDE_PERIOD_UNITS));
             if let Some((volume_id, replica)) = self.draw_outside_replica(state, &context.operator_id) {
+                self.start_check(context, volume_id, replica, None);
+            }
+            if let Some(key @ (volume_id, _)) = self.escalation.outside_suspect()
+                && let Some(replica) = find_checkable_replica(state, key)
+            {
                 self.start_check(context, volume_id, replica, None);
             }
         }
@@ -209,15 +215,16 @@ impl SpotChecks {
         if let Some(report) = report {
             outbox.push_record(OperatorAction::from_fraud(context.tip().protocol_version(), check.version, report));
         }
-        if let Some(demand) = self.build_demand(check, context.tip()) {
+        if let Some(demand) = self.build_demand(context, check) {
             tracing::info!(volume_id, %holder_id, ?kind, %cause, "demanding an audit after a failed spot check");
             outbox.push_record(OperatorAction::DemandAudit(demand));
         }
     }
 
     /// Counts the failure of `check`, and returns the demand to record unless the failure is excused.
-    fn build_demand(&mut self, check: &SpotCheck, state: &State) -> Option<AuditDemand> {
+    fn build_demand(&mut self, context: &Context, check: &SpotCheck) -> Option<AuditDemand> {
         let SpotCheck { volume_id, holder_id, .. } = *check;
+        let state = context.tip();
         let replica = state.get_volume(volume_id)?.find_replica(&holder_id)?;
         if check.kind == SpotCheckKind::Routine {
             let failure_count = self.replicas.get_mut(&(volume_id, holder_id)).map_or(1, |watched| {
@@ -230,7 +237,7 @@ impl SpotChecks {
                         replica.version == check.version
                             && self.version1_demands.handle_failure(state, &holder_id, failure_count)
                     }
-                    _ => self.escalation.handle_failure(state, check),
+                    _ => self.escalation.handle_failure(context, check),
                 };
             if !deserves_demand {
                 return None;
@@ -263,8 +270,13 @@ impl SpotChecks {
         let version = replica.attested().version;
         let chunk_count = version.sealed_chunk_count;
         let boundary = new_start.unwrap_or(chunk_count);
+        // An outsider requests only public chunks, so that `withheld` is no valid refusal.
+        let exemption = match self.replicas.contains_key(&(volume_id, replica.operator_id)) {
+            true => Exemption::default(),
+            false => context.tip().find_exemption(volume_id, 0..boundary, context.view.finalized.block.height),
+        };
         // A new root may also alter chunks that an earlier record covered.
-        let mut positions = sample_positions(&mut self.rng, 0..boundary, ROUTINE_SAMPLE_COUNT);
+        let mut positions = sample_public_positions(&mut self.rng, &exemption, 0..boundary);
         positions.extend(sample_positions(&mut self.rng, boundary..chunk_count, NEW_CHUNK_SAMPLE_COUNT));
         let kind = if new_start.is_some() { SpotCheckKind::NewRecord } else { SpotCheckKind::Routine };
         let check = SpotCheck { kind, volume_id, holder_id: replica.operator_id, version, positions };
@@ -285,6 +297,18 @@ pub(crate) fn sample_positions(rng: &mut impl Rng, positions: Range<u64>, sample
     (0..stratum_count)
         .map(|index| rng.random_range(get_boundary(index)..get_boundary(index.saturating_add(1))))
         .collect()
+}
+
+/// Draws the samples of a routine check among those `positions` that are not exempt.
+fn sample_public_positions(rng: &mut impl Rng, exemption: &Exemption, positions: Range<u64>) -> Vec<u64> {
+    let list_ranges = || exemption.list_public_ranges(positions.clone());
+    let public_count = list_ranges().map(|range| range.end.saturating_sub(range.start)).sum();
+    let indices = sample_positions(rng, 0..public_count, ROUTINE_SAMPLE_COUNT);
+    indices.into_iter().filter_map(|index| list_ranges().flatten().nth(index as usize)).collect()
+}
+
+pub(super) fn find_checkable_replica(state: &State, (volume_id, holder_id): ReplicaKey) -> Option<&Replica> {
+    state.get_volume(volume_id)?.find_replica(&holder_id).filter(|replica| is_checkable(replica))
 }
 
 fn is_checkable(replica: &Replica) -> bool {

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use zinvault_holder::audit::{CheckFailure, SpotCheck};
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::obligation::Demander;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::derive_account_keyring;
+use zinvault_ledger::withholding::{DealLocations, Order, OrderKind, WithholdingRecord};
 
 use crate::support::{TestHolder, ViewedChain, list_batches};
 
@@ -73,13 +76,35 @@ impl AuditedChain {
         }
     }
 
+    /// Runs while the volume's holders pass only each other's checks, and then drops their state machines.
+    fn run_with_colluders(&mut self, volume_id: VolumeId, duration_ms: u64) {
+        let holder_ids = self.state().get_volume(volume_id).unwrap().holder_ids();
+        let mut colluders = BTreeMap::from_iter(self.holders.extract_if(.., |id, _| holder_ids.contains(id)));
+        let end_ms = self.state().timestamp_ms() + duration_ms;
+        while self.state().timestamp_ms() < end_ms {
+            let mut batches = self.collect_batches(|check, _| check.volume_id != volume_id);
+            std::mem::swap(&mut self.holders, &mut colluders);
+            batches.extend(self.collect_batches(|_, _| true));
+            std::mem::swap(&mut self.holders, &mut colluders);
+            self.viewed.run_block(batches);
+        }
+    }
+
     fn is_suspended(&self, operator_id: &OperatorId) -> bool {
         self.state().get_operator(operator_id).unwrap().is_suspended
     }
 
     fn count_demands(&self) -> usize {
+        self.list_demanders().len()
+    }
+
+    fn list_demanders(&self) -> Vec<Demander> {
         let outcomes = self.viewed.blocks.iter().flat_map(|block| &block.applied.outcomes);
-        outcomes.filter(|outcome| matches!(outcome, Outcome::AuditOpened { demander: Some(_), .. })).count()
+        let find_demander = |outcome: &Outcome| match outcome {
+            Outcome::AuditOpened { demander, .. } => *demander,
+            _ => None,
+        };
+        outcomes.filter_map(find_demander).collect()
     }
 
     /// Returns one holder with the routine checks of its first minute, which include one of every co-holder's replica.
@@ -158,14 +183,18 @@ fn repeated_reboots_draw_only_requests_for_heartbeats() {
 #[test]
 fn a_holder_that_sends_heartbeats_but_fails_its_checks_gets_ever_fewer_demands() {
     let mut audited = AuditedChain::start_with(Parameters::dev(), 7);
-    let [cheater_id, ..] = audited.state().get_volume(0).unwrap().holder_ids();
+    let [cheater_id, co_holder_ids @ ..] = audited.state().get_volume(0).unwrap().holder_ids();
     let start_ms = audited.state().timestamp_ms();
     let demand_counts = [35_000, 150_000].map(|elapsed_ms| {
         while audited.state().timestamp_ms() < start_ms + elapsed_ms {
             let batches = audited.collect_batches(|check, _| (check.volume_id, check.holder_id) != (0, cheater_id));
             audited.viewed.run_block(batches);
         }
-        audited.count_demands()
+        let (co_holders, outsiders): (Vec<_>, Vec<_>) =
+            audited.list_demanders().into_iter().partition(|it| co_holder_ids.map(Demander::Operator).contains(it));
+        let outsider_ids = BTreeSet::from_iter(outsiders.iter().map(|it| it.to_operator_id()));
+        assert_eq!(outsiders.len(), outsider_ids.len(), "an outsider has repeated its demand");
+        co_holders.len()
     });
     assert!(matches!(demand_counts, [2..=4, 5..=8]), "{demand_counts:?}");
 }
@@ -174,15 +203,7 @@ fn a_holder_that_sends_heartbeats_but_fails_its_checks_gets_ever_fewer_demands()
 fn run_colluding_holders(parameters: Parameters, duration_ms: u64) -> ([OperatorId; 3], BTreeSet<OperatorId>) {
     let mut audited = AuditedChain::start_with(parameters, 7);
     let (volume_id, holder_ids) = audited.viewed.record_upload(5_000);
-    let mut colluders = BTreeMap::from_iter(audited.holders.extract_if(.., |id, _| holder_ids.contains(id)));
-    let end_ms = audited.state().timestamp_ms() + duration_ms;
-    while audited.state().timestamp_ms() < end_ms {
-        let mut batches = audited.collect_batches(|check, _| check.volume_id != volume_id);
-        std::mem::swap(&mut audited.holders, &mut colluders);
-        batches.extend(audited.collect_batches(|_, _| true));
-        std::mem::swap(&mut audited.holders, &mut colluders);
-        audited.viewed.run_block(batches);
-    }
+    audited.run_with_colluders(volume_id, duration_ms);
     let outcomes = audited.viewed.blocks.iter().flat_map(|block| &block.applied.outcomes);
     let audited_ids = BTreeSet::from_iter(outcomes.filter_map(|outcome| match outcome {
         Outcome::AuditOpened { operator_id, demander: Some(_), .. } => Some(*operator_id),
@@ -200,10 +221,47 @@ fn standby_demands_audits_of_three_holders_that_excuse_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outsider's failed spot checks cause no demand")]
 fn outsider_demands_audits_of_three_holders_that_excuse_each_other() {
-    let (_, audited_ids) = run_colluding_holders(Parameters { standby_count: 0, ..Parameters::dev() }, 150_000);
-    assert!(!audited_ids.is_empty(), "known issue: an outsider's failed spot checks cause no demand");
+    let (holder_ids, audited_ids) =
+        run_colluding_holders(Parameters { standby_count: 0, ..Parameters::dev() }, 150_000);
+    assert!(!audited_ids.is_empty() && audited_ids.is_subset(&holder_ids.into()), "{audited_ids:?}");
+}
+
+#[test]
+fn holders_that_refuse_only_outsiders_cost_each_one_deposit_in_an_audit_period() {
+    let mut audited = AuditedChain::start_with(Parameters { standby_count: 0, ..Parameters::dev() }, 7);
+    let (volume_id, holder_ids) = audited.viewed.record_upload(5_000);
+    audited.run_with_colluders(volume_id, audited.state().parameters().audit_period_ms);
+    assert_eq!(audited.count_demands(), 7 - holder_ids.len());
+}
+
+#[test]
+fn outsider_requests_no_withheld_chunk() {
+    let mut audited = AuditedChain::start_with(Parameters { standby_count: 0, ..Parameters::dev() }, 7);
+    let (volume_id, holder_ids @ [operator_id, ..]) = audited.viewed.record_upload(5_000);
+    audited.run_for_time_units(10);
+    let chain = &audited.viewed.chain;
+    let prefix = chain.state.get_volume(volume_id).unwrap().prefix;
+    let deal = chain.holdings.prove_deal(volume_id, 0, &prefix);
+    let (file_id, account_id) = (deal.entry.file_id, Some(deal.entry.account_id));
+    let order = Order { kind: OrderKind::Withhold, file_id, account_id, sequence: 0, reason: "sealed".into() };
+    let locations = DealLocations { operator_id, volume_id, prefix, deals: vec![deal] };
+    let batches = [
+        (WithholdingRecord::Order(order), &derive_account_keyring(0)),
+        (WithholdingRecord::Locations(locations), chain.get_operator_keyring(&operator_id)),
+    ]
+    .map(|(record, keyring)| chain.verify_batch(record.sign_batch(chain.state.network_id(), &[keyring])));
+    for batch in batches {
+        audited.viewed.run_block(vec![batch]);
+    }
+
+    audited.holders.retain(|id, _| !holder_ids.contains(id));
+    let mut checks = Vec::new();
+    for outsider in audited.holders.values_mut() {
+        outsider.give_view(audited.viewed.build_view());
+        checks.extend(list_checks(&outsider.advance_time(150_000)).into_iter().filter(|it| it.volume_id == volume_id));
+    }
+    assert!(!checks.is_empty() && checks.iter().all(|check| check.positions.is_empty()), "{checks:?}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::BadChunkReport;
 use zinvault_net::Protocol;
 use zinvault_seal::content::Subtree;
@@ -45,23 +46,28 @@ pub(super) fn build_limited_proofs(
     Ok(version.build_chunk_proofs(request.version.prefix.deal_count, &request.positions)?)
 }
 
+/// Returns whether the refusal `withheld` passes this node's check.
+///
+/// An outsider requests no exempt position. But if the ledger does not locate expired deals, honest holders refuse
+/// other positions too.
+fn accepts_withheld_refusal(context: &NodeContext, volume_id: VolumeId) -> bool {
+    !context.chain.get_view().tip.state.rules().withholds_expired_deals
+        && !Access::new(context, Reader::Public).is_custodian(volume_id, context.network.local_key())
+}
+
 /// Requests the proofs of `check` from its holder, and verifies them.
 pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: Duration) -> Result<(), CheckFailure> {
     let request =
         ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
     let holder = context.chain.get_view().tip.state.get_operator(&check.holder_id).map(|holder| holder.keys);
     let peer = holder.ok_or_else(|| PeerError::invalid("the holder is no longer an operator"))?.transport_key;
-    let access = Access::new(context, Reader::Public);
     let proofs: Vec<ChunkProof> = match check.kind {
         SpotCheckKind::Attestation { .. } => {
             send_request(&context.network, peer, Protocol::Attestation, &AttestationRequest::Prove(request), timeout)
                 .await?
         }
         _ => match send_request(&context.network, peer, Protocol::Audit, &request, timeout).await {
-            // A check from outside the volume tests only that the holder is alive.
-            Err(PeerError::Refused(Refusal::Withheld))
-                if !access.is_custodian(check.volume_id, context.network.local_key()) =>
-            {
+            Err(PeerError::Refused(Refusal::Withheld)) if accepts_withheld_refusal(context, check.volume_id) => {
                 return Ok(());
             }
             result => result?,
@@ -110,4 +116,42 @@ fn build_report(
         proof,
         plaintext: chunk[..length].to_vec(),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::codec;
+    use zinvault_ledger::parameters::Parameters;
+
+    use super::*;
+    use crate::SealerFixture;
+    use crate::transfer::serve_protocol;
+
+    /// Returns whether a holder that refuses every request as `withheld` fails an outsider's check.
+    async fn check_refusing_holder(parameters: Parameters) -> bool {
+        let fixture = SealerFixture::start(parameters, 1);
+        let context = fixture.get_context();
+        let mut replicas = fixture.chain.state.get_volume(0).unwrap().replicas.iter();
+        let replica = replicas.find(|it| Some(it.operator_id) != context.operator_id).unwrap();
+        let (holder_id, version) = (replica.operator_id, replica.version);
+        let network = fixture.start_peer(fixture.chain.get_operator_keyring(&holder_id)).await;
+        let refuse_request = |_, _: ChunkProofRequest| async { codec::encode(&Err::<(), _>(Refusal::Withheld)) };
+        let server = async move { serve_protocol(&network, Protocol::Audit, 1024, refuse_request).await };
+        context.spawn_service("refusing holder", server);
+        let check = SpotCheck { kind: SpotCheckKind::Routine, volume_id: 0, holder_id, version, positions: vec![0] };
+        let result = run_check(context, check, Duration::from_secs(60)).await;
+        result.inspect_err(|it| assert_eq!(it.cause, PeerError::Refused(Refusal::Withheld).to_string())).is_err()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn refusal_of_a_public_chunk_fails_an_outside_check() {
+        assert!(check_refusing_holder(Parameters::dev()).await);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a false refusal passes an outside check in version 3")]
+    async fn refusal_of_a_public_chunk_fails_an_outside_check_in_version3() {
+        let has_failed = check_refusing_holder(Parameters::dev().to_version(3)).await;
+        assert!(has_failed, "known issue: a false refusal passes an outside check in version 3");
+    }
 }
