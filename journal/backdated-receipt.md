@@ -23,3 +23,14 @@ just after a real upload. No rule can refuse the one and keep the date of the ot
 
 `deal_that_is_released_across_a_stall_keeps_its_first_time` builds the same block and requires the opposite result. Clocks in the votes would not separate the two, because
 the last blocks before a stall have no quorum's votes. Dating every such deal after the stall would close the gap, but each outage near a filing deadline would then make timely filings late.
+
+That rule was then written: `record_time_dispute` marked every deal as disputed. `three_holders_cannot_backdate_a_receipt` passed, and so did the simulator's
+`backdated_chains_after_a_stall_violate_no_promise`. These tests defeated it:
+
+| test | result |
+| --- | --- |
+| `deal_that_is_released_across_a_stall_keeps_its_first_time` | An honest filing was dated 597 s late. |
+| `jump_in_time_releases_nothing` | A stall released a deal whose three holders were healthy. |
+| `only_the_side_with_a_quorum_finalizes`, in the simulator | The side with the quorum issued no receipt in five minutes. The cause was not examined. |
+
+Six more of the ledger's tests of attestations and releases failed, and were not examined either. The rule replaces a wrong date that needs four colluders and a stall with one that needs only the stall, so it was not kept.

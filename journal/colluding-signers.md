@@ -25,4 +25,27 @@ Calculated for a quarter of the capacity and 2,500 groups. The coalition destroy
 | It has the six signers, after forcing redraws, and all copies of one member. | 0.8 |
 
 A perfect check of the encoding changes neither row, since in the second the signers can record right shards and delete them with the member.
-Holders that are drawn apart from the signers add a second set of six that can do the same. So no check was built.
+Holders that are drawn apart from the signers add a second set of six that can do the same.
+
+## Attempt: checkers
+
+Written in the ledger and in the holder's shard signer, without an encoding in the state. Once the six signers agreed, the ledger drew further voters to compute the shards,
+replaced those that were silent or disagreed, and recorded the group only when over a third of the weight had signed the same hashes.
+
+| check | result |
+| --- | --- |
+| Six liars among 24 operators | They record nothing. Without the rule they succeed. |
+| Six liars among 12 operators, as in the test above | They succeed, with half of the weight. |
+| The signers record right shards and then serve none, with 12 and with 24 operators | The members count as protected, and none can be decoded. |
+| The ledger's other tests in `parity.rs`, and the simulator's `mass_failure_is_repaired_in_time` and `regrouped_volumes_have_true_receipts` | They pass. |
+
+In the ledger's model network, with 300 s for an encoding and no limit on the links, this protected 600 of 640 full volumes:
+
+| operators | without the rule | with it |
+| --- | --- | --- |
+| 60 | 1,360 s, 240 encodings | 4,460 s, 820 encodings |
+| 180 | 740 s, 240 encodings | 4,780 s, 2,583 encodings, some for groups that started again |
+
+It was not kept. The same six operators still cause the same loss and the same false status, whatever checks the encoding. And since each group occupies a third of the network,
+parity covered about 8 volumes a minute at either size, each with 3 times to 11 times the traffic. With 600 operators, the peak load would take 250 Mbit/s of every
+operator's link (calculated), and a third of all operators would receive each withheld file.
