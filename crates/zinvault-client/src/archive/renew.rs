@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{Credits, FileId};
 
 use super::download::download_to_temporary_file;
 use super::put::{apply_timeout, scale_timeout};
 use super::term::has_most_of_term_left;
 use super::{Archive, ArchiveError};
-use crate::catalog::{Change, Naming, View, compute_next_time};
+use crate::catalog::{CatalogTerms, Change, Naming, View, compute_next_time};
 use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
-use crate::{Content, UploadRequest};
+use crate::wire::{ErrorCode, WireError};
+use crate::{ClientError, Content, UploadRequest};
 
 /// A file's first and last deal.
 #[derive(Debug, Clone)]
@@ -60,7 +61,24 @@ impl Archive {
         if has_most_of_term_left(renewal.last_deal(), get_current_time_ms()) {
             return Ok(*renewal.last_deal());
         }
-        Ok(*self.renew_file(&Renewal { is_due: true, ..renewal }, timeout).await?.entry())
+        let renewals = [Renewal { is_due: true, ..renewal }];
+        // The price of an empty file is reserved for the new path's entry.
+        let reserved_price = self.client.network().compute_price(0);
+        let price = Box::pin(self.quote_batch(&renewals, &CatalogTerms::default())).await?.price + reserved_price;
+        self.check_balance(price, &format!("a new path for file {file_id} needs its renewal")).await?;
+        Ok(*self.renew_file(&renewals[0], timeout).await?.entry())
+    }
+
+    /// Fails if the account cannot pay `price`. The message ends with `detail`.
+    pub async fn check_balance(&self, price: Credits, detail: &str) -> Result<(), ArchiveError> {
+        let (account_id, balance) = (self.account.id, self.client.get_account(self.account.id).await?.balance);
+        if price > balance {
+            let message = format!(
+                "account {account_id} has a balance of {balance} credits, below the price of {price}; {detail}"
+            );
+            return Err(ClientError::Refused(WireError::new(ErrorCode::InsufficientBalance, message)).into());
+        }
+        Ok(())
     }
 
     /// Builds a change of the size that [`Archive::renew_file`] would apply.

@@ -146,7 +146,11 @@ impl Archive {
         plans.filter_map(std::future::ready).collect().boxed().await
     }
 
-    async fn quote_batch(&self, renewals: &[Renewal], terms: &CatalogTerms) -> Result<RenewalQuote, ArchiveError> {
+    pub(super) async fn quote_batch(
+        &self,
+        renewals: &[Renewal],
+        terms: &CatalogTerms,
+    ) -> Result<RenewalQuote, ArchiveError> {
         let (catalog, draft, mut quote) = (self.catalog()?, Draft::default(), RenewalQuote::default());
         for renewal in renewals {
             draft.add_change(self.predict_renewal(renewal).await.unwrap_or_default());

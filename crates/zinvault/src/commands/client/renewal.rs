@@ -153,11 +153,7 @@ impl RenewArguments {
             return Ok(Some(RenewalQuote { file_count: 0, price, manifest_price: price }));
         }
         // An applied change stays in the outbox after a failure, and a later command would publish it.
-        let (account_id, balance) = (archive.account.id, archive.client.get_account(archive.account.id).await?.balance);
-        anyhow::ensure!(
-            price <= balance,
-            "account {account_id} has a balance of {balance} credits, below the price of {price}; no rule was changed"
-        );
+        archive.check_balance(price, "no rule was changed").await?;
         archive.catalog()?.apply_change(change).await?;
         archive.publish_catalog(self.payment.get_timeout(&archive.client)).await?;
         for path in paths {

@@ -1,6 +1,7 @@
 //! Several writers of the same names, under faults.
 
 mod checker;
+mod late_copies;
 mod measurements;
 mod model;
 pub mod name_ids;
