@@ -88,12 +88,9 @@ fn isolate_node(devnet: &Devnet, node_index: usize) {
 
 #[test]
 fn account_withholds_its_own_deals_and_the_treasury_all() {
-    let (devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 1_100_000));
-    let (file_id, configs) =
-        (compute_file_id(&content), Vec::from_iter(devnet.cluster.clients.iter().map(|it| &it.config)));
-    let fetch_json = |suffix: &str| {
-        devnet.build_get(&format!("/v1/files/{file_id}/{suffix}")).send().unwrap().json::<Value>().unwrap()
-    };
+    let (mut devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 1_100_000));
+    let config_paths = [0, 1].map(|index| devnet.cluster.clients[index].config.clone());
+    let (file_id, configs) = (compute_file_id(&content), config_paths.each_ref());
     save_file_as(&devnet, 0, &content);
     assert!(
         run_failing_command(&[&"withhold", &file_id, &"--reason=mine", &"--config", configs[1]])
@@ -103,15 +100,17 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     assert!(run_failing_command(&[&"reinstate", &file_id, &"--config", configs[0]]).contains("has no order"));
     assert!(run_failing_command(&[&"reinstate", &"0".repeat(64), &"--config", configs[0]]).contains("is reserved"));
 
-    // A holder that is cut off keeps serving the file, as a dishonest one would. It is paused during the
-    // command, which would otherwise submit the order to it too.
+    // A holder that is cut off keeps serving the file, as a dishonest one would. It is down during the
+    // command, because even a paused node would later read the submitted order from its socket.
     let isolated_index = devnet.list_holders(&devnet.wait_for_receipt(&file_id))[0];
     isolate_node(&devnet, isolated_index);
     let request = SegmentRequest { file_id: file_id.parse().unwrap(), segment_index: 0 };
-    devnet.signal_node(isolated_index, rustix::process::Signal::STOP);
+    devnet.kill_nodes(&[isolated_index]);
     let order = issue_order(&devnet, "withhold", 0, &file_id);
-    devnet.signal_node(isolated_index, rustix::process::Signal::CONT);
-    assert!(matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_))));
+    devnet.restart_nodes(&[isolated_index]);
+    wait_until("the isolated holder serves the file", devnet.get_intervals(60), || {
+        matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_)))
+    });
     for _ in 0..20 {
         assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
     }
@@ -127,6 +126,9 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     });
     assert_eq!((&order["is_public"], list_read_statuses(&devnet, &content)), (&false.into(), [451, 200, 451]));
     assert_eq!(issue_order(&devnet, "withhold", 0, &file_id), order);
+    let fetch_json = |suffix: &str| {
+        devnet.build_get(&format!("/v1/files/{file_id}/{suffix}")).send().unwrap().json::<Value>().unwrap()
+    };
     assert_eq!(fetch_json("status")["availability"], "withheld");
     devnet.wait_for_receipt(&file_id);
     let (output, receipts) = (devnet.get_path("copy"), devnet.get_path("receipts-0"));
