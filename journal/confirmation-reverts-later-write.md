@@ -2,7 +2,7 @@
 
 Found by a model tester of the confirmations, which had caused it.
 
-- **Symptom.** `put` skipped an unchanged file and went on with others. An edit of that file was stored and acknowledged meanwhile. The first `put` then wrote the old content back. A killed `put`'s confirmation, published by a later commit, likewise discarded a spooled upload that had begun after the kill.
+- **Symptom.** `put` skipped an unchanged file and went on with others. An edit of that file was stored and acknowledged meanwhile. The first `put` then wrote the old content back.
 - **Cause.** A confirmation took effect at the end of its run, so it overrode every write of those hours.
 - **Fix.** It has the time and the block of the run's start, and overrides only writes that began by then. `put` also writes no path back whose local file has changed.
 - **Limit.** For a write that is saved during the run, the catalog has only the block of its start. One that began in the same block as the `put` counts as earlier.

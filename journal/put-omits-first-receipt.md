@@ -7,4 +7,4 @@ A lead from a model tester of the client, reproduced by the test below.
 - **Fix.** `put` fetches and saves the first receipt if the directory lacks it. If that request fails, it warns, and the next run repeats it.
 - **Test.** `put_of_a_renewed_file_saves_its_first_receipt_in_a_new_directory`.
 - **Cost.** One more look-up for each such file.
-- **Regression.** A tester found that `put` then reported the first receipt even if all copies of that deal were lost. It now reads the deal back first. That has no test of its own.
+- **Regression.** [`put` reported a lost receipt](put-reports-lost-receipt.md).

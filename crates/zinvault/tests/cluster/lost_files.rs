@@ -120,6 +120,25 @@ fn copy_of_another_account_does_not_hide_a_damaged_segment() {
     assert_put_waits(&devnet, "deed");
 }
 
+#[test]
+fn put_reports_the_renewal_of_a_file_whose_first_deal_is_lost() {
+    // Each deal fills a volume.
+    let mut devnet = Devnet::start("--operators 4 --set volume_bytes=200000 --set parity_group_size=0");
+    let content = generate_content(1, 250_000);
+    write_file(&devnet.get_path("deed"), &content);
+    let stored = run_as_first_client(&devnet, "put deed").remove(0);
+    let volume_id = devnet.get_file_status(&compute_file_id(&content))["volume_id"].as_u64().unwrap();
+    let renewed = run_as_first_client(&devnet, "renew --within 20years").remove(0);
+    assert_ne!(renewed["expires_at"], stored["expires_at"]);
+    damage_copies(&mut devnet, &[volume_id], 0..240_000);
+    let repeated = run_as_first_client(&devnet, "put deed --receipt-dir new-receipts").remove(0);
+    assert_eq!(repeated["expires_at"], renewed["expires_at"]);
+    assert_ne!(
+        PathBuf::from(repeated["receipt_path"].as_str().unwrap()).file_name(),
+        PathBuf::from(stored["receipt_path"].as_str().unwrap()).file_name()
+    );
+}
+
 /// Returns the status of a file of `size` bytes, after damage at one offset of its volume and of both parity shards.
 fn get_status_of_undecodable_file(size: usize) -> serde_json::Value {
     let mut devnet =

@@ -160,3 +160,47 @@ async fn confirmation_fails_no_condition_before_protocol_version_4() {
     assert!(gateway.apply_write(&write, Some(make_deal(2))).await.unwrap());
     fixture.assert_listing("a=2").await;
 }
+
+/// Lists the catalog after a killed `put` of the new path `d/new` and a later spooled upload to it have both resumed.
+async fn resume_killed_put_and_later_upload(confirmed_root: &str) -> String {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let killed = fixture.open_catalog_in(&directory);
+    let change = killed.fetch_view().await.unwrap().describe_upload(&make_deal(2), build_local_naming("d/new")).await;
+    killed.apply_change(change).await.unwrap();
+    drop(killed);
+    fixture.put_files("d/a", &["d/a"]).await;
+    let spooled = fixture.spool_upload("d/new");
+    fixture.put_files(confirmed_root, &["d/a"]).await;
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    fixture.resume_upload(spooled, 3).await;
+    fixture.describe_catalog().await
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a confirmation covers the unpublished path of a killed put")]
+async fn killed_put_of_a_new_path_does_not_replace_a_later_spooled_upload() {
+    assert_eq!(resume_killed_put_and_later_upload("d/a").await, "d/a=1 d/new=3");
+    let listing = resume_killed_put_and_later_upload("d/").await;
+    assert_eq!(listing, "d/a=1 d/new=3", "known issue: a confirmation covers the unpublished path of a killed put");
+}
+
+#[tokio::test]
+async fn adopted_confirmation_discards_no_upload_that_began_after_the_kill() {
+    // Without a log, a confirmation waits in the outbox.
+    let (fixture, directory) = (Fixture::with_log(false), tempfile::tempdir().unwrap());
+    fixture.put_files("a", &["a"]).await;
+    let killed = fixture.open_catalog_in(&directory);
+    killed.fetch_view().await.unwrap();
+    let mut paths = PutPaths::new(&killed);
+    paths.add_file(b"a", make_deal(1).file_id, &Change::default());
+    killed.confirm_paths(&paths, &["a".into()]).await.unwrap();
+    assert_eq!(killed.count_unpublished_records(), 1);
+    killed.outbox.freeze_batch().await;
+    drop(killed);
+    fixture.store.0.lock().lacks_log = false;
+    let spooled = fixture.spool_upload("a");
+    advance_clock();
+    fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
+    fixture.resume_upload(spooled, 2).await;
+    fixture.assert_listing("a=2").await;
+}
