@@ -18,7 +18,7 @@ pub(crate) use put_paths::PutPaths;
 
 use super::records::{CONFIRMATION_SECTION, NAME_SECTION, build_key, decode_value};
 use super::tree::{Sources, split_time};
-use super::{Change, Entry, Origin, compute_next_time};
+use super::{Change, Entry, Origin, View, compute_next_time};
 
 /// The state at the start of a `put`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -54,16 +54,23 @@ fn build_key_prefix(path_prefix: &[u8]) -> Vec<u8> {
     [&[CONFIRMATION_SECTION][..], &(path_prefix.len() as u32).to_be_bytes(), path_prefix].concat()
 }
 
+fn build_range_key(Range { start, end }: Range<&[u8]>) -> Vec<u8> {
+    let prefix_length = start.iter().zip(end).take_while(|(left, right)| left == right).count();
+    let bounds = codec::encode(&(&start[prefix_length..], &end[prefix_length..]));
+    [build_key_prefix(&start[..prefix_length]), bounds].concat()
+}
+
 impl Change {
-    fn add_confirmation(&mut self, Range { start, end }: Range<&[u8]>, state: ObservedState) {
-        let prefix_length = start.iter().zip(end).take_while(|(left, right)| left == right).count();
-        let bounds = codec::encode(&(&start[prefix_length..], &end[prefix_length..]));
-        self.add_record(
-            [build_key_prefix(&start[..prefix_length]), bounds].concat(),
-            compute_next_time(None),
-            0,
-            &state,
-        );
+    fn add_confirmation(&mut self, range: Range<&[u8]>, state: ObservedState) {
+        self.add_record(build_range_key(range), compute_next_time(None), 0, &state);
+    }
+}
+
+impl View {
+    /// Returns whether some `put` has stored a directory as `name`, and had a local file for each path below it.
+    pub(crate) async fn has_directory_confirmation(&self, name: &[u8]) -> bool {
+        let [start, end] = [b'/', b'/' + 1].map(|byte| [name, &[byte]].concat());
+        self.sources.get_value(build_range_key(&start[..]..&end[..])).await.is_some()
     }
 }
 
