@@ -19,6 +19,8 @@ use crate::{AccountKey, Client, ClientError};
 
 /// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
 const MAX_VERSION_RETRY_COUNT: usize = 4;
+/// The requests that the audit of a whole file has pending at one holder.
+const MAX_CONCURRENT_BATCHES: usize = 8;
 
 /// The verdict on one copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -90,13 +92,17 @@ impl Client {
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
     }
 
-    /// Returns whether some copy of the volume `volume_id` proves random chunks of the file of `entry`.
+    /// Returns whether the copies of the volume `volume_id` together prove every chunk of the file of `entry`.
     pub(crate) async fn has_proven_copy(&self, volume_id: VolumeId, entry: &DealEntry, reader: &AccountKey) -> bool {
         let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
-        let positions = draw_positions(entry, entry.chunk_count().min(MAX_DEMAND_POSITIONS as u64));
-        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk()).into_iter();
-        let audits = copies.map(|copy| self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
-        FuturesUnordered::from_iter(audits).any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed)).await
+        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
+        let prove_batch = |start: u64| {
+            let positions = Vec::from_iter((start..entry.end_chunk()).take(MAX_DEMAND_POSITIONS));
+            let audits = copies.iter().map(|&copy| self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
+            FuturesUnordered::from_iter(audits).any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed))
+        };
+        let starts = futures::stream::iter((entry.first_chunk..entry.end_chunk()).step_by(MAX_DEMAND_POSITIONS));
+        starts.map(prove_batch).buffer_unordered(MAX_CONCURRENT_BATCHES).all(std::future::ready).await
     }
 
     /// Holders prove a withheld deal only to its account, and their refusal must not count as a failed audit.

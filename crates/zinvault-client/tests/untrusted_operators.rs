@@ -394,3 +394,21 @@ async fn renewal_is_not_the_earliest_receipt_while_no_operator_supplies_the_cata
     assert!(error.to_string().contains("may have the first receipt"), "{error}");
     assert_eq!(client.get_latest_receipt(file_id, Some(account.id)).await.unwrap().entry().sequence, 1);
 }
+
+#[tokio::test]
+async fn holders_of_an_earlier_release_do_not_hide_one_damaged_chunk() {
+    // With production's timeouts, a busy machine fails no query.
+    let network = MockNetwork::start_with(false, 10_000).await;
+    network.chain.lock().state_version = Some(3);
+    let request = make_request(&[1; 300 << 10]);
+    let entry = *run_upload(&network.start_client(), request.clone()).await.unwrap().entry();
+    network.seal_first_deal();
+    network.set_behavior(0..OPERATOR_COUNT, Behavior::ListsSecondDeal);
+    let client = network.start_client();
+    for (positions, expected) in [([0, 150, 299], true), ([0; 3], false), ([150; 3], false), ([299; 3], false)] {
+        for (copy, position) in network.chain.lock().sealed_copies.iter_mut().zip(positions) {
+            copy.damaged_position = Some(position);
+        }
+        assert_eq!(client.is_deal_readable(0, &entry, &request.account).await, expected, "damage at {positions:?}");
+    }
+}

@@ -23,6 +23,8 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::voters::{get_handover_height, get_set_id};
 use zinvault_seal::merkle::MerkleTree;
 
+use super::sealed_copy::SealedCopy;
+
 const CONFIRMATION_DEPTH: u64 = 6;
 const EPOCH_LENGTH: u64 = 24;
 /// Far shorter than a real ledger's, so that a client which skips the look-up pays twice.
@@ -35,6 +37,8 @@ pub struct Chain {
     pub events: Vec<BlockEvents>,
     /// Gives new blocks this protocol version, and a state in which volume 0 has the deals.
     pub state_version: Option<u8>,
+    /// The copies that volume 0 has in that state.
+    pub sealed_copies: Vec<SealedCopy>,
     volume_states: HashMap<Height, State>,
     /// Gives every voter a new key in each epoch.
     rotates_keys: bool,
@@ -59,6 +63,7 @@ impl Chain {
             genesis: genesis.clone(),
             key_states: HashMap::new(),
             state_version: None,
+            sealed_copies: Vec::new(),
             volume_states: HashMap::new(),
             files: HashMap::new(),
             pool: Vec::new(),
@@ -126,6 +131,9 @@ impl Chain {
         let prefixes = self.saved_by_deal_height.values().map(|saved| saved.prefix);
         volume.prefix = prefixes.max_by_key(|prefix| prefix.deal_count).unwrap_or(volume.prefix);
         volume.saved_prefix = volume.prefix;
+        for (replica, copy) in volume.replicas.iter_mut().zip(&self.sealed_copies) {
+            (replica.operator_id, replica.version) = (copy.operator_id, copy.version);
+        }
         zinvault_ledger::test_utils::replace_volume(&mut state, volume);
         state
     }

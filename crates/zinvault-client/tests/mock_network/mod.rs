@@ -4,6 +4,7 @@
 
 mod chain;
 mod operator;
+mod sealed_copy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -69,7 +70,9 @@ impl MockNetwork {
             block_signal: tokio::sync::Notify::new(),
         });
         for (index, listener) in listeners.into_iter().enumerate() {
-            tokio::spawn(axum::serve(listener, operator::build_router(network.clone(), index)).into_future());
+            let router = operator::build_router(network.clone(), index);
+            let router = router.merge(sealed_copy::build_router(network.clone(), index));
+            tokio::spawn(axum::serve(listener, router).into_future());
         }
         tokio::spawn(network.clone().produce_blocks());
         network
