@@ -10,8 +10,9 @@ use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
 use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_value};
 use super::snapshot::Snapshot;
 use super::tree::{PROVISIONAL_TIME_FLAG, Sources, Table, split_time};
-use super::{Attributes, Catalog, Change, Entry, Origin, PathVersion, View, get_real_time, is_at_or_below};
+use super::{Attributes, Catalog, Change, Entry, ListedFile, Origin, PathVersion, View, get_real_time, is_at_or_below};
 use crate::ClientError;
+use crate::time::get_current_time_ms;
 
 /// The time and the file id of a path's change. A deletion has no file id.
 type PathChange = (u64, Option<FileId>);
@@ -55,7 +56,21 @@ impl Catalog {
     }
 }
 
+impl ListedFile {
+    /// Returns the end of the term that the file had at `time_ms`, or else of its first. It is 0 without a deal.
+    fn find_expiry_at(&self, time_ms: u64) -> u64 {
+        let deal = self.deals.iter().rfind(|deal| deal.recorded_at_ms <= time_ms).or(self.deals.first());
+        deal.map_or(0, |deal| deal.expires_at_ms)
+    }
+}
+
 impl View {
+    /// Returns whether a part of the catalog has expired, so that its versions and deletions are missing.
+    pub async fn has_expired_part(&self) -> bool {
+        let has_expired_source = self.snapshot.has_missing_source() && self.snapshot.is_complete();
+        has_expired_source || self.sources.search_key(vec![NAME_SECTION]).await.1
+    }
+
     /// Lists every deletion of a path, in the order of the paths and then of the times.
     pub async fn list_deletions(&self) -> Vec<PathVersion> {
         let mut times = BTreeMap::<Vec<u8>, BTreeSet<u64>>::new();
@@ -80,7 +95,8 @@ impl View {
 
     /// Builds a view with only the entries at and below `tree_path` that were current at `time_ms`.
     ///
-    /// A replaced version has no attributes, and is left out with a warning if the network has dropped it.
+    /// A replaced version has no attributes. It is left out with a warning if the network has dropped it, or if an
+    /// expired run may have replaced it by then.
     pub async fn rewind_tree(&self, catalog: &Catalog, tree_path: &[u8], time_ms: u64) -> Result<View, ClientError> {
         let (mut last_changes, mut version2_times) = (BTreeMap::<_, PathChange>::new(), BTreeMap::<_, u64>::new());
         let mut add_change = |PathVersion { path, modified_at_ms }, file_id| {
@@ -89,8 +105,13 @@ impl View {
                 *last_change = (modified_at_ms, file_id).max(*last_change);
             }
         };
-        let mut files = self.list_files();
+        let (mut files, mut version_expiries) = (self.list_files(), BTreeMap::new());
+        let now_ms = get_current_time_ms();
         while let Some(file) = files.read_file().await {
+            for version in file.history.iter().filter(|it| is_at_or_below(&it.path, tree_path)) {
+                let expiry_ms = Some(file.find_expiry_at(version.modified_at_ms)).filter(|&it| it <= now_ms);
+                version_expiries.extend(expiry_ms.map(|it| ((version.modified_at_ms, Some(file.file_id)), it)));
+            }
             for version in file.version2_history.into_iter().filter(|it| is_at_or_below(&it.path, tree_path)) {
                 let last_time_ms = version2_times.entry(version.path).or_default();
                 *last_time_ms = version.modified_at_ms.max(*last_time_ms);
@@ -114,6 +135,17 @@ impl View {
             let last_change = last_changes.entry(path).or_insert(change);
             *last_change = change.max(*last_change);
         }
+        let run_expiry_ms = files.get_expired_run_expiry().max(names.get_expired_run_expiry());
+        last_changes.retain(|path, change| {
+            let may_be_replaced = version_expiries.get(change).is_some_and(|&it| Some(it) <= run_expiry_ms);
+            if may_be_replaced {
+                let path = String::from_utf8_lossy(path);
+                tracing::warn!(
+                    "skipping {path:?}, whose version of that time may be in an expired part of the catalog"
+                );
+            }
+            !may_be_replaced
+        });
         let (store, account_id) = (&self.terms.store, self.terms.account_id);
         let versions = last_changes.into_iter().filter_map(|(path, (time_ms, id))| Some((path, time_ms, id?)));
         let mut results = futures::stream::iter(versions)

@@ -117,6 +117,10 @@ impl EntryCursor {
 pub struct FileCursor(Cursor);
 
 impl FileCursor {
+    pub(super) fn get_expired_run_expiry(&self) -> Option<u64> {
+        self.0.get_expired_run_expiry()
+    }
+
     /// Returns the next file.
     pub async fn read_file(&mut self) -> Option<ListedFile> {
         let (file_id, _) = ListedFile::split_key(&self.0.peek_record().await?.0)?;

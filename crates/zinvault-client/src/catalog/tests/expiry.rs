@@ -91,3 +91,55 @@ async fn confirmation_does_not_hide_the_expiry_of_the_catalog() {
     write_file(&fixture.open_catalog(), "b", 2).await;
     assert!(!is_expired().await);
 }
+
+/// Stores the files 1, 2, 3 and 4 at `order`, at the returned times. Only the commit of file 2 has expired, and the
+/// bytes of file 1 have a new deal.
+async fn store_versions_around_an_expired_commit(fixture: &Fixture) -> Vec<u64> {
+    let (mut times, mut head_ids) = (Vec::new(), Vec::new());
+    for (number, day_count) in [(1, 0), (2, 10), (3, 80), (4, 1)] {
+        fixture.advance_days(day_count);
+        times.push(get_current_time_ms());
+        head_ids.push(fixture.publish_file("order", &build_new_deal(number)).await);
+    }
+    fixture.store.0.lock().file_deals.get_mut(&head_ids[0]).unwrap().expires_at_ms += TERM_MS;
+    fixture.advance_days(30);
+    fixture.store.0.lock().deals.extend([1, 3, 4].map(build_new_deal));
+    assert!(!fixture.store.0.lock().files.contains_key(&head_ids[1]));
+    times
+}
+
+#[tokio::test]
+async fn earlier_state_lacks_a_version_that_an_expired_commit_may_have_replaced() {
+    let fixture = Fixture::new();
+    let (times, catalog) = (store_versions_around_an_expired_commit(&fixture).await, fixture.open_catalog());
+    let view = catalog.fetch_view().await.unwrap();
+    assert!(view.has_expired_part().await);
+    for (time_ms, expected) in times[1..].iter().zip([None, Some(3), Some(4)]) {
+        let earlier_view = view.rewind_tree(&catalog, b"", time_ms + 1000).await.unwrap();
+        assert_eq!(earlier_view.find_entry(b"order").await.map(|entry| entry.digest.size), expected);
+    }
+}
+
+#[tokio::test]
+async fn earlier_state_has_a_version_beyond_its_first_term_while_the_catalog_is_stored() {
+    let (fixture, deal) = (Fixture::new(), DealEntry { expires_at_ms: 1, ..make_deal(1) });
+    let (catalog, time_ms) = (fixture.open_catalog(), get_current_time_ms() + DAY_MS);
+    fixture.publish_file("order", &deal).await;
+    fixture.advance_days(2);
+    fixture.publish_file("order", &build_new_deal(2)).await;
+    fixture.store.0.lock().deals.push(build_new_deal(1));
+    let view = catalog.fetch_view().await.unwrap();
+    assert!(!view.has_expired_part().await);
+    assert_eq!(list_sizes(&view.rewind_tree(&catalog, b"", time_ms).await.unwrap(), "").await, [("order".into(), 1)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the versions of an expired commit are missing")]
+async fn version_of_an_expired_commit_stays_listed() {
+    let fixture = Fixture::new();
+    store_versions_around_an_expired_commit(&fixture).await;
+    let view = fixture.open_catalog().fetch_view().await.unwrap();
+    assert!(view.find_file(&make_deal(1).file_id).await.is_some());
+    let file = view.find_file(&make_deal(2).file_id).await;
+    assert!(file.is_some(), "known issue: the versions of an expired commit are missing");
+}

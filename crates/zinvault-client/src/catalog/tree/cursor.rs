@@ -126,6 +126,11 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// Returns the latest `max_expiry_ms` of the expired runs that it has passed.
+    pub fn get_expired_run_expiry(&self) -> Option<u64> {
+        self.expired_run.map(|run| run.max_expiry_ms)
+    }
+
     /// Skips the keys below `key`. It never moves back.
     pub fn skip_to_key(&mut self, key: Vec<u8>) {
         if key > self.min_key {

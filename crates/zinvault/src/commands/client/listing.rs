@@ -43,12 +43,9 @@ impl SelectionArguments {
         Ok(match (self.manifest, self.as_of) {
             (Some(revision_id), _) => archive.catalog()?.fetch_revision_view(revision_id).await?,
             (_, Some(time_ms)) => {
-                archive
-                    .catalog()?
-                    .fetch_view()
-                    .await?
-                    .rewind_tree(&*archive.catalog()?, self.get_path(), time_ms)
-                    .await?
+                let view = archive.catalog()?.fetch_view().await?;
+                report_expired_part(&view).await;
+                view.rewind_tree(&*archive.catalog()?, self.get_path(), time_ms).await?
             }
             _ => archive.catalog()?.fetch_view().await?,
         })
@@ -66,6 +63,14 @@ impl SelectionArguments {
         let path = String::from_utf8_lossy(self.get_path()).into_owned();
         ensure!(has_entries || path.is_empty(), ArchiveError::UnknownPath { path });
         Ok(())
+    }
+}
+
+async fn report_expired_part(view: &View) {
+    if view.has_expired_part().await {
+        tracing::warn!(
+            "a part of the catalog has expired with all its files, so its versions and deletions are missing"
+        );
     }
 }
 
@@ -113,6 +118,7 @@ async fn print_entries(view: &View, path: &[u8], output: Output) -> Result<bool>
 }
 
 async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool> {
+    report_expired_part(view).await;
     let (rules, mut files, mut rows) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
     while let Some(mut file) = files.read_file().await {
         let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.history));
