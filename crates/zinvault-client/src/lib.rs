@@ -48,7 +48,7 @@ pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;
 pub use secrets::SecretScanner;
 pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
-pub use upload::{Content, FileDigest, FileHasher, Progress, ProgressObserver, UploadRequest};
+pub use upload::{Content, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest};
 pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 #[cfg(not(test))]

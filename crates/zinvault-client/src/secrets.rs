@@ -129,7 +129,8 @@ pub(crate) async fn check_content(request: &UploadRequest) -> Result<(), ClientE
         let mut scanner = SecretScanner::default();
         match content {
             Content::Memory(bytes) => scanner.scan_bytes(&bytes),
-            Content::File { path, offset } => {
+            Content::File { ref path, .. } | Content::VersionedFile { ref path, .. } => {
+                let offset = if let Content::File { offset, .. } = content { offset } else { 0 };
                 let mut file = File::open(path)?;
                 file.seek(SeekFrom::Start(offset))?;
                 io::copy(

@@ -317,7 +317,7 @@ impl Run {
         {
             return Ok(receipt.clone());
         }
-        let content = Content::File { path: file.path.as_path().into(), offset: 0 };
+        let content = Content::VersionedFile { path: file.path.as_path().into(), version: file.content.version };
         let mut request = UploadRequest::new(self.archive.account.clone(), file.content.digest, content);
         request.observer = Some(progress.clone());
         let upload = match write {

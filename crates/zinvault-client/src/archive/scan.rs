@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt};
 use walkdir::WalkDir;
 use zinvault_ledger::ids::Credits;
 
-use super::stable_file::{FileVersion, hash_stable_file};
+use super::stable_file::hash_stable_file;
 use super::{ArchiveError, ArchivePath, IoContext, ReceiptStore, run_blocking};
 use crate::catalog::{NameClaim, Origin};
 use crate::receipt::Receipt;
@@ -32,7 +32,7 @@ pub(super) struct ScannedFile {
 pub(super) struct ScannedContent {
     pub archive_path: ArchivePath,
     pub digest: FileDigest,
-    pub version: FileVersion,
+    pub version: crate::FileVersion,
     /// The valid receipt that an earlier run left.
     pub local_receipt: Option<Receipt>,
 }

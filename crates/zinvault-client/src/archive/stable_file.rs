@@ -1,36 +1,16 @@
 //! Hashes a local file only if it is fit to become public: complete, and without a secret.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
 use crate::time::get_current_time_ms;
-use crate::{FileDigest, FileHasher, SecretScanner};
+use crate::{FileDigest, FileHasher, FileVersion, SecretScanner};
 
 /// A file counts as complete once it has not changed for this long.
 const QUIET_PERIOD_MS: i64 = 2000;
-
-/// What every write to a file changes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct FileVersion {
-    size: u64,
-    modified_at: (i64, i64),
-}
-
-impl From<&Metadata> for FileVersion {
-    fn from(metadata: &Metadata) -> Self {
-        Self { size: metadata.len(), modified_at: (metadata.mtime(), metadata.mtime_nsec()) }
-    }
-}
-
-impl FileVersion {
-    /// Returns whether the file at `path` exists with another version.
-    pub fn is_outdated(&self, path: &Path) -> bool {
-        path.metadata().is_ok_and(|metadata| Self::from(&metadata) != *self)
-    }
-}
 
 #[derive(Default)]
 struct Inspection(FileHasher, SecretScanner);

@@ -1,14 +1,15 @@
 //! The bytes of an upload and their digests.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
+use tokio::task::spawn_blocking;
 use zinvault_ledger::Hash;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
@@ -77,6 +78,26 @@ impl FileHasher {
     }
 }
 
+/// What every write to a file changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FileVersion {
+    size: u64,
+    modified_at: (i64, i64),
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self { size: metadata.len(), modified_at: (metadata.mtime(), metadata.mtime_nsec()) }
+    }
+}
+
+impl FileVersion {
+    /// Returns whether the file at `path` exists with another version.
+    pub fn is_outdated(&self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|metadata| Self::from(&metadata) != *self)
+    }
+}
+
 /// Where the bytes of an upload are. They must stay there until the upload ends, since it may send them again.
 #[derive(Debug, Clone)]
 pub enum Content {
@@ -85,6 +106,11 @@ pub enum Content {
     File {
         path: Arc<Path>,
         offset: u64,
+    },
+    /// A whole file. Once it has another `version`, reads fail, so that an upload is not completed and charged.
+    VersionedFile {
+        path: Arc<Path>,
+        version: FileVersion,
     },
 }
 
@@ -97,13 +123,21 @@ impl Content {
             }
             Self::Memory(_) => Err(io::ErrorKind::UnexpectedEof.into()),
             Self::File { path, offset } => {
-                let read_bytes = move || {
-                    let mut buffer = vec![0; length];
-                    File::open(&path)?.read_exact_at(&mut buffer, offset + position)?;
-                    Ok(buffer.into())
+                spawn_blocking(move || read_file_range(&path, offset + position, length)).await?
+            }
+            Self::VersionedFile { path, version } => {
+                let read_bytes = move || match version.is_outdated(&path) {
+                    true => Err(io::Error::new(io::ErrorKind::InvalidData, "the file has changed since it was hashed")),
+                    false => read_file_range(&path, position, length),
                 };
-                tokio::task::spawn_blocking(read_bytes).await?
+                spawn_blocking(read_bytes).await?
             }
         }
     }
+}
+
+fn read_file_range(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
+    let mut buffer = vec![0; length];
+    File::open(path)?.read_exact_at(&mut buffer, offset)?;
+    Ok(buffer.into())
 }

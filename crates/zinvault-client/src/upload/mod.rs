@@ -17,7 +17,7 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
 use zinvault_upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
 
-pub use content::{Content, FileDigest, FileHasher};
+pub use content::{Content, FileDigest, FileHasher, FileVersion};
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
 use sender::WindowPermit;

@@ -16,13 +16,13 @@ use crate::wire::{AdmissionRequest, ErrorCode, WireError};
 
 const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
 
-/// Content that is gone or forbidden fails the upload. Any other error, such as too many open files, may pass.
+/// Content that is gone, changed or forbidden fails the upload. Any other error, such as too many open files, may pass.
 pub(super) fn convert_read_error(error: &std::io::Error) -> UploadError {
-    use std::io::ErrorKind::{NotFound, PermissionDenied, UnexpectedEof};
+    use std::io::ErrorKind::{InvalidData, NotFound, PermissionDenied, UnexpectedEof};
 
     let permanent_error = UploadError::Content(error.to_string());
     match error.kind() {
-        NotFound | PermissionDenied | UnexpectedEof => permanent_error,
+        InvalidData | NotFound | PermissionDenied | UnexpectedEof => permanent_error,
         _ => UploadError::Unavailable(permanent_error.to_string()),
     }
 }

@@ -20,6 +20,8 @@ enum Fault {
     None,
     Kill,
     FileChange,
+    /// Happens earlier: the file grows once it is hashed, and before it is sent.
+    EarlyAppend,
 }
 
 /// Stores the file `name`. `write_concurrently` runs after the catalog has been read, and before anything is sent.
@@ -42,6 +44,12 @@ async fn put_file(
         }
         // This blocks the runtime's only thread, and with it the `put`.
         std::thread::scope(|scope| scope.spawn(write_concurrently).join().unwrap());
+        if fault == Fault::EarlyAppend {
+            while progress.get_counts().counts_by_stage.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            std::fs::File::options().append(true).open(&paths[0]).unwrap().write_all(b" appended").unwrap();
+        }
         while progress.get_counts().counts_by_stage.keys().all(|&stage| stage < Progress::Recorded) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -165,4 +173,17 @@ fn upload_that_an_unchanged_put_supersedes_reports_a_concurrent_write() {
     let response = std::io::read_to_string(stream).unwrap();
     assert!(response.contains("409 Conflict") && response.contains("a concurrent write"), "{response}");
     assert_eq!(list_file_ids(&devnet, "ls"), [old_id]);
+}
+
+#[test]
+fn put_of_a_file_that_grows_before_it_is_sent_costs_nothing() {
+    let devnet = Devnet::start("--operators 4");
+    let get_balance = || run_as_first_client(&devnet, "balance")[0]["balance"].clone();
+    let balance = get_balance();
+    // The client buffers the first file, and streams the second.
+    for size in [100, 5 << 20] {
+        write_file(&devnet.get_path("log"), &vec![1; size]);
+        assert_eq!(put_file(&devnet, "log", Fault::EarlyAppend, || {}).unwrap().failed_count, 1);
+        assert_eq!(get_balance(), balance, "size {size}");
+    }
 }
