@@ -24,6 +24,8 @@ use crate::{ClientError, run_blocking};
 
 const LOG_SUFFIX: &str = ".outbox";
 const FROZEN_MODE: u32 = 0o400;
+/// Replaces [`FROZEN_MODE`] for a log with `has_writer_times`.
+const FROZEN_WRITER_TIMES_MODE: u32 = 0o500;
 
 /// A change with its guard records, and the receiver of the result.
 type Append = ([Vec<Record>; 2], oneshot::Sender<Result<(), ClientError>>);
@@ -32,6 +34,15 @@ struct LockedLog {
     path: PathBuf,
     file: File,
     is_damaged: bool,
+    /// Set if it has joined the batch of a process other than its writer, where its times are not provisional.
+    has_writer_times: bool,
+}
+
+impl LockedLog {
+    fn mark_frozen(&self) -> io::Result<()> {
+        let mode = if self.has_writer_times { FROZEN_WRITER_TIMES_MODE } else { FROZEN_MODE };
+        self.file.set_permissions(Permissions::from_mode(mode))
+    }
 }
 
 /// Every method blocks the thread.
@@ -62,17 +73,20 @@ impl Logs {
             let is_new_rule = |(key, value): &Record| {
                 key.starts_with(&[RENEWAL_SECTION]) && split_time(value).0 >= PROVISIONAL_TIME_FLAG
             };
-            let is_frozen = file.metadata()?.permissions().readonly() || changes.iter().flatten().any(is_new_rule);
+            let permissions = file.metadata()?.permissions();
+            let is_frozen = permissions.readonly() || changes.iter().flatten().any(is_new_rule);
             // Records that join this process's batch keep their writer's times, so that they precede its changes.
-            let (table, logs, time_mask) = match is_frozen {
-                true => (&tables.frozen, &mut self.frozen, u64::MAX),
-                false => (&tables.active, &mut self.closed, !PROVISIONAL_TIME_FLAG),
+            let has_writer_times = !is_frozen || permissions.mode() & 0o777 == FROZEN_WRITER_TIMES_MODE;
+            let time_mask = if has_writer_times { !PROVISIONAL_TIME_FLAG } else { u64::MAX };
+            let (table, logs) = match is_frozen {
+                true => (&tables.frozen, &mut self.frozen),
+                false => (&tables.active, &mut self.closed),
             };
             for records in changes {
                 let convert_record = |(key, value)| (key, replace_time(&value, |time_ms| time_ms & time_mask));
                 table.insert_records(adopted.add_change(records).into_iter().map(convert_record));
             }
-            logs.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records() });
+            logs.push(LockedLog { path, file, is_damaged: scan.integrity.may_hide_records(), has_writer_times });
         }
         Ok(())
     }
@@ -102,7 +116,7 @@ fn create_log(directory: &Path) -> io::Result<(LockedLog, LogWriter)> {
     let (file, writer) = (temporary_file.as_file().try_clone()?, LogWriter::new(&path));
     file.lock()?;
     commit_file(temporary_file, &path)?;
-    Ok((LockedLog { path, file, is_damaged: false }, writer))
+    Ok((LockedLog { path, file, is_damaged: false, has_writer_times: false }, writer))
 }
 
 #[derive(Clone, Default)]
@@ -224,7 +238,7 @@ impl Outbox {
             logs.frozen.extend(logs.closed.drain(..).chain(logs.active.take().map(|(log, _)| log)));
         }
         // Without the mark, a crash at worst publishes the records twice.
-        logs.frozen.iter().for_each(|log| drop(log.file.set_permissions(Permissions::from_mode(FROZEN_MODE))));
+        logs.frozen.iter().for_each(|log| drop(log.mark_frozen()));
         Batch { table, is_resumed, is_adopted: self.has_adopted_batch() }
     }
 

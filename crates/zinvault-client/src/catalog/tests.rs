@@ -7,6 +7,7 @@ mod history;
 mod log;
 mod model;
 mod renewal;
+mod resumed_price;
 mod settings;
 mod write_order;
 
