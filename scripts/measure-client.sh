@@ -158,7 +158,9 @@ measure_resume() {
     # Above 30,000 files, the sizes of the catalog's commits depend on timing.
     ((number > 30000 ? (paid > price ? paid - price : price - paid) * 1000 < price : paid == price))
     measure_command "put, with nothing left to do" put tree
-    ((initial_balance - paid - $(get_balance) < 10000))
+    # It pays for one standalone catalog entry of 135 bytes, which confirms all paths of `tree`.
+    entry_price=$(jq '.parameters | (.price_per_file / 8 | ceil) + 135 * .price_per_byte' "$(jq -r .genesis cluster.json)")
+    ((initial_balance - paid - $(get_balance) == entry_price))
     measure_command restore restore --output restored --receipt-dir restored-receipts
     diff -r tree restored/tree
 }
