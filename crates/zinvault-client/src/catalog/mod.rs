@@ -215,6 +215,11 @@ impl Catalog {
         Ok(self.build_view(Arc::new(snapshot), Vec::new()))
     }
 
+    /// Returns `view` without the changes that are still in the outbox.
+    pub(crate) fn build_published_view(&self, view: &View) -> View {
+        View { resolves_terms: view.resolves_terms, ..self.build_view(view.snapshot.clone(), Vec::new()) }
+    }
+
     fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
         tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);

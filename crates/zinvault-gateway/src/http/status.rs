@@ -13,16 +13,27 @@ use zinvault_client::{ClientError, FileDeal, FileHistory, FileState, FileStatus}
 use super::Services;
 use super::extract::{FileIdParameter, authenticate_account};
 
+/// How long a status waits for a later deal than that of a receipt in memory.
+const RENEWAL_SEARCH_TIME_UNITS: u32 = 2;
+
 pub(super) async fn get_file_status(
     State(services): State<Arc<Services>>,
     FileIdParameter(file_id): FileIdParameter,
 ) -> Result<Json<FileStatus>, WireError> {
     let uploads = services.uploads.list_uploads(&file_id);
     let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.clone().ok());
-    // A deal that has expired may have been renewed elsewhere.
+    let search = services.client.find_deal(file_id, None);
     let deal = match receipts.rev().find(|receipt| receipt.entry().expires_at_ms > get_current_time_ms()) {
-        Some(receipt) => Ok(FileDeal::from(receipt)),
-        None => services.client.find_deal(file_id, None).await,
+        Some(receipt) => {
+            let timeout = RENEWAL_SEARCH_TIME_UNITS * services.client.network().time_unit();
+            match tokio::time::timeout(timeout, search).await {
+                Ok(Ok(deal)) if deal.receipt.is_some() && deal.entry.expires_at_ms > receipt.entry().expires_at_ms => {
+                    Ok(deal)
+                }
+                _ => Ok(FileDeal::from(receipt)),
+            }
+        }
+        None => search.await,
     };
     let pending_upload = uploads.iter().rfind(|upload| upload.result.get().is_none());
     let mut status = match (deal, pending_upload) {

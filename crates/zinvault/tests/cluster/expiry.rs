@@ -4,6 +4,7 @@ use std::process::Output;
 use std::time::Duration;
 
 use serde_json::Value;
+use zinvault_client::archive::Archive;
 use zinvault_client::config::{ClientConfig, GatewayConfig, write_toml_file};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::{AccountKey, Client, UploadRequest};
@@ -152,4 +153,42 @@ fn stop_rule_that_the_balance_does_not_cover_is_not_queued() {
     let output = build_client_command(&devnet, &devnet.cluster.clients[0].config, "renew --stop land").output();
     assert_failure(output.unwrap(), "balance");
     assert_eq!(run_as_first_client(&devnet, "expiries --within 20years")[0]["renew"], true);
+}
+
+/// Renews `file_id` without a commit, as a killed `renew` does. Counts the files that are due by the end of the old
+/// term, before and after the commit.
+#[tokio::main]
+async fn count_due_files_around_commit(devnet: &Devnet, file_id: &str) -> [usize; 2] {
+    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+    let (client, account) = (Client::from_config(&config).unwrap(), AccountKey::from_config(&config).unwrap());
+    let archive = Archive::new(client, account, &devnet.get_path("unused"));
+    let (catalog, renewal) =
+        (archive.catalog().unwrap(), archive.plan_renewal(file_id.parse().unwrap()).await.unwrap());
+    catalog.fetch_view().await.unwrap();
+    archive.renew_file(&renewal, TERM).await.unwrap();
+    let count_due_files = async || {
+        let (view, end_ms) = (catalog.fetch_view().await.unwrap(), renewal.last_deal().expires_at_ms);
+        archive.find_expiries(&view, end_ms).await.unwrap().list_renewable_ids().len()
+    };
+    let unpublished_count = count_due_files().await;
+    archive.publish_catalog(TERM).await.unwrap();
+    [unpublished_count, count_due_files().await]
+}
+
+#[test]
+fn file_stays_due_until_its_renewal_is_published() {
+    let devnet = Devnet::start("--operators 4 --gateways 0");
+    write_file(&devnet.get_path("deed"), b"deed");
+    run_as_first_client(&devnet, "put deed");
+    assert_eq!(count_due_files_around_commit(&devnet, &compute_file_id(b"deed")), [1, 0]);
+}
+
+#[test]
+fn uploading_gateway_reports_the_term_of_a_renewal() {
+    let (devnet, file_id) = (Devnet::start("--operators 4"), compute_file_id(b"deed"));
+    devnet.save_file(b"deed");
+    let renewal = run_as_first_client(&devnet, &format!("renew {file_id}")).remove(0);
+    wait_until("the status has the renewal's expires_at", devnet.get_intervals(30), || {
+        devnet.get_file_status(&file_id)["expires_at"] == renewal["expires_at"]
+    });
 }
