@@ -174,12 +174,16 @@ fn is_from_subtree(entry: &Entry, root: &Root) -> bool {
 fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: FileId, root: &Root) -> Naming {
     let is_shared = |entry: &&Entry| entry.digest.file_id == file_id && is_foreign(entry, root);
     let shared_entry = old_entry.filter(is_shared).filter(|entry| !is_from_subtree(entry, root));
-    let attributes = shared_entry.map_or_else(|| build_attributes(root), |entry| entry.attributes.clone());
+    let equal_entry = old_entry.filter(|entry| entry.digest.file_id == file_id);
+    let attributes = shared_entry.map_or_else(|| build_attributes(root, equal_entry), |entry| entry.attributes.clone());
     Naming { path: path.map(|path| path.as_bytes().into()), attributes }
 }
 
-fn build_attributes(root: &Root) -> Attributes {
-    let (name, mut attributes) = (root.name.as_bytes(), Attributes { origin: root.origin, ..Attributes::default() });
+/// A local file has no content type or metadata, so it keeps those of `equal_entry`, which has its path and its bytes.
+fn build_attributes(root: &Root, equal_entry: Option<&Entry>) -> Attributes {
+    let old_attributes = equal_entry.map(|entry| entry.attributes.clone()).unwrap_or_default();
+    let (name, mut attributes) = (root.name.as_bytes(), Attributes { origin: root.origin, ..old_attributes });
+    attributes.headers.remove(Attributes::ROOT_LENGTH_KEY);
     if root.claim.is_none() && !is_default_name(name, root) {
         attributes.headers.insert(Attributes::ROOT_LENGTH_KEY.into(), name.len().to_string());
     }
@@ -375,6 +379,41 @@ mod tests {
         list_file(&catalog, local_path, "backup/monday", "backup/monday/a/b").await;
         let old_entry = catalog.get_local_view().find_entry(&entry.path).await;
         assert_eq!(old_entry, None, "known issue: a name that an earlier release has chosen keeps its old shape");
+    }
+
+    /// Lists the file `file_number` at `records/filing`, as a gateway does.
+    async fn list_object(catalog: &Catalog, file_number: u64) -> Entry {
+        let headers = [("x-amz-meta-case".into(), "17".into())].into();
+        let attributes = Attributes { origin: Origin::Upload, content_type: Some("application/pdf".into()), headers };
+        let entry = Entry::new("records/filing".into(), &MemoryStore::build_deal(file_number), attributes, 1);
+        let mut change = Change::default();
+        change.set_entry(&entry);
+        catalog.apply_change(change).await.unwrap();
+        entry
+    }
+
+    #[tokio::test]
+    async fn local_file_keeps_the_metadata_only_of_an_object_with_its_bytes() {
+        for (file_number, is_equal) in [(1, true), (2, false)] {
+            let catalog = open_catalog();
+            let object = list_object(&catalog, file_number).await;
+            for local_path in ["restored", "records"] {
+                list_file(&catalog, Path::new(local_path), "records", "records/filing").await;
+            }
+            let expected = if is_equal { object.attributes } else { Attributes::default() };
+            let entry = catalog.get_local_view().find_entry(&object.path).await.unwrap();
+            assert_eq!(entry.attributes, Attributes { origin: compute_origin(Path::new("records")), ..expected });
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: put gives an unchanged object a new time")]
+    async fn local_file_keeps_the_time_of_an_object_with_its_bytes() {
+        let catalog = open_catalog();
+        let object = list_object(&catalog, 1).await;
+        list_file(&catalog, Path::new("records"), "records", "records/filing").await;
+        let time_ms = catalog.get_local_view().find_entry(&object.path).await.unwrap().modified_at_ms;
+        assert_eq!(time_ms, object.modified_at_ms, "known issue: put gives an unchanged object a new time");
     }
 
     #[tokio::test]

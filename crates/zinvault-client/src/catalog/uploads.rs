@@ -211,7 +211,7 @@ impl View {
     }
 
     /// Returns whether `file_id` is the current content of any path.
-    async fn has_path(&self, file_id: &FileId) -> bool {
+    pub(super) async fn has_path(&self, file_id: &FileId) -> bool {
         for version in self.find_file(file_id).await.unwrap_or_default().versions {
             if self.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == *file_id) {
                 return true;
@@ -276,7 +276,7 @@ impl Catalog {
             // Unpublished changes do not count.
             let view = self.build_view(view.snapshot, Vec::new());
             let is_listed = match &stamped.write.naming {
-                Some(Naming { path: None, .. }) => view.has_deal(deal).await && view.has_path(&deal.file_id).await,
+                Some(naming @ Naming { path: None, .. }) => view.has_upload(deal, naming).await,
                 Some(naming) => {
                     view.has_upload(deal, naming).await
                         && !view.needs_new_time(stamped).await

@@ -152,15 +152,29 @@ impl View {
         self.snapshot.log.error.as_ref().or(self.sources.first_error.get()).cloned().map_or(Ok(()), Err)
     }
 
-    /// Fails if the account had a catalog, and the network has dropped all of it but log entries that list nothing.
-    pub fn check_unexpired(&self) -> Result<(), ClientError> {
-        let Snapshot { file_ids, log, .. } = &*self.snapshot;
-        let has_section = |section| log.records.list_records_below(vec![section]).next().is_some();
-        let is_empty = file_ids.is_empty() && !LISTED_SECTIONS.into_iter().any(has_section);
-        if self.has_expired_clock() || is_empty && self.snapshot.has_missing_source() && self.snapshot.is_complete() {
+    /// Fails if the account had a catalog, and the network has dropped all of it but commits and log entries that list
+    /// nothing.
+    pub async fn check_unexpired(&self) -> Result<(), ClientError> {
+        if self.has_expired_clock() || self.have_listed_records_expired().await {
             return Err(ClientError::Catalog("the account's catalog has expired, and its paths are lost".into()));
         }
         Ok(())
+    }
+
+    async fn have_listed_records_expired(&self) -> bool {
+        let Snapshot { head, migrated_records, log, .. } = &*self.snapshot;
+        if head.list_runs().any(|run| run.max_expiry_ms > get_current_time_ms()) {
+            return false;
+        }
+        // `self.sources` may have unpublished changes, or only the entries of an earlier time.
+        let tables = vec![migrated_records.clone(), log.records.clone()];
+        let published = Self { sources: Sources::new(&self.sources.reader, head.list_runs(), tables), ..self.clone() };
+        for section in LISTED_SECTIONS {
+            if published.sources.open_cursor(vec![section]).peek_record().await.is_some() {
+                return false;
+            }
+        }
+        published.has_expired_part().await && published.check_complete().is_ok()
     }
 
     /// Returns whether the account had a catalog, and no head or log entry is left to give its time.
@@ -315,7 +329,7 @@ impl View {
                     && !Box::pin(self.has_open_intent(&entry)).await
                     && self.check_complete().is_ok()
             }
-            None => self.has_deal(deal).await,
+            None => self.has_deal(deal).await && Box::pin(self.has_path(&deal.file_id)).await,
         }
     }
 
@@ -330,7 +344,7 @@ fn is_unchanged(entry: &Entry, deal: &DealEntry, attributes: &Attributes) -> boo
     let has_deal = entry.expires_at_ms.map_or(deal.sequence == 0, |expiry_ms| expiry_ms >= deal.expires_at_ms);
     let has_attributes = match (entry.attributes.origin, attributes.origin) {
         (Origin::Manifest, Origin::LocalPath(_)) => true,
-        // Earlier releases did not record `ROOT_LENGTH_KEY`, which is the only other attribute of a local file.
+        // Earlier releases did not record `ROOT_LENGTH_KEY`, which is the only other attribute that `put` sets.
         (Origin::LocalPath(old_hash), Origin::LocalPath(new_hash)) => old_hash == new_hash,
         _ => entry.attributes == *attributes,
     };

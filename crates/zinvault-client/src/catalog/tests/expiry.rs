@@ -80,7 +80,7 @@ async fn merge_keeps_the_hidden_name_that_replaced_a_live_version() {
 #[tokio::test]
 async fn confirmation_does_not_hide_the_expiry_of_the_catalog() {
     let fixture = Fixture::new();
-    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().is_err();
+    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().await.is_err();
     for day_count in [0, 30] {
         fixture.advance_days(day_count);
         fixture.put_files("a", &["a"]).await;
@@ -142,4 +142,28 @@ async fn version_of_an_expired_commit_stays_listed() {
     assert!(view.find_file(&make_deal(1).file_id).await.is_some());
     let file = view.find_file(&make_deal(2).file_id).await;
     assert!(file.is_some(), "known issue: the versions of an expired commit are missing");
+}
+
+#[tokio::test]
+async fn key_rotation_does_not_hide_the_expiry_of_the_catalog() {
+    // The rotation precedes or follows the expiry on day 100, and absorbs a confirmation.
+    for rotation_day in [50, 110] {
+        let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
+        fixture.advance_days(0);
+        fixture.publish_file("a", &build_new_deal(1)).await;
+        fixture.advance_days(rotation_day);
+        let catalog = fixture.open_catalog();
+        catalog.fetch_view().await.unwrap();
+        let mut paths = PutPaths::new(&catalog);
+        paths.add_file(b"d/a", make_deal(1).file_id, &Change::default());
+        catalog.confirm_paths(&paths, &["d/".into()]).await.unwrap();
+        catalog.rotate_key(&new_keyring).await.unwrap();
+        let fixture = Fixture { account: AccountKey::new(new_keyring, Some(fixture.account.id)), ..fixture };
+        let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().await.is_err();
+        assert_eq!(is_expired().await, rotation_day > 100);
+        fixture.advance_days(120 - rotation_day);
+        assert!(is_expired().await, "rotation_day {rotation_day}");
+        fixture.publish_file("b", &build_new_deal(2)).await;
+        assert!(!is_expired().await);
+    }
 }

@@ -49,7 +49,7 @@ async fn manifest_entries_get_the_terms_of_their_deals() {
 #[tokio::test]
 async fn expired_catalog_differs_from_an_unused_account() {
     let fixture = Fixture::new();
-    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().is_err();
+    let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().await.is_err();
     assert!(!is_expired().await);
     fixture.publish_file("a", &make_deal(1)).await;
     assert!(!is_expired().await);
@@ -114,4 +114,20 @@ async fn overwritten_deletion_of_version_2_is_found_in_earlier_heads_or_reported
     }
     fixture.store.0.lock().files.remove(&deleting_head_id);
     assert_eq!([list_sizes_at(25).await, list_sizes_at(35).await], [None, Some(vec![2])]);
+}
+
+#[tokio::test]
+async fn unnamed_put_gets_a_path_only_if_its_bytes_have_none() {
+    let (fixture, unnamed_path) = (Fixture::new(), format!("unnamed/{}", make_deal(1).file_id));
+    let catalog = fixture.open_catalog();
+    for number in [1, 2] {
+        fixture.publish_file("draft", &make_deal(number)).await;
+    }
+    for (number, has_path) in [(2, true), (1, false), (1, true)] {
+        let change = catalog.fetch_view().await.unwrap().describe_upload(&make_deal(number), Naming::default()).await;
+        assert_eq!(change.is_empty(), has_path, "file {number}");
+        catalog.apply_change(change).await.unwrap();
+        catalog.publish_changes().await.unwrap();
+    }
+    assert_eq!(fixture.describe_catalog().await, format!("draft=2 {unnamed_path}=1"));
 }

@@ -57,9 +57,9 @@ impl SelectionArguments {
     }
 
     /// Fails if `view` was incomplete or has expired, or if the selected path has no entries.
-    fn check_results(&self, view: &View, has_entries: bool) -> Result<()> {
+    async fn check_results(&self, view: &View, has_entries: bool) -> Result<()> {
         view.check_complete()?;
-        view.check_unexpired()?;
+        view.check_unexpired().await?;
         let path = String::from_utf8_lossy(self.get_path()).into_owned();
         ensure!(has_entries || path.is_empty(), ArchiveError::UnknownPath { path });
         Ok(())
@@ -101,7 +101,7 @@ pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> 
             _ if selection.manifest.is_some() => print_entries(&view, path, output).await?,
             _ => print_entries(&view.clone().with_manifest_terms(), path, output).await?,
         };
-        selection.check_results(&view, has_entries)
+        selection.check_results(&view, has_entries).await
     });
     operation.await
 }
@@ -202,7 +202,7 @@ pub async fn restore_files(arguments: RestoreArguments, output: Output) -> Resul
         let (view, path, reporter) =
             (selection.fetch_view(archive).await?, selection.get_path(), Reporter::new(output));
         if view.list_tree(path).read_entry().await.is_none() {
-            selection.check_results(&view, false)?;
+            selection.check_results(&view, false).await?;
             anyhow::bail!("the catalog of account {} lists no files", archive.account.id);
         }
         archive.restore_files(&view, path, &output_directory, |report| reporter.report_file(report)).await?;
@@ -230,7 +230,7 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
         let (view, client) = (selection.fetch_view(archive).await?, &archive.client);
         let path = selection.get_path();
         let stored_entries = archive.list_stored_entries(&view, path).await?;
-        selection.check_results(&view, view.list_tree(path).read_entry().await.is_some())?;
+        selection.check_results(&view, view.list_tree(path).read_entry().await.is_some()).await?;
         let mut entries = Vec::new();
         for entry in stored_entries.into_iter().filter(|entry| !entry.is_directory_marker()) {
             entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });

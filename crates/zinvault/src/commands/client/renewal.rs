@@ -34,7 +34,7 @@ fn compute_end_time(within: Duration) -> u64 {
 /// Reports each file that has expired, or whose term is unknown, as a failure.
 async fn find_expiries(archive: &Archive, view: &View, end_ms: u64, reporter: &Reporter) -> Result<Expiries> {
     let expiries = archive.find_expiries(view, end_ms).await?;
-    if let Err(error) = view.check_unexpired() {
+    if let Err(error) = view.check_unexpired().await {
         reporter.report_failure(json!({"account_id": archive.account.id, "expired": true}), archive.account.id, error);
     }
     for (file_id, error) in &expiries.failures {

@@ -83,7 +83,7 @@ pub async fn show_statement(arguments: Arguments, output: Output) -> Result<()> 
             rows.try_for_each(|row| output.print_result(&row, format_row(&row)))?;
         }
         view.check_complete()?;
-        Ok(view.check_unexpired()?)
+        Ok(view.check_unexpired().await?)
     });
     operation.await
 }
