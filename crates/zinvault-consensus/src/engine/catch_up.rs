@@ -8,8 +8,8 @@ use zinvault_ledger::ids::Height;
 use super::Engine;
 use crate::action::PeerId;
 use crate::backend::Backend;
-use crate::finality::{Delivery, FinalityMessage};
-use crate::message::{Message, MessageError, Request, Response, Status};
+use crate::finality::{Conflict, Delivery, FinalityMessage};
+use crate::message::{Message, MessageError, Request, Response, Status, Verdict};
 use crate::storage::FinalBlock;
 use crate::sync::{Downloaded, SyncContext, Synchronizer};
 
@@ -78,8 +78,10 @@ impl<B: Backend> Engine<B> {
         }
         self.diagnosis.last_status_ms = self.now_ms;
         let mut final_blocks = self.recent_final_blocks.iter().map(|(block, _)| block.to_ref());
-        let is_conflicting =
-            final_blocks.any(|block| block.height == status.finalized.height && block != status.finalized);
+        let is_conflicting = final_blocks
+            .any(|block| block.height == status.finalized.height && block != status.finalized)
+            || (status.finalized.height <= self.finalized_height()
+                && self.finality.has_other_certified_block(status.finalized));
         self.call_synchronizer(|sync, context| sync.receive_status(context, peer, status, is_conflicting));
 
         let is_tip_new = match self.chain.tree.get(&status.tip) {
@@ -107,6 +109,14 @@ impl<B: Backend> Engine<B> {
                 self.receive_finality_message(peer, Delivery::Direct, &message).map(drop)
             }
             Some(Downloaded::Blocks(blocks)) => {
+                if let Some(conflict) = self.find_conflict(blocks) {
+                    // It is verified like a peer's. A rejection is not `peer`'s fault, because this node's certificate
+                    // may predate a restart.
+                    let message = FinalityMessage::Conflict(Arc::new(conflict));
+                    if self.receive_finality_message(peer, Delivery::Direct, &message) == Ok(Verdict::Accept) {
+                        return Ok(());
+                    }
+                }
                 let start_height = self.finalized_height();
                 let result = self.import_final_blocks(peer, blocks);
                 let has_progress = result == Ok(true);
@@ -119,6 +129,21 @@ impl<B: Backend> Engine<B> {
                 result.map(drop)
             }
         }
+    }
+
+    /// Pairs the last final block's certificate with the next one in `blocks`, if their headers show a fork.
+    /// The certificates are not verified.
+    fn find_conflict(&self, blocks: &[FinalBlock]) -> Option<Conflict> {
+        let lower = &self.finality_proof.as_ref()?.certificate;
+        let child_index = blocks
+            .iter()
+            .map(|block| block.stored.block.header())
+            .position(|header| header.height == lower.target.height + 1 && header.parent_hash != lower.target.hash)?;
+        let fork = &blocks[child_index..];
+        let (index, higher) =
+            fork.iter().enumerate().find_map(|(index, block)| Some((index, block.certificate.clone()?)))?;
+        let headers = fork[..=index].iter().rev().map(|block| Arc::new(block.stored.block.header().clone())).collect();
+        Some(Conflict { higher, lower: Arc::new(lower.clone()), headers }).filter(Conflict::is_fork_proven)
     }
 
     /// Validates `blocks` like any others, and returns whether they were of use. Their certificates are at most

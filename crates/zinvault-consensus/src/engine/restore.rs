@@ -71,6 +71,7 @@ impl<B: Backend> Engine<B> {
             final_blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |index| index + 1);
         let mut unfinalized_blocks: Vec<_> = final_blocks.drain(certified_count..).map(|block| block.stored).collect();
         let mut recent_final_blocks = VecDeque::new();
+        let mut replayed_headers = Vec::new();
         let mut replay_bytes = 0;
         for block in final_blocks {
             let height = block.stored.block.header().height;
@@ -82,6 +83,7 @@ impl<B: Backend> Engine<B> {
             replay_bytes += body.sum_batch_bytes();
             finality_proof = block.certificate.map(|certificate| build_finality_proof(&body, &certificate));
             root = TreeNode::from_block(body.clone(), block.stored.witness);
+            replayed_headers.push(body.header().clone());
             push_recent_block(&mut recent_final_blocks, (body, block.stored.witness));
         }
 
@@ -138,7 +140,12 @@ impl<B: Backend> Engine<B> {
         chain.restore_blocks(unfinalized_blocks, &mut mark);
         let certificate =
             finality_proof.as_ref().filter(|_| !is_restarted).map(|proof| Arc::new(proof.certificate.clone()));
-        let final_headers = recent_final_blocks.iter().map(|(block, _)| block.header().clone()).collect();
+        // Certificates below the base of a restart do not verify under its voter set, so old ones must stay ignored.
+        let final_headers = if chain.config.restarts.iter().any(|restart| restart.base.height >= snapshot_position.0) {
+            recent_final_blocks.iter().map(|(block, _)| block.header().clone()).collect()
+        } else {
+            replayed_headers
+        };
         if !has_mark {
             mark.vote = VoteMark::new_incomplete();
         }

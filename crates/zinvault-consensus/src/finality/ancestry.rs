@@ -52,7 +52,8 @@ pub(super) struct Ancestry {
 impl Ancestry {
     /// `final_headers` are consecutive and end at `certified`.
     pub fn new(certified: BlockRef, final_headers: Vec<Header>) -> Self {
-        let history = final_headers.into_iter().map(|header| (header.height, Arc::new(header))).collect();
+        let latest_headers = final_headers.into_iter().rev().take(HISTORY_LENGTH);
+        let history = latest_headers.map(|header| (header.height, Arc::new(header))).collect();
         Self { certified, headers: BTreeMap::new(), history }
     }
 

@@ -166,6 +166,11 @@ impl Finality {
         self.protocol.ancestry.certified()
     }
 
+    /// Returns whether the kept headers have another certified block than `block` at its height.
+    pub fn has_other_certified_block(&self, block: BlockRef) -> bool {
+        self.protocol.ancestry.get_certified_block(block.height).is_some_and(|known| known.height > 0 && known != block)
+    }
+
     /// Lists the highest certificates of each voter set above the last final block.
     pub fn list_unfinalized_certificates(&self) -> Vec<Arc<Certificate>> {
         let tracker = &self.protocol.certificates;

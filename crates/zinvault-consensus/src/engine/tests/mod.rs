@@ -3,6 +3,7 @@
 mod bad_blocks;
 mod catch_up;
 mod clock_steps;
+mod conflicting_chains;
 mod decoding;
 mod faults;
 mod fork_choice;

@@ -26,6 +26,7 @@ pub struct Node {
     pub durable_store: MemoryStore,
     pub mark: Option<SigningMark>,
     pub installed_snapshot_count: usize,
+    pub has_conflict_evidence: bool,
     peer_id: PeerId,
 }
 
@@ -40,6 +41,8 @@ pub struct Network {
     pub filter: LinkFilter,
     pub loss_rate: f64,
     pub rejections: Vec<MessageError>,
+    /// Unless this is set, a node that halts fails the test.
+    pub is_conflict_expected: bool,
     messages: BTreeMap<(u64, u64), (usize, usize, Delivery, Message)>,
     sent_count: u64,
     uploaded_volume_ids: BTreeSet<VolumeId>,
@@ -62,6 +65,7 @@ impl Network {
                 durable_store: MemoryStore::default(),
                 mark: Some(SigningMark::default()),
                 installed_snapshot_count: 0,
+                has_conflict_evidence: false,
                 peer_id: derive_peer_id(index),
             }
         };
@@ -72,6 +76,7 @@ impl Network {
             filter: Box::new(|_, _, message| Some(message)),
             loss_rate: 0.0,
             rejections: Vec::new(),
+            is_conflict_expected: false,
             messages: BTreeMap::new(),
             sent_count: 0,
             uploaded_volume_ids: BTreeSet::new(),
@@ -235,6 +240,9 @@ impl Network {
             Action::Serve { peer, request } => {
                 let Ok(message) = serve_request(&node.store, request);
                 self.send_message(index, Some(peer), &message);
+            }
+            Action::Halt(conflict) if self.is_conflict_expected && conflict.is_fork_proven() => {
+                node.has_conflict_evidence = true;
             }
             Action::ReportEquivocation(_) | Action::Halt(_) => panic!("node {index} reports {action:?}"),
         }
