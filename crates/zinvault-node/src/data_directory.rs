@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +43,18 @@ impl Location {
     }
 }
 
+/// Resolves `..` and symbolic links in the absolute `path`. Components that do not exist are resolved lexically.
+fn resolve_path(path: &Path) -> PathBuf {
+    path.components().fold(PathBuf::new(), |mut resolved, component| {
+        if component == Component::ParentDir {
+            resolved.pop();
+        } else {
+            resolved.push(component);
+        }
+        resolved.canonicalize().unwrap_or(resolved)
+    })
+}
+
 /// Creates `directory` unless its disk appears to be unmounted, and locks it.
 pub(crate) fn lock_data_directory(directory: &Path, key_path: &Path) -> Result<File> {
     let (record_path, name) = (key_path.with_added_extension("mount"), directory.display());
@@ -51,7 +63,8 @@ pub(crate) fn lock_data_directory(directory: &Path, key_path: &Path) -> Result<F
     let location = Location::find(directory).with_context(|| format!("cannot inspect data_dir {name}"))?;
     if let Some(recorded) = recorded.as_ref().filter(|_| !directory.join(IDENTITY_FILE_NAME).exists()) {
         ensure!(
-            recorded.data_dir != location.data_dir || location.mount_point.starts_with(&recorded.mount_point),
+            resolve_path(&recorded.data_dir) != resolve_path(&location.data_dir)
+                || location.mount_point.starts_with(&recorded.mount_point),
             "data_dir {name} has no data, and is no longer on the file system at {}; mount that disk, or delete {} if \
              the disk is lost",
             recorded.mount_point.display(),
@@ -132,6 +145,25 @@ mod tests {
         assert!(get_error().unwrap().contains("no longer on the file system"));
         fs::remove_file(root.path().join("key.mount")).unwrap();
         assert_eq!(get_error(), None, "confirmed loss");
+    }
+
+    #[test]
+    fn unmounted_disk_is_refused_under_every_spelling_of_its_path() {
+        let temporary = tempfile::tempdir().unwrap();
+        let root = temporary.path().canonicalize().unwrap();
+        fs::create_dir_all(root.join("disk/other")).unwrap();
+        std::os::unix::fs::symlink(root.join("disk/other"), root.join("link")).unwrap();
+        let lock = |path: &str| lock_data_directory(&root.join(path), &root.join("key"));
+        let spellings = ["disk/data", "disk/other/../data", "link/../data"];
+        for recorded in spellings.into_iter().chain(["deleted/../disk/data"]) {
+            let json = serde_json::json!({ "data_dir": root.join(recorded), "mount_point": root.join("disk") });
+            fs::write(root.join("key.mount"), json.to_string()).unwrap();
+            for current in spellings {
+                let is_refused = lock(current).is_err_and(|error| error.to_string().contains("no longer on the file"));
+                assert!(is_refused, "recorded {recorded}, current {current}");
+            }
+        }
+        lock("disk/other").expect("another data_dir is accepted");
     }
 
     #[test]
