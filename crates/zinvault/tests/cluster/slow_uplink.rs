@@ -12,7 +12,9 @@ use crate::harness::{Devnet, Uplink, build_command, generate_content, parse_succ
 
 /// The last large request may follow the last byte of the files by this long.
 const MAX_DELAY_AFTER_FILES: Duration = Duration::from_secs(30);
-/// Or it may follow the receipt of a single file by this long: the catalog entry needs the receipt, which waits for the sealing.
+/// For the `put` of one file of over 100 MB, the limit is this instead.
+const MAX_DELAY_AFTER_LARGE_FILE: Duration = Duration::from_secs(90);
+/// That request may follow the receipt by this long: the catalog entry needs the receipt, which waits for the sealing.
 const MAX_DELAY_AFTER_RECEIPT: Duration = Duration::from_secs(10);
 
 /// Makes a client reach the loopback nodes through `uplink`.
@@ -88,8 +90,12 @@ fn check_uplink(devnet: &Devnet, link_mbit_s: u64, file_size: u64, duration_s: u
         assert!((1.0..=1.1).contains(&sent_ratio), "{summary}");
         assert!((usage.trailing_bytes as f64) < saved_bytes / 100.0, "{summary}");
         // The sealing of several files overlaps their transfer.
-        let follows_receipt = file_count == 1 && delay_after_receipt < MAX_DELAY_AFTER_RECEIPT;
-        assert!(delay_after_files < MAX_DELAY_AFTER_FILES || follows_receipt, "{summary}");
+        if name == "put" && file_size > 100_000_000 {
+            assert!(delay_after_files < MAX_DELAY_AFTER_LARGE_FILE, "{summary}");
+            assert!(delay_after_receipt < MAX_DELAY_AFTER_RECEIPT, "{summary}");
+        } else {
+            assert!(delay_after_files < MAX_DELAY_AFTER_FILES, "{summary}");
+        }
         min_link_share = min_link_share.min(link_share);
     }
     min_link_share
