@@ -99,8 +99,9 @@ impl SigningMark {
         let voters_hash = state.child_voters().compute_hash();
         // Two bases in one epoch have the same voters. Earlier releases stored `voters_hash` alone.
         let restart_voters_hash = hash_value("restart", &(voters_hash, state.tip_hash()));
-        let is_conflicting =
-            config.restarts.iter().any(|it| it.has_conflicting_mark && it.base.hash == state.tip_hash());
+        // The mark records only its last restart, so a later restart from a higher base voids `has_conflicting_mark`.
+        let mut last_restarts = config.restarts.iter().rev().take_while(|it| it.base.height <= state.height());
+        let is_conflicting = last_restarts.any(|it| it.has_conflicting_mark && it.base.hash == state.tip_hash());
         let is_new = ![voters_hash, restart_voters_hash].contains(&self.restart_voters_hash)
             && (is_conflicting || self.finalized_height <= state.height());
         if is_new {

@@ -98,3 +98,54 @@ fn survivor_votes_once_in_the_first_round_of_a_restart() {
     network.run_for(60_000);
     assert_eq!(prevote_targets.borrow().len(), 1, "known issue: a survivor without its disk and its mark votes twice");
 }
+
+/// Restarts the idle chain without the operator `lost_index`, after all lower ones, and returns the height of the base.
+fn restart_idle_chain(network: &mut Network, lost_index: usize, has_conflicting_mark: bool) -> Height {
+    let survivors = lost_index + 1..ALL_NODES.end;
+    network
+        .wait_for_views(survivors.clone(), |view| view.tip.block.height > 0 && view.tip.block == view.finalized.block);
+    let base = survivors.clone().map(|index| network.get_view(index).get_certified_block()).max().unwrap();
+    network.stop_nodes(ALL_NODES);
+    let restart = Restart { has_conflicting_mark, ..Restart::new(base, vec![derive_operator_id(lost_index)]) };
+    network.nodes.iter_mut().for_each(|node| node.config.restarts.push(restart.clone()));
+    network.start_nodes(survivors.clone());
+    network.wait_until_final(survivors, base.height + 3);
+    base.height
+}
+
+/// Starts the node `index` with its mark and an empty disk, and returns whether the mark's final height falls while it catches up.
+fn is_mark_lowered_by_empty_disk(network: &mut Network, index: usize) -> bool {
+    let get_marked_height = |network: &Network| network.nodes[index].mark.as_ref().unwrap().finalized_height;
+    network.stop_nodes([index]);
+    let (marked_height, mut is_lowered) = (get_marked_height(network), false);
+    network.nodes[index].store = MemoryStore::default();
+    network.start_nodes([index]);
+    for _ in 0..60_000 {
+        network.run_for(1);
+        is_lowered |= get_marked_height(network) < marked_height;
+    }
+    assert!(network.get_view(index).finalized.block.height >= marked_height);
+    is_lowered
+}
+
+#[test]
+fn has_conflicting_mark_of_an_earlier_restart_resets_no_mark() {
+    let mut network = Network::start();
+    restart_idle_chain(&mut network, 0, true);
+    restart_idle_chain(&mut network, 1, false);
+    assert!(!is_mark_lowered_by_empty_disk(&mut network, 3));
+}
+
+#[test]
+#[should_panic(expected = "known issue: has_conflicting_mark resets a mark that was created after its restart")]
+fn has_conflicting_mark_resets_no_later_mark() {
+    let mut network = Network::start();
+    let base_height = restart_idle_chain(&mut network, 0, true);
+    erase_disk_and_mark(&mut network, 3);
+    network.start_nodes([3]);
+    network.wait_for_views(3..4, |view| view.finalized.block.height > base_height && !view.is_abstaining);
+    assert!(
+        !is_mark_lowered_by_empty_disk(&mut network, 3),
+        "known issue: has_conflicting_mark resets a mark that was created after its restart"
+    );
+}
