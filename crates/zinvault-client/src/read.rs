@@ -284,20 +284,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
         volume_ids: BTreeSet<VolumeId>,
         segment_index: u64,
     ) -> Option<VerifiedSegment> {
-        let state = &self.client.state;
-        state.orders.may_have_orders().then_some(())?;
-        let list_holder_ids = async {
-            let mut holder_ids = BTreeSet::new();
-            for volume_id in volume_ids.into_iter().rev().take(MAX_DECODED_VOLUMES) {
-                let volume = state.volumes.run_query(volume_id).await.ok()?;
-                for shard_id in Vec::from_iter(volume.iter().flat_map(|volume| volume.list_shard_ids())) {
-                    let shard = state.volumes.run_query(shard_id).await.ok()?;
-                    holder_ids.extend(shard.iter().flat_map(|shard| shard.holder_ids()));
-                }
-            }
-            Some(holder_ids)
-        };
-        let holder_ids = tokio::time::timeout(PROBE_TIMEOUT, list_holder_ids).await.ok()??;
+        let volume_ids = Vec::from_iter(volume_ids.into_iter().rev().take(MAX_DECODED_VOLUMES));
+        let holder_ids = self.client.state.find_recovery_custodians(&volume_ids).await?;
         let nodes = self.client.light_client.resolve_operators(&holder_ids).await;
         let call_node = |node: Arc<Node>| async move {
             let segment = self.recover_segment(&node, segment_index).await;

@@ -77,6 +77,24 @@ async fn start_large_network() -> (Arc<MockNetwork>, DealEntry) {
 }
 
 #[tokio::test]
+async fn receipt_that_only_a_shard_holder_can_decode_is_recovered() {
+    let network = MockNetwork::start_operators(LARGE_OPERATOR_COUNT, false, 10_000).await;
+    let shard_holder_index = LARGE_OPERATOR_COUNT - 1;
+    network.chain.lock().shard_holder_index = Some(shard_holder_index);
+    network.chain.lock().state_version = Some(zinvault_ledger::version::PROTOCOL_VERSION);
+    let entry = *store_file(&network.start_client()).await.entry();
+    network.is_paused.store(true, Ordering::SeqCst);
+    // If another file of the parity group is withheld, recovery fails on every operator that is no custodian.
+    network.set_behavior(0..LARGE_OPERATOR_COUNT, Behavior::LacksDeals);
+    network.set_behavior([shard_holder_index], Behavior::DecodesDeals);
+    // Each client first asks four random operators, which may include the shard's holder.
+    for _ in 0..12 {
+        let receipt = network.start_client().get_receipt(entry.file_id, None).await.unwrap();
+        assert_eq!(*receipt.entry(), entry);
+    }
+}
+
+#[tokio::test]
 async fn minority_of_the_weight_neither_hides_a_file_nor_confirms_an_account() {
     let (network, entry) = start_large_network().await;
     network.set_behavior(0..MINORITY.start, Behavior::Unavailable);

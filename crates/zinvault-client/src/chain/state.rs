@@ -25,6 +25,7 @@ use crate::withholding::OrderReader;
 /// block that proves it, so state within this bound shows the charge and the copies of every receipt.
 pub(crate) const MAX_STATE_LAG_BLOCKS: u64 = 1;
 const BRIEF_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+const CUSTODIAN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(18);
 
 /// The block whose state was read.
 #[derive(Clone, Copy)]
@@ -49,6 +50,24 @@ impl StateReader {
             accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
             volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
         }
+    }
+
+    /// Finds the holders of the parity shards of `volume_ids`, which may decode withheld positions.
+    /// Returns `None` if the ledger has no withholding order, or if its state cannot be read.
+    pub async fn find_recovery_custodians(&self, volume_ids: &[VolumeId]) -> Option<BTreeSet<OperatorId>> {
+        self.orders.may_have_orders().then_some(())?;
+        let list_holder_ids = async {
+            let mut holder_ids = BTreeSet::new();
+            for &volume_id in volume_ids {
+                let volume = self.volumes.run_query(volume_id).await.ok()?;
+                for shard_id in Vec::from_iter(volume.iter().flat_map(|volume| volume.list_shard_ids())) {
+                    let shard = self.volumes.run_query(shard_id).await.ok()?;
+                    holder_ids.extend(shard.iter().flat_map(|shard| shard.holder_ids()));
+                }
+            }
+            Some(holder_ids)
+        };
+        tokio::time::timeout(CUSTODIAN_LOOKUP_TIMEOUT, list_holder_ids).await.ok()?
     }
 }
 

@@ -12,7 +12,7 @@ use zinvault_ledger::saved::{SavedError, SavedProof};
 
 use crate::ClientError;
 use crate::archive::term::has_most_of_term_left;
-use crate::chain::{ChainStatus, LightClient, ProofCache};
+use crate::chain::{ChainStatus, LightClient, ProofCache, StateReader};
 use crate::receipt::{Receipt, VolumeProof};
 use crate::time::get_current_time_ms;
 use crate::transport::{Batch, CallError, Hedge, Node};
@@ -122,19 +122,28 @@ impl UnverifiedReceipt {
     }
 }
 
-pub(super) async fn query_holders(light_client: Arc<LightClient>, batch: Batch<HolderQuery, VolumeDeals>) {
+pub(super) async fn query_holders(
+    light_client: Arc<LightClient>,
+    state: Arc<StateReader>,
+    batch: Batch<HolderQuery, VolumeDeals>,
+) {
     let mut batches_by_volume = BTreeMap::<_, Vec<_>>::new();
     for item in batch {
         batches_by_volume.entry(item.0.query.volume_id).or_default().push(item);
     }
     futures::stream::iter(batches_by_volume)
         .for_each_concurrent(MAX_CONCURRENT_REQUESTS, |(volume_id, batch)| {
-            query_volume(&light_client, volume_id, batch)
+            query_volume(&light_client, &state, volume_id, batch)
         })
         .await;
 }
 
-async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Batch<HolderQuery, VolumeDeals>) {
+async fn query_volume(
+    light_client: &LightClient,
+    state: &StateReader,
+    volume_id: VolumeId,
+    batch: Batch<HolderQuery, VolumeDeals>,
+) {
     let operator_ids: BTreeSet<_> = batch.iter().flat_map(|(item, _)| &item.operator_ids).copied().collect();
     let request = &DealsRequest {
         min_height: batch.iter().map(|(item, _)| item.min_height).max().unwrap_or(0),
@@ -195,9 +204,17 @@ async fn query_volume(light_client: &LightClient, volume_id: VolumeId, batch: Ba
     let others = open_queries.iter().flatten().any(is_unanswered).then(|| light_client.directory.list_operators());
     let others = others.into_iter().flatten().take(MAX_OTHER_NODES).collect();
     let mut other_hedge = Hedge::new(others, &light_client.query_delay, call_other_node);
-    while open_queries.iter().flatten().any(is_unanswered)
-        && let Some((_, results)) = other_hedge.wait_for_response().await
-    {
+    let mut has_queued_custodians = false;
+    while open_queries.iter().flatten().any(is_unanswered) {
+        let Some((_, results)) = other_hedge.wait_for_response().await else {
+            if std::mem::replace(&mut has_queued_custodians, true) {
+                break;
+            }
+            // Only custodians can decode deal entries that share a shard segment with a withheld file.
+            let Some(custodian_ids) = Box::pin(state.find_recovery_custodians(&[volume_id])).await else { break };
+            other_hedge.prioritize_nodes(light_client.resolve_operators(&custodian_ids).await);
+            continue;
+        };
         for (open_query, result) in open_queries.iter_mut().zip(results) {
             let deals =
                 Vec::from_iter(result.into_iter().flatten().filter(|it| matches!(it.state, DealState::Saved(_))));

@@ -69,13 +69,16 @@ impl Lookup {
     pub fn spawn(light_client: &Arc<LightClient>, state: Arc<StateReader>) -> Self {
         let (index_client, holder_client) = (light_client.clone(), light_client.clone());
         let (interval_client, proof_client) = (light_client.clone(), light_client.clone());
+        let holder_state = state.clone();
         let compute_interval = move || index::compute_batch_interval(&interval_client);
         Self {
             light_client: light_client.clone(),
             index_batcher: Batcher::spawn_with_interval(compute_interval.clone(), move |batch| {
                 index::query_indexes(index_client.clone(), batch)
             }),
-            holder_batcher: Batcher::spawn(move |batch| holders::query_holders(holder_client.clone(), batch)),
+            holder_batcher: Batcher::spawn(move |batch| {
+                holders::query_holders(holder_client.clone(), holder_state.clone(), batch)
+            }),
             proof_batcher: Batcher::spawn_with_interval(compute_interval, move |batch| {
                 absence::prove_deals(proof_client.clone(), state.clone(), batch)
             }),

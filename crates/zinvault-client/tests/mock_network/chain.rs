@@ -17,6 +17,7 @@ use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::{Header, SignedHeader};
 use zinvault_ledger::ids::{FileId, Height, OperatorId, VolumeId};
 use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
+use zinvault_ledger::parity::Coverage;
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
 use zinvault_ledger::signers::{Signer, SignerSet};
 use zinvault_ledger::state::State;
@@ -39,6 +40,8 @@ pub struct Chain {
     pub state_version: Option<u8>,
     /// The copies that volume 0 has in that state.
     pub sealed_copies: Vec<SealedCopy>,
+    /// Gives volume 0 a parity group in that state. The operator with this index holds the second shard.
+    pub shard_holder_index: Option<usize>,
     volume_states: HashMap<Height, State>,
     /// Gives every voter a new key in each epoch.
     rotates_keys: bool,
@@ -64,6 +67,7 @@ impl Chain {
             key_states: HashMap::new(),
             state_version: None,
             sealed_copies: Vec::new(),
+            shard_holder_index: None,
             volume_states: HashMap::new(),
             files: HashMap::new(),
             pool: Vec::new(),
@@ -133,6 +137,14 @@ impl Chain {
         volume.saved_prefix = volume.prefix;
         for (replica, copy) in volume.replicas.iter_mut().zip(&self.sealed_copies) {
             (replica.operator_id, replica.version) = (copy.operator_id, copy.version);
+        }
+        if let Some(operator_index) = self.shard_holder_index {
+            let (group_id, mut shard) = (1_000, volume.clone());
+            shard.id = group_id + 1;
+            shard.replicas[0].operator_id = self.get_operator_id(operator_index);
+            zinvault_ledger::test_utils::replace_volume(&mut state, shard);
+            volume.parity.coverage =
+                Some(Coverage { group_id, deal_count: volume.prefix.deal_count, has_lapsed: false });
         }
         zinvault_ledger::test_utils::replace_volume(&mut state, volume);
         state

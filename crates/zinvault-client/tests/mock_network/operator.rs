@@ -57,6 +57,8 @@ pub enum Behavior {
     OnlyWrongAccounts,
     /// Has no volume's deals, like a node that holds no copy.
     LacksDeals,
+    /// Has no volume's deals either, but decodes them from parity.
+    DecodesDeals,
     /// Acknowledges uploads and never submits them.
     DropsUploads,
     /// Claims that no account can pay.
@@ -121,6 +123,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route_request(get_segment)
         .route_request(get_deal_segment)
         .route_request(recover_segment)
+        .route_request(recover_deals)
         .fallback(async || WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
         .layer(from_fn_with_state(operator.clone(), filter_request))
         .with_state(operator)
@@ -238,7 +241,7 @@ async fn look_up_page(operator: Operator, request: LookupPageRequest) -> Result<
 
 async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsResponse, WireError> {
     let mut response = operator.network.chain.lock().find_deals(&request.queries);
-    if operator.get_behavior() == Behavior::LacksDeals {
+    if matches!(operator.get_behavior(), Behavior::LacksDeals | Behavior::DecodesDeals) {
         response.results.fill(None);
     }
     let is_stale = request.min_height < operator.network.chain.lock().get_finalized_height();
@@ -301,6 +304,13 @@ async fn get_deal_segment(operator: Operator, request: DealSegmentRequest) -> Re
         (Behavior::SelectsDamagedDeal, 0) => Err(WireError::new(ErrorCode::Unavailable, "mock damage")),
         (Behavior::SelectsDamagedDeal, _) => get_segment(operator, request.segment).await,
         _ => Err(WireError::new(ErrorCode::NotFound, "the mock lacks the route")),
+    }
+}
+
+async fn recover_deals(operator: Operator, request: RecoverDealsRequest) -> Result<DealsResponse, WireError> {
+    match operator.get_behavior() {
+        Behavior::DecodesDeals => Ok(operator.network.chain.lock().find_deals(&request.queries)),
+        _ => Err(WireError::new(ErrorCode::Unavailable, "the mock has no parity")),
     }
 }
 
