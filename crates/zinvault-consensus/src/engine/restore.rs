@@ -148,6 +148,8 @@ impl<B: Backend> Engine<B> {
         };
         if !has_mark {
             mark.vote = VoteMark::new_incomplete();
+            // Marks are over 1 ms apart on average, so this exceeds the lost mark's sequence in any backup of the store.
+            mark.sequence = mark.sequence.max(now_ms);
         }
         let finality = chain.start_finality(
             certificate,

@@ -22,7 +22,7 @@ use crate::message::SnapshotAnchor;
 /// The signing high-water mark, which lies beside the keys. The default value is created with the keys.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SigningMark {
-    /// Counts the marks written. A chain store with a lower count has lost writes.
+    /// Counts the marks written, from the time in ms if a mark was lost. A chain store with a lower count has lost writes.
     pub sequence: u64,
     pub vote: VoteMark,
     /// The highest height at which the node has witnessed a block.

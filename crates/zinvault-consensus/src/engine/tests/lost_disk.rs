@@ -91,3 +91,19 @@ fn unsynced_node_reports_that_its_only_peer_has_no_further_block() {
     let view = network.get_view(0);
     assert!(!view.is_synced() && view.peer_progress.has_all_peer_blocks);
 }
+
+#[test]
+fn backup_from_before_the_loss_of_a_mark_does_not_override_the_new_mark() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 40);
+    let backup = network.nodes[0].store.clone();
+    (network.nodes[0].mark, network.nodes[0].store) = (None, MemoryStore::default());
+    network.start_nodes([0]);
+    network.wait_for_views(0..1, |view| !view.is_abstaining);
+    network.wait_until_final(ALL_NODES, network.get_view(0).tip.block.height + 2);
+    network.stop_nodes([0]);
+    network.nodes[0].store = backup;
+    let expected = network.nodes[0].mark.clone().unwrap();
+    let mark = network.restore_engine(0).unwrap().mark;
+    assert_eq!((mark.finalized_height, mark.vote), (expected.finalized_height, expected.vote));
+}
