@@ -5,6 +5,7 @@ mod expiry;
 mod group_writer;
 mod naming;
 mod output_path;
+mod path_renewal;
 mod put;
 mod put_progress;
 mod quote;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
+use zinvault_ledger::ids::Credits;
 
 pub use expiry::{Expiries, OwnedFile};
 pub use put::{FileReport, PutOptions, PutSummary, StoredFile};
@@ -38,6 +40,7 @@ pub use crate::catalog::ArchivePath;
 use crate::catalog::Catalog;
 use crate::receipt::{Receipt, ReceiptError, ReceiptForm};
 use crate::run_blocking;
+use crate::wire::{ErrorCode, WireError};
 use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// Bounds the segments that concurrent downloads hold in memory.
@@ -87,6 +90,7 @@ pub struct Archive {
     pub account: Arc<AccountKey>,
     pub receipts: Arc<ReceiptStore>,
     download_permits: Arc<Semaphore>,
+    reservations: Arc<path_renewal::Reservations>,
 }
 
 impl Archive {
@@ -96,7 +100,13 @@ impl Archive {
         // Each segment in transfer needs a connection.
         let min_segment_count = FileReader::count_buffered_segments(u64::MAX) as usize;
         let segment_count = zinvault_config::fit_to_file_limit(MAX_BUFFERED_SEGMENTS, 8).max(min_segment_count);
-        Self { client, account, receipts, download_permits: Arc::new(Semaphore::new(segment_count)) }
+        Self {
+            client,
+            account,
+            receipts,
+            download_permits: Arc::new(Semaphore::new(segment_count)),
+            reservations: Arc::default(),
+        }
     }
 
     /// Returns the account's catalog.
@@ -108,6 +118,18 @@ impl Archive {
     pub async fn publish_catalog(&self, timeout: Duration) -> Result<(), ArchiveError> {
         let result = put::apply_timeout(timeout, self.catalog()?.publish_changes()).await;
         result.map_err(|error| ArchiveError::Unpublished(error.into()))
+    }
+
+    /// Fails if the account cannot pay `price`. The message ends with `detail`.
+    pub async fn check_balance(&self, price: Credits, detail: &str) -> Result<(), ArchiveError> {
+        let (account_id, balance) = (self.account.id, self.client.get_account(self.account.id).await?.balance);
+        if price > balance {
+            let message = format!(
+                "account {account_id} has a balance of {balance} credits, below the price of {price}; {detail}"
+            );
+            return Err(ClientError::Refused(WireError::new(ErrorCode::InsufficientBalance, message)).into());
+        }
+        Ok(())
     }
 
     /// Fails unless receipts and catalog changes can be written to the local disk. Call it before paying.

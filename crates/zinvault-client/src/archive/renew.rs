@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{Credits, FileId};
+use zinvault_ledger::ids::FileId;
 
 use super::download::download_to_temporary_file;
 use super::put::{apply_timeout, scale_timeout};
 use super::term::has_most_of_term_left;
 use super::{Archive, ArchiveError};
-use crate::catalog::{CatalogTerms, Change, Naming, View, compute_next_time};
+use crate::catalog::{Change, Naming, View, compute_next_time};
 use crate::receipt::Receipt;
 use crate::time::get_current_time_ms;
-use crate::wire::{ErrorCode, WireError};
-use crate::{ClientError, Content, UploadRequest};
+use crate::{Content, UploadRequest};
 
 /// A file's first and last deal.
 #[derive(Debug, Clone)]
@@ -53,32 +52,6 @@ impl Archive {
             is_due: true,
         };
         Ok(Renewal { is_due: !renewal.is_recently_renewed(), ..renewal })
-    }
-
-    /// Returns the file's last deal, after a renewal unless most of its term is left. A new path for it needs that.
-    pub async fn ensure_most_of_term(&self, file_id: FileId, timeout: Duration) -> Result<DealEntry, ArchiveError> {
-        let renewal = self.plan_renewal(file_id).await?;
-        if has_most_of_term_left(renewal.last_deal(), get_current_time_ms()) {
-            return Ok(*renewal.last_deal());
-        }
-        let renewals = [Renewal { is_due: true, ..renewal }];
-        // The price of an empty file is reserved for the new path's entry.
-        let reserved_price = self.client.network().compute_price(0);
-        let price = Box::pin(self.quote_batch(&renewals, &CatalogTerms::default())).await?.price + reserved_price;
-        self.check_balance(price, &format!("a new path for file {file_id} needs its renewal")).await?;
-        Ok(*self.renew_file(&renewals[0], timeout).await?.entry())
-    }
-
-    /// Fails if the account cannot pay `price`. The message ends with `detail`.
-    pub async fn check_balance(&self, price: Credits, detail: &str) -> Result<(), ArchiveError> {
-        let (account_id, balance) = (self.account.id, self.client.get_account(self.account.id).await?.balance);
-        if price > balance {
-            let message = format!(
-                "account {account_id} has a balance of {balance} credits, below the price of {price}; {detail}"
-            );
-            return Err(ClientError::Refused(WireError::new(ErrorCode::InsufficientBalance, message)).into());
-        }
-        Ok(())
     }
 
     /// Builds a change of the size that [`Archive::renew_file`] would apply.

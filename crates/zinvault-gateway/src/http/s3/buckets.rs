@@ -6,6 +6,7 @@ use s3s::dto::{Bucket, ListBucketsInput, ListBucketsOutput};
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 use zinvault_client::catalog::{Change, Setting, compute_next_time};
+use zinvault_client::time::get_current_time_ms;
 
 use super::object::to_timestamp;
 use super::session::{Session, is_live};
@@ -21,7 +22,10 @@ impl Session<'_> {
     /// Succeeds for an existing bucket too, as S3 does in its default region.
     pub async fn create_bucket(mut self, bucket: &str) -> S3Result {
         self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
-        if self.find_bucket_setting(bucket).await.is_some_and(|setting| setting.is_enabled) {
+        // An older entry may expire soon, or exist only in this gateway's cache.
+        let term_ms = self.backend.services.client.get_recent_parameters().await.retention_ms;
+        let min_time_ms = get_current_time_ms().saturating_sub(term_ms / 2);
+        if self.find_bucket_setting(bucket).await.is_some_and(|it| it.is_enabled && it.time_ms >= min_time_ms) {
             return Ok(());
         }
         self.set_bucket(bucket, true).await

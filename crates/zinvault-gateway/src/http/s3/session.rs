@@ -211,7 +211,7 @@ impl Session<'_> {
     /// Returns the guard of a write to `path`, if `check_entry` accepts its current object.
     ///
     /// A view that lags can only make the guard fail. A refusal needs one with every acknowledged change.
-    async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
+    pub async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
         let mut view = self.catalog.get_recent_view().await.with_manifest_terms();
         let (mut entry, mut guard) = view.find_guarded_entry(path).await;
         if check_entry(entry.as_ref().filter(|entry| is_live(entry))).is_err() {

@@ -14,7 +14,7 @@ use super::conditions::{check_condition, evaluate_read_conditions, parse_conditi
 use super::object::{
     ETAG_HEADER, build_file_id_header, build_headers, get_etag, get_header, parse_attributes, to_timestamp,
 };
-use super::session::{PathClaim, Session, build_path};
+use super::session::{PathClaim, Session, build_path, is_live};
 use super::{Backend, to_s3_error};
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::http::body::receive_upload;
@@ -173,16 +173,6 @@ impl<'a> Session<'a> {
         is_modified.then_some(entry).ok_or_else(|| s3_error!(PreconditionFailed))
     }
 
-    /// Fails if `condition` is known to be false, so that its copy pays for no renewal. The session's view may be stale.
-    async fn reject_false_condition(&self, path: &[u8], condition: &Condition) -> S3Result<()> {
-        if check_condition(condition, self.view.find_entry(path).await.as_ref()).is_ok() {
-            return Ok(());
-        }
-        let view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
-        let entry = view.find_entry(path).await;
-        if view.check_complete().is_ok() { check_condition(condition, entry.as_ref()) } else { Ok(()) }
-    }
-
     /// Builds the entry that `request` gives `path`, from the source in the session's view.
     async fn build_copy(&self, request: &S3Request<CopyObjectInput>, path: Vec<u8>) -> S3Result<(Entry, Change)> {
         let (input, headers) = (&request.input, &request.headers);
@@ -208,7 +198,11 @@ impl<'a> Session<'a> {
         {
             return Err(s3_error!(NotImplemented, "a copy cannot add the checksum {algorithm}"));
         }
-        Box::pin(self.reject_false_condition(&path, &parse_condition(headers, "")?)).await?;
+        // A copy whose condition is false pays for no renewal. The session's view may be stale.
+        let condition = parse_condition(headers, "")?;
+        if check_condition(&condition, self.view.find_entry(&path).await.filter(is_live).as_ref()).is_err() {
+            Box::pin(self.guard_path(&path, |entry| check_condition(&condition, entry))).await?;
+        }
         let expiry = self.backend.services.renewal.ensure_most_of_term(self.account_id(), &source).await;
         let source = Entry { expires_at_ms: Some(expiry.map_err(to_s3_error)?), ..source };
         let (entry, mut change) =
