@@ -14,7 +14,7 @@ use super::records::{
 use super::snapshot::Snapshot;
 use super::tree::{
     Charge, Commit, CommitFile, Head, PROVISIONAL_TIME_FLAG, Record, Run, RunOrder, RunTime, Secret, Sources, Table,
-    UnreadFile, replace_time, split_time,
+    UnreadFile, read_overriding_settings, replace_time, split_time,
 };
 use super::writer::QueuedWrite;
 use super::{Catalog, Change, compute_next_time};
@@ -118,6 +118,21 @@ impl Catalog {
         }
     }
 
+    /// If `table` repeats published settings, reads those of `head` that it lacks. They may be newer and override them.
+    async fn read_missing_settings(&self, table: &Table, head: &Head) -> Arc<Table> {
+        let copies = Arc::<Table>::default();
+        for section in [BUCKET_SECTION, RENEWAL_SECTION] {
+            let records = table.list_records_below(vec![section]);
+            copies.insert_records(records.filter(|(_, value)| split_time(value).0 < PROVISIONAL_TIME_FLAG));
+        }
+        let all_runs = Sources::new(&self.reader, head.list_runs(), Vec::new());
+        let settings = read_overriding_settings(&Sources::new(&self.reader, [], vec![copies.clone()]), &all_runs).await;
+        for (key, value) in copies.list_records() {
+            settings.remove_record_if(&key, |published_value| *published_value <= *value);
+        }
+        settings
+    }
+
     pub(super) async fn build_commit(
         &self,
         snapshot: &Snapshot,
@@ -165,13 +180,14 @@ impl Catalog {
             head.charges.drain(..).for_each(|charge| charges.add_charge(&charge));
             charge_table.insert_records(charges.0);
         }
+        let settings = Box::pin(self.read_missing_settings(&batch.table, &head)).await;
         let mut commit = Commit::new(head, [self.secret, next_secret], &*self.store, &self.reader, files);
         let log_order = RunOrder { time: RunTime::Stored, max_height: log.max_height };
         let own_time = snapshot.has_log.then_some(RunTime::Commit { time_ms: None, is_late: batch.is_adopted });
         let own_order = RunOrder { time: own_time.unwrap_or_default(), max_height: 0 };
         commit.add_run(vec![batch.table.clone()], max_expiry_ms, own_order).await;
         commit.add_run(vec![log.records, migrated_records], max_expiry_ms, log_order).await;
-        commit.add_run(vec![charge_table], max_expiry_ms, RunOrder::default()).await;
+        commit.add_run(vec![charge_table, settings], max_expiry_ms, RunOrder::default()).await;
         commit.finish(time_ms, earlier_prices).await
     }
 }

@@ -56,3 +56,21 @@ async fn merge_revives_no_stop_rule_or_bucket() {
     fixture.drop_expired_files(override_expiry_ms);
     assert_overrides_hold(&fixture).await;
 }
+
+#[tokio::test]
+async fn late_commit_of_a_killed_renewal_revives_no_stop_rule_or_bucket() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let (catalog, override_expiry_ms) = (fixture.open_catalog_in(&directory), fixture.set_remaining_days(10));
+    publish_settings(&catalog, "cases/17", false, true).await;
+    catalog.renew_own_files(&mut CatalogTerms::default(), true).await.unwrap();
+    drop(catalog);
+    publish_settings(&fixture.open_catalog(), "cases", true, false).await;
+
+    fixture.set_remaining_days(100);
+    let catalog = fixture.open_catalog_in(&directory);
+    assert_eq!(catalog.count_unpublished_records(), 2);
+    add_file(&catalog, "cases/17/deed", &make_deal(1)).await;
+    catalog.publish_changes().await.unwrap();
+    fixture.drop_expired_files(override_expiry_ms);
+    assert_overrides_hold(&fixture).await;
+}

@@ -69,8 +69,8 @@ fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
 
 /// Reads the current buckets if `inputs` has any, and likewise the renewal rules.
 ///
-/// A merge gives its inputs a new term. A setting in them would otherwise outlive one in another run that overrides it.
-async fn read_overriding_settings(inputs: &Sources, all_runs: &Sources) -> Arc<Table> {
+/// A merge or a renewal gives `inputs` a new term. A setting in them would otherwise outlive one in another run that overrides it.
+pub async fn read_overriding_settings(inputs: &Sources, all_runs: &Sources) -> Arc<Table> {
     let settings = Arc::<Table>::default();
     for section in [BUCKET_SECTION, RENEWAL_SECTION] {
         if inputs.open_cursor(vec![section]).peek_record().await.is_some() {

@@ -14,7 +14,7 @@ mod time;
 use bytes::Bytes;
 
 pub(super) use block::Secret;
-pub(super) use commit::{Commit, CommitFile};
+pub(super) use commit::{Commit, CommitFile, read_overriding_settings};
 pub(super) use cursor::{Cursor, Sources};
 pub(super) use head::{Charge, Head, Run, RunOrder, UnreadFile};
 pub(super) use reader::BlockReader;
