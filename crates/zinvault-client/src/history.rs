@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use serde::Serialize;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::history::{EventCount, HistoryGap, HistoryProof, OutcomePosition};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::light::verify_ancestor;
@@ -175,6 +176,7 @@ impl Client {
         }
         let kept_receipts = own_receipts.iter().filter(|receipt| counted_ids.contains(&receipt.saved().volume_id));
         omissions.extend(describe_missing_terms(kept_receipts.map(|receipt| receipt.entry().sequence).collect()));
+        omissions.extend(Box::pin(self.describe_lapsed_deals(first_receipt.entry())).await);
 
         let account_ids = receipts.iter().map(|receipt| receipt.entry().account_id).collect();
         let mut history = FileHistory {
@@ -201,6 +203,19 @@ impl Client {
         history.events.sort_by_key(|event| event.height);
         history.gaps.sort_by_key(|gap| gap.first_height);
         Ok(FileHistory { source_count: source_urls.len(), ..history })
+    }
+
+    /// Describes the catalog's deals before `first_deal`. Sequences start at zero again once all deals have expired.
+    async fn describe_lapsed_deals(&self, first_deal: &DealEntry) -> Option<String> {
+        let catalog = self.catalogs.find_catalog(&first_deal.account_id).filter(|_| first_deal.sequence == 0)?;
+        let file = catalog.get_recent_view().await.find_file(&first_deal.file_id).await?;
+        let deal_count =
+            file.deals.iter().filter(|deal| deal.is_saved && deal.expires_at_ms <= first_deal.recorded_at_ms).count();
+        (deal_count > 0).then(|| {
+            format!(
+                "the events of {deal_count} earlier deals are missing: they expired before the file was stored again"
+            )
+        })
     }
 
     /// Fetches the events of `volume` from all holders, standbys and configured nodes, and unless that proves complete

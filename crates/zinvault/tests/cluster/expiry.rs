@@ -192,3 +192,31 @@ fn uploading_gateway_reports_the_term_of_a_renewal() {
         devnet.get_file_status(&file_id)["expires_at"] == renewal["expires_at"]
     });
 }
+
+/// Stores a file again after the network has dropped it, and returns `is_complete` of its history for `client_index`.
+fn is_history_complete_after_lapse(client_index: usize) -> bool {
+    let devnet = &Devnet::start("--operators 4 --gateways 0 --set retention_ms=30000 --set volume_age_ms=5000");
+    let file_id = compute_file_id(b"deed");
+    write_file(&devnet.get_path("land/deed"), b"deed");
+    run_as_first_client(devnet, "put land");
+    wait_until("the file is dropped", TERM, || {
+        std::thread::sleep(Duration::from_secs(2));
+        !run_as_client(devnet, 0, &format!("status {file_id}")).status.success()
+    });
+    run_as_first_client(devnet, "put land");
+    let config = &devnet.cluster.clients[client_index].config;
+    let output = build_client_command(devnet, config, &format!("history {file_id}")).output().unwrap();
+    parse_success(output)[0]["is_complete"].as_bool().unwrap()
+}
+
+#[test]
+fn history_reports_a_lapsed_deal_that_the_catalog_lists() {
+    assert!(!is_history_complete_after_lapse(0));
+}
+
+#[test]
+#[ignore = "waits for a term of 30 s to end"]
+#[should_panic(expected = "known issue: only the catalog knows of a lapsed deal")]
+fn history_reports_a_lapsed_deal_to_another_account() {
+    assert!(!is_history_complete_after_lapse(1), "known issue: only the catalog knows of a lapsed deal");
+}
