@@ -19,8 +19,10 @@ use crate::{AccountKey, Client, ClientError};
 
 /// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
 const MAX_VERSION_RETRY_COUNT: usize = 4;
-/// The requests that the audit of a whole file has pending at one holder.
-const MAX_CONCURRENT_BATCHES: usize = 8;
+/// The requests that a client's audits of whole files have pending at one holder. More would time out on a slow link.
+pub(crate) const MAX_CONCURRENT_BATCHES: usize = 8;
+/// One failed batch makes the account pay for the file again, so a single timeout must not decide.
+const BATCH_ATTEMPT_COUNT: usize = 3;
 
 /// The verdict on one copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -95,11 +97,20 @@ impl Client {
     /// Returns whether the copies of the volume `volume_id` together prove every chunk of the file of `entry`.
     pub(crate) async fn has_proven_copy(&self, volume_id: VolumeId, entry: &DealEntry, reader: &AccountKey) -> bool {
         let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
-        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
-        let prove_batch = |start: u64| {
+        let copies = &volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
+        let prove_batch = |start: u64| async move {
             let positions = Vec::from_iter((start..entry.end_chunk()).take(MAX_DEMAND_POSITIONS));
-            let audits = copies.iter().map(|&copy| self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
-            FuturesUnordered::from_iter(audits).any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed))
+            for _ in 0..BATCH_ATTEMPT_COUNT {
+                let _permit = self.proof_permits.acquire().await;
+                let audits = FuturesUnordered::new();
+                for &copy in copies {
+                    audits.push(self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
+                }
+                if audits.any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed)).await {
+                    return true;
+                }
+            }
+            false
         };
         let starts = futures::stream::iter((entry.first_chunk..entry.end_chunk()).step_by(MAX_DEMAND_POSITIONS));
         starts.map(prove_batch).buffer_unordered(MAX_CONCURRENT_BATCHES).all(std::future::ready).await

@@ -395,15 +395,23 @@ async fn renewal_is_not_the_earliest_receipt_while_no_operator_supplies_the_cata
     assert_eq!(client.get_latest_receipt(file_id, Some(account.id)).await.unwrap().entry().sequence, 1);
 }
 
-#[tokio::test]
-async fn holders_of_an_earlier_release_do_not_hide_one_damaged_chunk() {
+/// Stores `content` on holders of an earlier release, which also list a second deal for it.
+async fn store_on_earlier_release(
+    content: &'static [u8],
+) -> (Arc<MockNetwork>, UploadRequest, zinvault_ledger::deal::DealEntry) {
     // With production's timeouts, a busy machine fails no query.
     let network = MockNetwork::start_with(false, 10_000).await;
     network.chain.lock().state_version = Some(3);
-    let request = make_request(&[1; 300 << 10]);
+    let request = make_request(content);
     let entry = *run_upload(&network.start_client(), request.clone()).await.unwrap().entry();
     network.seal_first_deal();
     network.set_behavior(0..OPERATOR_COUNT, Behavior::ListsSecondDeal);
+    (network, request, entry)
+}
+
+#[tokio::test]
+async fn holders_of_an_earlier_release_do_not_hide_one_damaged_chunk() {
+    let (network, request, entry) = store_on_earlier_release(&[1; 300 << 10]).await;
     let client = network.start_client();
     for (positions, expected) in [([0, 150, 299], true), ([0; 3], false), ([150; 3], false), ([299; 3], false)] {
         for (copy, position) in network.chain.lock().sealed_copies.iter_mut().zip(positions) {
@@ -411,4 +419,11 @@ async fn holders_of_an_earlier_release_do_not_hide_one_damaged_chunk() {
         }
         assert_eq!(client.is_deal_readable(0, &entry, &request.account).await, expected, "damage at {positions:?}");
     }
+}
+
+#[tokio::test]
+async fn one_failed_proof_request_at_each_holder_of_an_earlier_release_is_no_damage() {
+    let (network, request, entry) = store_on_earlier_release(&[1; 8 << 10]).await;
+    network.chain.lock().sealed_copies.iter_mut().for_each(|copy| copy.failure_count = 1);
+    assert!(network.start_client().is_deal_readable(0, &entry, &request.account).await);
 }
