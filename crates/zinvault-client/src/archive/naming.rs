@@ -417,6 +417,17 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "known issue: an older confirmation lets a file delete a chosen name")]
+    async fn file_keeps_a_name_that_an_earlier_release_has_chosen_after_a_confirmation() {
+        let (catalog, local_path) = (open_catalog(), Path::new("backup"));
+        list_file(&catalog, local_path, "backup", "backup/a").await;
+        let entry = list_legacy_file(&catalog, local_path, "backup/monday/a").await;
+        list_file(&catalog, local_path, "backup", "backup").await;
+        let old_entry = catalog.get_local_view().find_entry(&entry.path).await;
+        assert_eq!(old_entry, Some(entry), "known issue: an older confirmation lets a file delete a chosen name");
+    }
+
+    #[tokio::test]
     async fn manifest_entries_belong_only_to_a_tree_with_mostly_equal_files() {
         let (scan, catalog, mut change) = (build_scan(), open_catalog(), Change::default());
         for name in ["a", "b", "c"] {

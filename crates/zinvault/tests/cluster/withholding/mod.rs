@@ -105,6 +105,8 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
     let isolated_index = devnet.list_holders(&devnet.wait_for_receipt(&file_id))[0];
     isolate_node(&devnet, isolated_index);
     let request = SegmentRequest { file_id: file_id.parse().unwrap(), segment_index: 0 };
+    std::thread::sleep(devnet.get_intervals(1));
+    assert!(matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_))));
     devnet.kill_nodes(&[isolated_index]);
     let order = issue_order(&devnet, "withhold", 0, &file_id);
     devnet.restart_nodes(&[isolated_index]);
