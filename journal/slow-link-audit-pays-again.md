@@ -3,7 +3,7 @@
 Found by a model tester of the command-line client.
 
 - **Symptom.** With holders of version 3, a second account's deal and 4 MB/s, 19 MB of intact files cost 13 million credits again.
-- **Cause.** The new [audit of every chunk](old-holders-hide-damaged-chunk.md) had up to 1,536 requests pending, and one timeout at all holders counted as damage.
-- **Fix.** A client runs eight batches at a time, and tries each three times.
-- **Test.** `one_failed_proof_request_at_each_holder_of_an_earlier_release_is_no_damage`. No test covers the limit of eight.
-- **Cost.** Those audits take longer on a fast link.
+- **Cause.** A new [audit of every chunk](old-holders-hide-damaged-chunk.md) downloaded 450 MB. By the code, a timeout at all holders counted as damage.
+- **Failed attempt.** With eight batches at a time and three tries for each, the account still paid 14.6 million credits.
+- **Fix.** That audit was reverted to a sample. No test of the project covers the slow link.
+- **Cost.** Those holders can hide a damaged chunk again.

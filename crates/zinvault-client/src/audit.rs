@@ -19,10 +19,6 @@ use crate::{AccountKey, Client, ClientError};
 
 /// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
 const MAX_VERSION_RETRY_COUNT: usize = 4;
-/// The requests that a client's audits of whole files have pending at one holder. More would time out on a slow link.
-pub(crate) const MAX_CONCURRENT_BATCHES: usize = 8;
-/// One failed batch makes the account pay for the file again, so a single timeout must not decide.
-const BATCH_ATTEMPT_COUNT: usize = 3;
 
 /// The verdict on one copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -94,26 +90,13 @@ impl Client {
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
     }
 
-    /// Returns whether the copies of the volume `volume_id` together prove every chunk of the file of `entry`.
+    /// Returns whether some copy of the volume `volume_id` proves random chunks of the file of `entry`.
     pub(crate) async fn has_proven_copy(&self, volume_id: VolumeId, entry: &DealEntry, reader: &AccountKey) -> bool {
         let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
-        let copies = &volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
-        let prove_batch = |start: u64| async move {
-            let positions = Vec::from_iter((start..entry.end_chunk()).take(MAX_DEMAND_POSITIONS));
-            for _ in 0..BATCH_ATTEMPT_COUNT {
-                let _permit = self.proof_permits.acquire().await;
-                let audits = FuturesUnordered::new();
-                for &copy in copies {
-                    audits.push(self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
-                }
-                if audits.any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed)).await {
-                    return true;
-                }
-            }
-            false
-        };
-        let starts = futures::stream::iter((entry.first_chunk..entry.end_chunk()).step_by(MAX_DEMAND_POSITIONS));
-        starts.map(prove_batch).buffer_unordered(MAX_CONCURRENT_BATCHES).all(std::future::ready).await
+        let positions = draw_positions(entry, entry.chunk_count().min(MAX_DEMAND_POSITIONS as u64));
+        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk()).into_iter();
+        let audits = copies.map(|copy| self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
+        FuturesUnordered::from_iter(audits).any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed)).await
     }
 
     /// Holders prove a withheld deal only to its account, and their refusal must not count as a failed audit.

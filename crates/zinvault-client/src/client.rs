@@ -29,8 +29,6 @@ pub struct Client {
     pub(crate) tracker: Arc<Tracker>,
     pub(crate) segment_delay: HedgeDelay,
     pub(crate) catalogs: Catalogs,
-    /// One for each running batch of [`Client::has_proven_copy`].
-    pub(crate) proof_permits: tokio::sync::Semaphore,
     next_warning_time: Mutex<Instant>,
     /// Dropping the client aborts them.
     _tasks: JoinSet<()>,
@@ -60,7 +58,6 @@ impl Client {
                 sender: Sender::new(light_client.clone()),
                 tracker,
                 segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
-                proof_permits: tokio::sync::Semaphore::new(crate::audit::MAX_CONCURRENT_BATCHES),
                 next_warning_time: Mutex::new(Instant::now()),
                 light_client,
                 _tasks: tasks,

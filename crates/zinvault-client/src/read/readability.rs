@@ -63,7 +63,7 @@ impl Client {
     /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
     ///
     /// An earlier release may read that from another volume with the same file, if there is one. `source` then uses
-    /// earlier releases only if no other node has a copy, and the copies must also prove every chunk.
+    /// earlier releases only if no other node has a copy, and a copy must also pass an audit.
     async fn has_copy(
         &self,
         source: &SegmentSource<&Self>,

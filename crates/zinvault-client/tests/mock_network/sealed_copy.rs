@@ -19,8 +19,6 @@ pub struct SealedCopy {
     pub version: ReplicaVersion,
     /// A request for this chunk fails.
     pub damaged_position: Option<u64>,
-    /// This many further requests fail.
-    pub failure_count: usize,
     chunks: Vec<SealedChunk>,
     tree: MerkleTree,
 }
@@ -39,14 +37,7 @@ impl MockNetwork {
             let chunks = Vec::from_iter((0..chunk_count).map(seal_chunk));
             let tree = MerkleTree::from_iter(chunks.iter().map(SealedChunk::compute_leaf));
             let version = ReplicaVersion { replica_root: tree.compute_root(), sealed_chunk_count: chunk_count, prefix };
-            chain.sealed_copies.push(SealedCopy {
-                operator_id,
-                version,
-                damaged_position: None,
-                failure_count: 0,
-                chunks,
-                tree,
-            });
+            chain.sealed_copies.push(SealedCopy { operator_id, version, damaged_position: None, chunks, tree });
         }
         (0..2).for_each(|_| chain.add_block());
     }
@@ -60,11 +51,7 @@ async fn prove_chunks(
     (network, index): (Arc<MockNetwork>, usize),
     request: ChunkProofRequest,
 ) -> Result<Vec<ChunkProof>, WireError> {
-    let chain = &mut *network.chain.lock();
-    if let Some(copy) = chain.sealed_copies.get_mut(index).filter(|copy| copy.failure_count > 0) {
-        copy.failure_count -= 1;
-        return Err(WireError::new(ErrorCode::Unavailable, "mock failure"));
-    }
+    let chain = network.chain.lock();
     let copy = chain.sealed_copies.get(index).ok_or(WireError::new(ErrorCode::NotFound, "the mock has no copy"))?;
     if copy.damaged_position.is_some_and(|position| request.positions.contains(&position)) {
         return Err(WireError::new(ErrorCode::Unavailable, "mock damage"));
