@@ -51,9 +51,10 @@ pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer
 pub use upload::{Content, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest};
 pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
+pub use zinvault_http::run_blocking;
+pub use zinvault_wire as wire;
 #[cfg(not(test))]
 pub use zinvault_wire::time;
-pub use zinvault_wire::{self as wire, run_blocking};
 
 #[cfg(test)]
 #[path = "test_clock.rs"]

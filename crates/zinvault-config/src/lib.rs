@@ -3,6 +3,7 @@
 pub mod address;
 mod file_limit;
 pub mod key_file;
+pub mod parameters;
 mod toml_file;
 mod trust_files;
 

@@ -13,4 +13,4 @@ mod tls;
 mod uploads;
 
 pub use server::{Gateway, GatewayError};
-use zinvault_client::wire::server::quota as admission;
+use zinvault_http::quota as admission;

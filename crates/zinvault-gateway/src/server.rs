@@ -11,10 +11,10 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_client::config::GatewayConfig;
-use zinvault_client::wire::server::{HttpServer, bind_listener};
 use zinvault_client::{Client, Network, SetupError};
 use zinvault_config::fit_to_file_limit;
 use zinvault_fs::lock_directory;
+use zinvault_http::{HttpServer, bind_listener};
 
 use crate::accounts::Accounts;
 use crate::http::{Services, build_router, s3};

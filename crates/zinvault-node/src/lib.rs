@@ -28,4 +28,4 @@ pub use context::{NodeContext, report_store_error};
 pub use node::Node;
 #[cfg(any(test, feature = "test-utils"))]
 pub use sealer::test_utils::SealerFixture;
-pub use zinvault_wire::run_blocking;
+pub use zinvault_http::run_blocking;

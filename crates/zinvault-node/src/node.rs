@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use zinvault_config::key_file::read_key_file;
+use zinvault_http::bind_listener;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
-use zinvault_wire::server::bind_listener;
 
 use crate::catalog::Catalog;
 use crate::config::{NodeConfig, Role};

@@ -1,6 +1,7 @@
 //! The error body that nodes and gateways send: `{"error": {"code", "message"}}`.
 
-use axum::http::StatusCode;
+use axum_core::response::{IntoResponse, Response};
+use http::{HeaderValue, StatusCode, header};
 use serde::{Deserialize, Serialize};
 
 /// The machine-readable cause of a failed request.
@@ -120,6 +121,20 @@ impl WireError {
     /// Creates the refusal of an upload for which `scope` may have room after `after_ms`.
     pub fn new_busy(scope: RetryScope, after_ms: u64, message: impl ToString) -> Self {
         Self { retry: Some(Retry { scope, after_ms }), ..Self::new(ErrorCode::Busy, message) }
+    }
+}
+
+impl IntoResponse for WireError {
+    fn into_response(self) -> Response {
+        let status = self.code.to_status();
+        let body = serde_json::to_vec(&ErrorBody { error: self }).expect("an error body has only strings and numbers");
+        let mut response = (status, [(header::CONTENT_TYPE, "application/json")], body).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
     }
 }
 

@@ -9,13 +9,11 @@
 //! A node that is catching up answers [`TipRequest`], and [`SegmentRequest`] if it has no peer. It answers
 //! everything else with [`ErrorCode::Syncing`].
 
-mod blocking;
 mod catalog_log;
 mod chain;
 mod error;
 mod files;
 mod history;
-pub mod server;
 mod state;
 mod status;
 mod submit;
@@ -25,7 +23,6 @@ mod withholding;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use blocking::run_blocking;
 pub use catalog_log::*;
 pub use chain::*;
 pub use error::*;

@@ -8,8 +8,8 @@
 //! Any operator takes any upload, and relays it if it is not the entry holder. A client saves that hop by following the
 //! [`UploadOrder`], and saves the bytes of a refused upload by sending an [`AdmissionRequest`] first.
 
-use axum::http::HeaderMap;
 use borsh::{BorshDeserialize, BorshSerialize};
+use http::HeaderMap;
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::{Height, VolumeId};
@@ -117,7 +117,7 @@ pub fn decode_deal_header(headers: &HeaderMap) -> Result<SignedDeal, WireError> 
 
 /// Decodes [`VOLUME_HEADER`], if it is present.
 pub fn decode_volume_header(headers: &HeaderMap) -> Result<Option<VolumeId>, WireError> {
-    let parse_id = |value: &axum::http::HeaderValue| {
+    let parse_id = |value: &http::HeaderValue| {
         let message = || format!("the {VOLUME_HEADER} header is {value:?}, expected a volume id");
         let volume_id = value.to_str().ok().and_then(|text| text.parse().ok());
         volume_id.ok_or_else(|| WireError::new(ErrorCode::BadRequest, message()))

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::Router;
-use zinvault_client::wire::server::RouterExt;
 use zinvault_client::wire::{ChunkProofRequest, ErrorCode, WireError};
+use zinvault_http::RouterExt;
 use zinvault_ledger::Hash;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion, derive_seal_key};
 use zinvault_ledger::deal::VolumePrefix;

@@ -22,8 +22,8 @@ use axum::middleware::map_request;
 use axum::routing::{get, post};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::Client;
-use zinvault_client::wire::server::check_body_fields;
 use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_http::check_body_fields;
 
 use crate::accounts::Accounts;
 use crate::activity::ActivityLog;

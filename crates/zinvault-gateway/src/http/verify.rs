@@ -6,8 +6,8 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use serde_json::Value;
-use zinvault_client::wire::server::read_body;
 use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_http::read_body;
 
 use super::{Services, acquire_permit};
 

@@ -16,8 +16,8 @@ use futures::FutureExt;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 use zinvault_config::fit_to_file_limit;
+use zinvault_http::{HttpServer, RouterExt, check_body_fields};
 use zinvault_ledger::ids::NetworkId;
-use zinvault_wire::server::{HttpServer, RouterExt, check_body_fields};
 use zinvault_wire::{
     ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, UploadOrder, UploadOrderRequest, WireError,
 };

@@ -22,11 +22,11 @@ use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
 use zinvault_holder::ingest::{Destination, get_request_timeout_ms};
+use zinvault_http::RouterExt;
+use zinvault_http::quota::Quota;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_wire::server::RouterExt;
-use zinvault_wire::server::quota::Quota;
 use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
 use self::range_transfer::RangeActivity;

@@ -7,9 +7,9 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use zinvault_holder::ingest::{Destination, get_max_inline_size};
+use zinvault_http::Encoded;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_wire::server::Encoded;
 use zinvault_wire::{AdmissionRequest, UploadResponse, WireError, decode_deal_header, decode_volume_header};
 
 use super::Ingest;

@@ -1,10 +1,10 @@
 //! An upload between its first check and its acknowledgement, with the resources that it holds.
 
 use bytes::Bytes;
+use zinvault_http::quota;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_store::staging::VerifiedSmallFile;
-use zinvault_wire::server::quota;
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::errors::convert_content_mismatch;

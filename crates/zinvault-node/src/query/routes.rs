@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use zinvault_http::RouterExt;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId};
@@ -11,7 +12,6 @@ use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_ledger::state::{OrderProof, ParametersProof, State};
 use zinvault_store::StoreResult;
 use zinvault_store::index::IndexEntry;
-use zinvault_wire::server::RouterExt;
 use zinvault_wire::*;
 
 use super::history_sync::take_page;

@@ -1,7 +1,9 @@
 //! The list of subcommands. Each module has an `Arguments` type and a `run` function.
 
 mod admin;
+mod bench;
 mod client;
+mod devnet;
 mod gateway;
 mod node;
 
@@ -19,8 +21,8 @@ pub enum Command {
     Gateway(gateway::Arguments),
     #[command(flatten)]
     Admin(admin::Command),
-    Devnet(crate::devnet::Arguments),
-    Bench(crate::bench::Arguments),
+    Devnet(zinvault_devnet::Arguments),
+    Bench(zinvault_devnet::bench::Arguments),
     /// Run an operator's or an observer's node.
     Node(node::Arguments),
 }
@@ -31,8 +33,8 @@ impl Command {
         match self {
             Self::Client(command) => command.run(output),
             Self::Admin(command) => command.run(output),
-            Self::Devnet(arguments) => crate::devnet::run(arguments, output),
-            Self::Bench(arguments) => crate::bench::run(arguments, output),
+            Self::Devnet(arguments) => devnet::run(arguments, output),
+            Self::Bench(arguments) => bench::run(arguments, output),
             Self::Gateway(arguments) => gateway::run(arguments, output),
             Self::Node(arguments) => node::run(arguments),
         }

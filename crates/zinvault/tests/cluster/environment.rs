@@ -6,10 +6,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
-use zinvault::devnet::cluster::ProcessInfo;
-use zinvault::devnet::processes::ProcessSet;
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{Availability, Client};
+use zinvault_devnet::cluster::ProcessInfo;
+use zinvault_devnet::processes::ProcessSet;
 
 use crate::harness::{Devnet, build_command, generate_content, parse_success, run_failing_command, wait_until};
 

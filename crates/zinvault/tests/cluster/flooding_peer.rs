@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use zinvault::bench::resources::sample_processes;
 use zinvault_client::wire::ChunkProofRequest;
 use zinvault_consensus::finality::{FinalityMessage, VoteBatch};
 use zinvault_consensus::{Message, Request, Response, Status};
+use zinvault_devnet::bench::resources::sample_processes;
 use zinvault_ledger::certificate::{BlockRef, VoteKind};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::codec::{encode, hash_value};

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::Value;
-use zinvault::devnet::cluster::ProcessInfo;
-use zinvault::devnet::processes::ProcessSet;
+use zinvault_devnet::cluster::ProcessInfo;
+use zinvault_devnet::processes::ProcessSet;
 
 use crate::harness::{build_command, compute_file_id, generate_content, parse_success, wait_until};
 

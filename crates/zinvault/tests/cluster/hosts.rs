@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use zinvault::devnet::processes::ProcessSet;
+use zinvault_devnet::processes::ProcessSet;
 
 use crate::harness::{
     Devnet, acquire_slot, build_command, parse_success, run_command, run_failing_command, start_network,

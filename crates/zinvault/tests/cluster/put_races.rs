@@ -5,10 +5,10 @@ use std::net::TcpStream;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
-use zinvault::devnet::processes::signal_if_running;
 use zinvault_client::archive::{Archive, PutOptions, PutProgress, PutSummary};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client, Progress};
+use zinvault_devnet::processes::signal_if_running;
 
 use crate::harness::{Devnet, compute_file_id, wait_until};
 use crate::names::name_ids::{get_name_status, start_named_upload};

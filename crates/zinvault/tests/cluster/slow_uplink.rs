@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use tokio::time::Instant;
-use zinvault::devnet::cluster::ProcessInfo;
-use zinvault::devnet::processes::{ProcessSet, signal_if_running};
+use zinvault_devnet::cluster::ProcessInfo;
+use zinvault_devnet::processes::{ProcessSet, signal_if_running};
 
 use crate::harness::{Devnet, Uplink, build_command, generate_content, parse_success, wait_until};
 

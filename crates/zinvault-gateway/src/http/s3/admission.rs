@@ -13,8 +13,8 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use s3s::{HttpRequest, S3Result, s3_error};
 use tokio::time::{Sleep, sleep};
-use zinvault_client::wire::server::{convert_body_error, discard_body};
 use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_http::{convert_body_error, discard_body};
 
 use super::object::{get_header, join_repeated_headers};
 use super::parameters::parse_query;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use zinvault_client::time::get_current_time_ms;
+use zinvault_config::parameters::{build_parameters, format_parameter_help};
 use zinvault_fs::{DEFAULT_MODE, create_new_file};
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::{FoundingFile, Genesis, GenesisAccount, Treasury};
@@ -12,7 +13,6 @@ use zinvault_ledger::version::PROTOCOL_VERSION;
 use super::operator::Description;
 use super::parse_public_key;
 use crate::output::Output;
-use crate::parameters::{build_parameters, format_parameter_help};
 
 #[derive(clap::Args)]
 #[command(after_long_help = format_parameter_help())]

@@ -8,8 +8,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use zinvault::devnet::cluster::{Cluster, ProcessInfo};
-use zinvault::devnet::processes::{ProcessSet, signal_if_running};
+use zinvault_devnet::cluster::{Cluster, ProcessInfo};
+use zinvault_devnet::processes::{ProcessSet, signal_if_running};
 
 use super::{build_command, run_command, wait_until};
 

@@ -15,9 +15,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
-use zinvault::devnet::cluster::ProcessInfo;
-use zinvault::devnet::processes::{ProcessSet, signal_if_running};
 use zinvault_client::config::{ClientConfig, GatewayConfig, write_toml_file};
+use zinvault_devnet::cluster::ProcessInfo;
+use zinvault_devnet::processes::{ProcessSet, signal_if_running};
 
 use self::checker::{Effect, is_linearizable};
 use self::recorder::Recorder;

@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::Value;
-use zinvault::devnet::processes::signal_if_running;
 use zinvault_client::config::{ClientConfig, GatewayConfig, write_toml_file};
+use zinvault_devnet::processes::signal_if_running;
 
 use super::s3_client::build_s3_request;
 use crate::harness::{Devnet, compute_file_id, list_files, parse_success, poll_until};

@@ -1,5 +1,6 @@
-//! `zinvault devnet`: a whole network as processes on one machine, or on several.
+//! `zinvault devnet`: a whole network as processes on one machine, or on several, and its load generator.
 
+pub mod bench;
 pub mod cluster;
 mod create;
 mod faults;
@@ -19,15 +20,13 @@ use zinvault_store::durable::{read_optional_file, remove_optional_file};
 use self::cluster::Cluster;
 use self::processes::ProcessSet;
 use self::settings::{Layout, Settings};
-use crate::output::Output;
-use crate::process::{listen_for_shutdown, run_async};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Run a network on this machine until SIGINT or SIGTERM. Running it again on the same directory resumes it.
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, after_long_help = crate::parameters::format_parameter_help())]
+#[command(args_conflicts_with_subcommands = true, after_long_help = zinvault_config::parameters::format_parameter_help())]
 pub struct Arguments {
     /// Holds the keys, configuration, data and logs of every process, and cluster.json.
     #[arg(long, required = true)]
@@ -72,10 +71,17 @@ impl Definition {
     }
 }
 
-/// Runs the command.
-pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+/// Prints one result, which it gets as JSON and as text.
+pub type PrintResult<'a> = &'a dyn Fn(serde_json::Value, String) -> Result<()>;
+
+/// Runs the command. A network runs until the future from `listen_for_shutdown` completes.
+pub async fn run<F: Future<Output = ()>>(
+    arguments: Arguments,
+    listen_for_shutdown: impl FnOnce() -> Result<F>,
+    print_result: PrintResult<'_>,
+) -> Result<()> {
     if let Some(command) = arguments.fault {
-        return faults::run(command, output);
+        return faults::run(command, print_result);
     }
     let layout = Layout::new(&arguments.data_dir.context("--data-dir is required")?)?;
     let _lock =
@@ -85,19 +91,22 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let Definition { settings, cluster } = Definition::resume_or_create(&layout, arguments.settings)?;
     if arguments.create_only {
         let text = format!("{} holds the network.", layout.directory().display());
-        return output.print_result(&serde_json::json!({ "data_dir": layout.directory() }), text);
+        return print_result(serde_json::json!({ "data_dir": layout.directory() }), text);
     }
     let host_index = settings.resolve_host_index(arguments.host_index)?;
-    run_async(async {
-        let shutdown = listen_for_shutdown()?;
-        tokio::select! {
-            () = shutdown => Ok(()),
-            result = run_network(&layout, cluster, host_index, output) => result,
-        }
-    })
+    let shutdown = listen_for_shutdown()?;
+    tokio::select! {
+        () = shutdown => Ok(()),
+        result = run_network(&layout, cluster, host_index, print_result) => result,
+    }
 }
 
-async fn run_network(layout: &Layout, mut cluster: Cluster, host_index: usize, output: Output) -> Result<()> {
+async fn run_network(
+    layout: &Layout,
+    mut cluster: Cluster,
+    host_index: usize,
+    print_result: PrintResult<'_>,
+) -> Result<()> {
     let program = std::env::current_exe().context("cannot find this program's path")?;
     let mut processes = ProcessSet::default();
     for process in cluster.list_host_processes(host_index) {
@@ -116,7 +125,7 @@ async fn run_network(layout: &Layout, mut cluster: Cluster, host_index: usize, o
     let cluster_file = layout.cluster_file();
     cluster.write_file(&cluster_file)?;
     let text = format!("The network is ready, and {} describes it.", cluster_file.display());
-    output.print_result(&serde_json::json!({ "cluster": cluster_file }), text)?;
+    print_result(serde_json::json!({ "cluster": cluster_file }), text)?;
     loop {
         wait_for_exit(&mut processes).await.iter().for_each(|description| tracing::warn!("{description}"));
     }

@@ -12,19 +12,19 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use super::connections::{BufferCharge, Connection, DownloadReservation};
+use crate::connections::{BufferCharge, Connection, DownloadReservation};
 
 /// The longest wait for the next bytes of a request body.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// No handler keeps more of an incomplete request body in memory.
 const MAX_BUFFERED_REQUEST_LENGTH: usize = 2 << 20;
 
-pub(super) type FramePoll = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
+pub(crate) type FramePoll = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
 
 /// An accepted socket.
 pub struct MeteredSocket {
-    pub(super) socket: TcpStream,
-    pub(super) connection: Arc<Connection>,
+    pub(crate) socket: TcpStream,
+    pub(crate) connection: Arc<Connection>,
 }
 
 impl AsyncRead for MeteredSocket {
@@ -69,7 +69,7 @@ impl AsyncWrite for MeteredSocket {
 }
 
 /// A request body whose bytes are charged to the connection until it is complete.
-pub(super) struct RequestBody {
+pub(crate) struct RequestBody {
     body: Incoming,
     received_length: usize,
     charge: BufferCharge,
@@ -107,7 +107,7 @@ impl HttpBody for RequestBody {
 }
 
 /// A response body whose frames are charged to the connection until they are written.
-pub(super) struct ResponseBody {
+pub(crate) struct ResponseBody {
     pub body: Body,
     pub connection: Arc<Connection>,
     pub reservation: Option<Arc<DownloadReservation>>,

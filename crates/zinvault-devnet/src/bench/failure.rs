@@ -12,8 +12,8 @@ use tokio::time::{sleep, sleep_until};
 use zinvault_ledger::ids::{FileId, OperatorId, REPLICA_COUNT};
 
 use super::Run;
-use crate::devnet::probe::get_json;
-use crate::devnet::processes::signal_if_running;
+use crate::probe::get_json;
+use crate::processes::signal_if_running;
 
 /// Fifteen minutes at production timing.
 const REPAIR_DEADLINE_INTERVALS: u32 = 90;

@@ -7,8 +7,7 @@ use axum::body::{Body, BodyDataStream};
 use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-
-use crate::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, WireError};
 
 /// A body that is read into memory has this time, plus that of its bytes so far at [`MIN_BYTES_PER_SECOND`].
 const BASE_TIMEOUT: Duration = Duration::from_secs(15);

@@ -5,7 +5,7 @@ const MIN_CLOSED_COUNT: usize = 256;
 
 /// The most connections that a listener has had since memory was last released.
 #[derive(Default)]
-pub(super) struct ConnectionPeak(usize);
+pub(crate) struct ConnectionPeak(usize);
 
 impl ConnectionPeak {
     /// Records that a connection has closed and `open_count` remain.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use zinvault_client::{SERVER_TIMING_HEADER, StageDurations};
 use zinvault_ledger::ids::{FileId, Height};
 
-use crate::devnet::probe::get_json;
+use crate::probe::get_json;
 
 const LONG_POLL_MS: u64 = 50_000;
 /// Other clients' pending uploads hide ready receipts from the count, so a sweep also follows this many blocks.

@@ -9,7 +9,7 @@ use zinvault_fs::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_node::config::Role;
 
-use super::settings::GATEWAY_HOST_INDEX;
+use crate::settings::GATEWAY_HOST_INDEX;
 
 /// The content of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ impl Cluster {
     }
 
     /// Makes every path point into `directory`, which may be a copy of the one that the network was created in.
-    pub(super) fn relocate_paths(&mut self, directory: &Path) -> Result<()> {
+    pub(crate) fn relocate_paths(&mut self, directory: &Path) -> Result<()> {
         let old_directory = get_parent_directory(&self.genesis).to_owned();
         let mut paths = vec![&mut self.genesis, &mut self.treasury_key];
         paths.extend(self.clients.iter_mut().map(|client| &mut client.config));
@@ -144,7 +144,7 @@ impl Cluster {
     }
 
     /// Lists the processes that host `host_index` runs.
-    pub(super) fn list_host_processes(&mut self, host_index: usize) -> impl Iterator<Item = &mut ProcessInfo> {
+    pub(crate) fn list_host_processes(&mut self, host_index: usize) -> impl Iterator<Item = &mut ProcessInfo> {
         let nodes = self.nodes.iter_mut().filter(move |node| node.host_index == host_index);
         let gateways = self.gateways.iter_mut().filter(move |_| host_index == GATEWAY_HOST_INDEX);
         nodes.map(|node| &mut node.process).chain(gateways.map(|gateway| &mut gateway.process))

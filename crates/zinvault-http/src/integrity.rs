@@ -13,10 +13,10 @@ use axum::http::{HeaderMap, HeaderName, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::body::SizeHint;
 use sha2::digest::DynDigest;
+use zinvault_wire::{ErrorCode, WireError};
 
-use super::discard_body;
-use super::metering::FramePoll;
-use crate::{ErrorCode, WireError};
+use crate::discard_body;
+use crate::metering::FramePoll;
 
 type Hasher = Box<dyn DynDigest + Send>;
 

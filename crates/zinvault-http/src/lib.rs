@@ -1,6 +1,7 @@
-//! The server side of the protocol, for axum.
+//! The HTTP server of nodes and gateways, and the server side of `zinvault-wire`'s calls.
 
 mod accept;
+mod blocking;
 mod body;
 mod connections;
 mod integrity;
@@ -8,21 +9,20 @@ mod memory;
 mod metering;
 pub mod quota;
 
+use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use axum::{Json, Router};
 use borsh::BorshSerialize;
 use zinvault_ledger::codec;
+use zinvault_wire::{ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
 
 pub use accept::{HttpServer, bind_listener};
+pub use blocking::run_blocking;
 pub use body::{convert_body_error, discard_body, read_body};
 pub use integrity::check_body_fields;
 pub use metering::MeteredSocket;
-
-use crate::{ErrorBody, ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
 
 /// A response body in the ledger's versioned encoding.
 pub struct Encoded<T>(pub T);
@@ -30,19 +30,6 @@ pub struct Encoded<T>(pub T);
 impl<T: BorshSerialize> IntoResponse for Encoded<T> {
     fn into_response(self) -> Response {
         codec::encode(&self.0).into_response()
-    }
-}
-
-impl IntoResponse for WireError {
-    fn into_response(self) -> Response {
-        let status = self.code.to_status();
-        let mut response = (status, Json(ErrorBody { error: self })).into_response();
-        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
-        } else if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
     }
 }
 

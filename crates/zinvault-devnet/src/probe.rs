@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use zinvault_ledger::ids::Height;
 
-use super::cluster::NodeInfo;
+use crate::cluster::NodeInfo;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 

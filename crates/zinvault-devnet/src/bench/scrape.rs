@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tokio::time::{MissedTickBehavior, interval_at};
 
 use super::Run;
-use crate::devnet::cluster::NodeInfo;
-use crate::devnet::probe::get_response;
+use crate::cluster::NodeInfo;
+use crate::probe::get_response;
 
 const MAX_SCRAPES_PER_SECOND: u32 = 100;
 const MIN_SCRAPE_INTERVAL: Duration = Duration::from_secs(1);

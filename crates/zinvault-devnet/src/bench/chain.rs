@@ -15,8 +15,8 @@ use zinvault_ledger::ids::Height;
 
 use super::Run;
 use super::node_report::round_figure;
-use crate::devnet::cluster::NodeInfo;
-use crate::devnet::probe::{get_json, get_node_status};
+use crate::cluster::NodeInfo;
+use crate::probe::{get_json, get_node_status};
 
 /// The nodes that are compared at every height. For the others, the hash of one block covers its ancestors.
 const SAMPLED_NODE_COUNT: usize = 20;

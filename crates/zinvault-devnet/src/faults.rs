@@ -10,11 +10,11 @@ use rustix::process::Signal;
 use zinvault_fs::{DEFAULT_MODE, replace_file};
 use zinvault_net::faults::{PARTITION_POLL_INTERVAL, Partition};
 
-use super::Definition;
-use super::cluster::Cluster;
-use super::processes::signal_if_running;
-use super::settings::Layout;
-use crate::output::Output;
+use crate::Definition;
+use crate::PrintResult;
+use crate::cluster::Cluster;
+use crate::processes::signal_if_running;
+use crate::settings::Layout;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,13 +59,13 @@ fn parse_group(text: &str) -> Result<BTreeSet<u32>> {
 }
 
 /// Runs the command.
-pub fn run(command: Command, output: Output) -> Result<()> {
+pub fn run(command: Command, print_result: PrintResult<'_>) -> Result<()> {
     match command {
         Command::Partition { data_dir, one_way, groups } => {
-            set_partition(&data_dir, Partition { groups, is_one_way: one_way }, output)
+            set_partition(&data_dir, Partition { groups, is_one_way: one_way }, print_result)
         }
-        Command::Heal { data_dir } => set_partition(&data_dir, Partition::default(), output),
-        Command::Kill { data_dir, nodes } => kill_nodes(&data_dir, &nodes, output),
+        Command::Heal { data_dir } => set_partition(&data_dir, Partition::default(), print_result),
+        Command::Kill { data_dir, nodes } => kill_nodes(&data_dir, &nodes, print_result),
     }
 }
 
@@ -75,18 +75,18 @@ fn check_node_index(index: u32, node_count: usize) -> Result<()> {
 }
 
 /// A node that has already exited is an error, but the others are killed first.
-fn kill_nodes(data_dir: &Path, indices: &BTreeSet<u32>, output: Output) -> Result<()> {
+fn kill_nodes(data_dir: &Path, indices: &BTreeSet<u32>, print_result: PrintResult<'_>) -> Result<()> {
     let cluster = Cluster::read_file(&Layout::new(data_dir)?.cluster_file())?;
     indices.iter().try_for_each(|&index| check_node_index(index, cluster.nodes.len()))?;
     let nodes = indices.iter().map(|&index| &cluster.nodes[index as usize]).filter(|node| node.process.is_local());
     let results: Vec<_> =
         nodes.map(|node| signal_if_running(&node.process, Signal::KILL).map(|()| node.index)).collect();
     let killed_indices = results.into_iter().collect::<Result<Vec<_>>>()?;
-    output.print_result(&serde_json::json!({ "killed": killed_indices }), format!("Killed nodes {killed_indices:?}."))
+    print_result(serde_json::json!({ "killed": killed_indices }), format!("Killed nodes {killed_indices:?}."))
 }
 
 /// Returns once every running node has had time to apply the change.
-fn set_partition(data_dir: &Path, partition: Partition, output: Output) -> Result<()> {
+fn set_partition(data_dir: &Path, partition: Partition, print_result: PrintResult<'_>) -> Result<()> {
     let layout = Layout::new(data_dir)?;
     let definition = Definition::read_file(&layout)?;
     let node_count =
@@ -101,5 +101,5 @@ fn set_partition(data_dir: &Path, partition: Partition, output: Output) -> Resul
     std::thread::sleep(3 * PARTITION_POLL_INTERVAL);
     let text =
         if partition.groups.is_empty() { "All links are restored." } else { "The links between the groups are cut." };
-    output.print_result(&partition, text)
+    print_result(serde_json::json!(partition), text.to_owned())
 }

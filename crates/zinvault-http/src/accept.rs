@@ -22,11 +22,11 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use zinvault_config::address::to_source;
+use zinvault_wire::{ErrorCode, SEGMENT_LENGTH, WireError};
 
-use super::connections::{Connection, ConnectionTable, TOLERATED_IDLE_TIME};
-use super::memory::ConnectionPeak;
-use super::metering::{MeteredSocket, RequestBody, ResponseBody};
-use crate::{ErrorCode, SEGMENT_LENGTH, WireError};
+use crate::connections::{Connection, ConnectionTable, TOLERATED_IDLE_TIME};
+use crate::memory::ConnectionPeak;
+use crate::metering::{MeteredSocket, RequestBody, ResponseBody};
 
 const LISTEN_BACKLOG: u32 = 8192;
 /// Closes a connection that sends no complete request head, or accepts no response bytes, for this long. It exceeds

@@ -19,8 +19,8 @@ use zinvault_net::faults::FaultConfig;
 use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
 use zinvault_node::keys::generate_node_key;
 
-use super::cluster::{ClientInfo, Cluster, GatewayInfo, NodeInfo, ProcessInfo};
-use super::settings::{Endpoint, Layout, Settings};
+use crate::cluster::{ClientInfo, Cluster, GatewayInfo, NodeInfo, ProcessInfo};
+use crate::settings::{Endpoint, Layout, Settings};
 
 /// What each account can pay for, and what even three operators can hold.
 const FUNDED_BYTES: u64 = 200 << 30;
@@ -30,7 +30,7 @@ const SEALING_RATE: u64 = 96 << 20;
 
 /// Creates the network, and returns its description without pids.
 pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
-    let parameters = crate::parameters::build_parameters(&settings.profile, &settings.set)?;
+    let parameters = zinvault_config::parameters::build_parameters(&settings.profile, &settings.set)?;
     settings.check_addresses()?;
     let delay_seed = rand::random::<u32>().into();
     let node_indices = (0..settings.operators + settings.observers).into_par_iter();

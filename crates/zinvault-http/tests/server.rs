@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use zinvault_wire::server::{HttpServer, bind_listener, check_body_fields, read_body};
+use zinvault_http::{HttpServer, bind_listener, check_body_fields, read_body};
 
 const MAX_CONNECTION_COUNT: usize = 8;
 const POST_HEAD: &str = "POST / HTTP/1.1\r\nconnection: close\r\n";

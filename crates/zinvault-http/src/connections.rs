@@ -20,7 +20,7 @@ const EXPECTED_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 /// A request that lags less is closed only for a source that holds less, or at twice the limit on buffers.
 const TOLERATED_LAG: Duration = Duration::from_secs(1);
 /// The same for a connection without a request. It lets the server read a request head that has already arrived.
-pub(super) const TOLERATED_IDLE_TIME: Duration = Duration::from_millis(50);
+pub(crate) const TOLERATED_IDLE_TIME: Duration = Duration::from_millis(50);
 /// A client's socket accepts a download in bursts, so bytes that it took early excuse a later wait of up to this.
 const MAX_DOWNLOAD_LEAD: Duration = Duration::from_secs(16);
 /// Downloads may exceed the limit on buffers by this fraction, for sources that have less than its square.
@@ -157,7 +157,7 @@ impl Entries {
 }
 
 /// All open connections of one server.
-pub(super) struct ConnectionTable {
+pub(crate) struct ConnectionTable {
     pub max_connection_count: usize,
     max_buffered_bytes: usize,
     entries: Mutex<Entries>,
@@ -196,7 +196,7 @@ impl ConnectionTable {
 }
 
 /// One connection's entry in the table, which is removed on drop.
-pub(super) struct Connection {
+pub(crate) struct Connection {
     table: Arc<ConnectionTable>,
     id: u64,
     /// Cancelled when the connection must close.
@@ -262,7 +262,7 @@ impl Drop for Connection {
 }
 
 /// The right of a download to its buffer, until drop.
-pub(super) struct DownloadReservation {
+pub(crate) struct DownloadReservation {
     connection: Arc<Connection>,
     length: usize,
 }
@@ -277,7 +277,7 @@ impl Drop for DownloadReservation {
 }
 
 /// Memory that is held for a connection's client until drop.
-pub(super) struct BufferCharge {
+pub(crate) struct BufferCharge {
     pub connection: Arc<Connection>,
     length: usize,
 }

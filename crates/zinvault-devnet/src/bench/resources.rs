@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use crate::devnet::cluster::{Cluster, ProcessInfo};
+use crate::cluster::{Cluster, ProcessInfo};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 

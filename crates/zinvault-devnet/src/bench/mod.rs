@@ -38,9 +38,7 @@ use self::scrape::NodeHistory;
 use self::statistics::Statistics;
 use self::upload::{AcceptedUpload, UploadClass};
 use self::workload::PlannedUpload;
-use crate::devnet::cluster::Cluster;
-use crate::output::Output;
-use crate::process::run_async;
+use crate::cluster::Cluster;
 
 /// Receipts that have arrived and wait for verification. At this count, fetching pauses.
 const VERIFICATION_QUEUE_LENGTH: usize = 16_384;
@@ -196,20 +194,39 @@ fn build_http_client() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder().no_proxy().build()
 }
 
+/// What the command prints.
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+pub enum Outcome {
+    Load(Box<Report>),
+    RecordCheck(record::CheckReport),
+}
+
+impl Outcome {
+    /// Fails if a promise was violated, or if a load got no receipt.
+    pub fn require_success(&self) -> Result<()> {
+        match self {
+            Self::RecordCheck(report) => report.violations.require_none(),
+            Self::Load(report) => {
+                report.violations.require_none()?;
+                ensure!(report.receipts > 0, "no upload got a receipt");
+                Ok(())
+            }
+        }
+    }
+}
+
 /// Runs the command.
-pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<Outcome> {
+    let runtime = Runtime::new().context("cannot start the async runtime")?;
     if let Some(path) = arguments.check_record.clone() {
-        let report = run_async(async { record::check_record(&Run::start(arguments)?, &path).await })?;
-        output.print_result(&report, serde_json::to_string(&report)?)?;
-        return report.violations.require_none();
+        let report = runtime.block_on(async { record::check_record(&Run::start(arguments)?, &path).await })?;
+        return Ok(Outcome::RecordCheck(report));
     }
     let read_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(READ_THREAD_COUNT).enable_all().build()?;
-    let report = run_async(async { measure_cluster(&Run::start(arguments)?, &read_runtime).await })?;
-    output.print_result(&report, serde_json::to_string(&report)?)?;
-    report.violations.require_none()?;
-    ensure!(report.receipts > 0, "no upload got a receipt");
-    Ok(())
+    let report = runtime.block_on(async { measure_cluster(&Run::start(arguments)?, &read_runtime).await })?;
+    Ok(Outcome::Load(Box::new(report)))
 }
 
 async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Report> {

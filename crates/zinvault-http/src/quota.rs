@@ -9,8 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zinvault_ledger::ids::AccountId;
-
-use crate::{ErrorCode, WireError};
+use zinvault_wire::{ErrorCode, WireError};
 
 /// One bounded resource.
 pub struct Quota {

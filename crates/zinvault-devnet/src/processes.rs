@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
-use super::cluster::ProcessInfo;
+use crate::cluster::ProcessInfo;
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
