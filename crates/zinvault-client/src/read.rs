@@ -17,7 +17,7 @@ use zinvault_seal::content::{ContentError, Subtree, count_segments};
 
 use crate::lookup::DealState;
 use crate::read_ahead::{MAX_WINDOW_LENGTH, read_ahead};
-use crate::transport::{CallError, Hedge, Node, sort_by_health};
+use crate::transport::{CallError, Hedge, Node, sort_by_latency};
 use crate::wire::{
     DealAddress, DealSegmentRequest, ErrorCode, RecoverSegmentRequest, SEGMENT_LENGTH, Segment, SegmentRequest,
     SegmentResponse, VolumeLocation, WireError,
@@ -229,7 +229,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
             }
         };
         let mut hedge = Hedge::new(directory.list_nodes(), &self.client.segment_delay, call_node);
-        hedge.prioritize_nodes(sort_by_health(self.holders.lock().clone()));
+        hedge.prioritize_nodes(directory.list_nearest_nodes(1));
+        hedge.prioritize_nodes(sort_by_latency(self.holders.lock().clone()));
         let mut volume_ids = BTreeSet::new();
         let (mut has_looked_up, mut has_index_answer, mut has_checked_access) = (false, false, false);
         while let Some((node, answer)) = hedge.wait_for_response().await {
@@ -258,7 +259,7 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
                 self.check_not_absent().await?;
             }
             let operator_ids: BTreeSet<_> = volumes.iter().flat_map(|volume| &volume.operator_ids).collect();
-            let holders = directory.find_operators(operator_ids);
+            let holders = sort_by_latency(directory.find_operators(operator_ids));
             self.add_holders(&holders);
             self.holders.lock().retain(|holder| !Arc::ptr_eq(holder, &node));
             hedge.prioritize_nodes(holders);

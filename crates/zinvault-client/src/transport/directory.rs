@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
@@ -95,6 +96,17 @@ impl Directory {
         self.sort_by_preference(self.operators.read().values().chain(&self.configured_nodes).cloned().collect())
     }
 
+    /// Lists up to `max_count` nodes with a measured round trip and no recent failure, nearest first.
+    ///
+    /// The order is stable, so a caller that retries must not rely on these nodes alone.
+    pub fn list_nearest_nodes(&self, max_count: usize) -> Vec<Arc<Node>> {
+        let operators = self.operators.read();
+        let nodes = operators.values().chain(&self.configured_nodes);
+        let mut nodes = Vec::from_iter(nodes.filter_map(|node| Some((node.round_trip.get_estimate()?, node))));
+        nodes.sort_unstable_by_key(|(round_trip, _)| *round_trip);
+        nodes.into_iter().map(|(_, node)| node).filter(|node| !node.is_backing_off()).take(max_count).cloned().collect()
+    }
+
     /// Like [`sort_by_health`], with the preferred operators and the configured nodes first among the healthy ones.
     fn sort_by_preference(&self, mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
         nodes.shuffle(&mut rand::rng());
@@ -130,4 +142,41 @@ pub(crate) fn sort_by_health(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
     nodes.shuffle(&mut rand::rng());
     nodes.sort_by_cached_key(|node| node.is_backing_off());
     nodes
+}
+
+/// Sorts `nodes` by their round trips. Unmeasured ones follow, and those that failed recently come last.
+pub(crate) fn sort_by_latency(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
+    nodes.sort_by_cached_key(|node| {
+        (node.is_backing_off(), node.round_trip.get_estimate().unwrap_or(Duration::MAX), node.random_rank)
+    });
+    nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transport::CallError;
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_are_ranked_by_health_and_then_by_round_trip() {
+        let pools = ConnectionPools::new(Default::default(), Default::default()).unwrap();
+        let round_trips = [("unmeasured", None), ("far", Some(300)), ("failed", Some(1)), ("near", Some(20))];
+        let nodes = round_trips.map(|(url, round_trip_ms)| {
+            let node = Node::new(None, url, &pools);
+            round_trip_ms.into_iter().for_each(|it| node.round_trip.record_sample(Duration::from_millis(it)));
+            node
+        });
+        (0..8).for_each(|_| nodes[2].record_error(&CallError::Timeout));
+        let list_urls = |nodes: Vec<Arc<Node>>| Vec::from_iter(nodes.iter().map(|node| node.url.clone()));
+        assert_eq!(list_urls(sort_by_latency(nodes.to_vec())), ["near", "far", "unmeasured", "failed"]);
+        let directory = Directory {
+            pools,
+            configured_nodes: nodes.to_vec(),
+            operators: RwLock::default(),
+            ids_by_key: RwLock::default(),
+            preferred_ids: Mutex::default(),
+        };
+        assert_eq!(list_urls(directory.list_nearest_nodes(3)), ["near", "far"]);
+        assert_eq!(list_urls(directory.list_nearest_nodes(1)), ["near"]);
+    }
 }

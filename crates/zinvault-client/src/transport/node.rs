@@ -14,8 +14,9 @@ use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::version::UnsupportedVersion;
 use zinvault_upload::NodeHealth;
 
-use super::clock;
+use super::latency::RoundTrip;
 use super::pools::{ConnectionPools, Pool};
+use super::{clock, progress};
 use crate::wire::{self, ErrorBody, ErrorCode, NodeReport, Request, UploadResponse, WireError};
 
 /// The longest wait for a response's headers, and for each further part of its body.
@@ -87,6 +88,8 @@ pub(crate) struct Node {
     pub url: String,
     /// Orders otherwise equal nodes, differently in each client.
     pub random_rank: u32,
+    /// Measured by every call that the node answers without waiting.
+    pub round_trip: RoundTrip,
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
@@ -104,6 +107,7 @@ impl Node {
             operator_id,
             url: url.to_owned(),
             random_rank: rand::random(),
+            round_trip: RoundTrip::default(),
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),
@@ -141,8 +145,13 @@ impl Node {
     ) -> Result<R::Response, CallError> {
         let _permit = pool.permits.acquire().await;
         let request = self.build_request(pool, Method::POST, R::PATH).body(codec::encode(request));
-        decode_response(timeout(wait + READ_TIMEOUT, self.send_http_request(request)).await??, R::MAX_RESPONSE_LENGTH)
-            .await
+        let start_time = Instant::now();
+        let response = timeout(wait + READ_TIMEOUT, self.send_http_request(request)).await??;
+        // A response to a long poll only bounds the round trip from above.
+        if wait.is_zero() || self.round_trip.get_estimate().is_some_and(|estimate| start_time.elapsed() < estimate) {
+            self.round_trip.record_sample(start_time.elapsed());
+        }
+        decode_response(response, R::MAX_RESPONSE_LENGTH).await
     }
 
     /// Fetches what the node says about itself.
@@ -266,10 +275,12 @@ async fn read_response(response: reqwest::Response, max_length: usize) -> Result
 
 async fn read_body(mut response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {
     let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(max_length as u64) as usize);
+    progress::report_headers(response.content_length().unwrap_or(u64::MAX).min(max_length as u64));
     while let Some(chunk) = timeout(READ_TIMEOUT, response.chunk()).await?? {
         if body.len() + chunk.len() > max_length {
             return Err(CallError::Invalid(format!("the body exceeds the limit of {max_length} bytes")));
         }
+        progress::report_bytes(chunk.len());
         body.extend_from_slice(&chunk);
     }
     Ok(body)
