@@ -55,7 +55,7 @@ fn list_temporary_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// Syncs `file`, renames it to `path` and syncs the directory.
 pub fn commit_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().sync_all()?;
+    crate::sync_all(file.as_file())?;
     file.into_temp_path().persist(path)?;
     sync_directory(get_parent_directory(path))
 }
@@ -108,7 +108,7 @@ pub fn create_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()>
 
 /// Syncs `file` and renames it to `path`, which must not exist. The rename is durable once the directory is synced.
 pub fn publish_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().sync_all()?;
+    crate::sync_all(file.as_file())?;
     Ok(file.into_temp_path().persist_noclobber(path)?)
 }
 

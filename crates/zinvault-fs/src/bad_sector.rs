@@ -46,10 +46,11 @@ fn read_pages(
     Ok(())
 }
 
-fn probe_device(directory: &Path) -> io::Result<()> {
+/// Writes, syncs and reads one byte of an unnamed file in `directory`.
+pub fn probe_device(directory: &Path) -> io::Result<()> {
     let file = tempfile::tempfile_in(directory)?;
     file.write_all_at(&[1], 0)?;
-    file.sync_data()?;
+    crate::sync_data(&file)?;
     file.read_exact_at(&mut [0], 0)
 }
 

@@ -11,7 +11,7 @@ pub fn get_parent_directory(path: &Path) -> &Path {
 
 /// Makes the entries of `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
+    crate::sync_all(&File::open(directory)?)
 }
 
 /// Durably creates `directory` and its missing ancestors.

@@ -44,7 +44,7 @@ impl FileWrite {
 /// Returns the results in the order of `writes`. A failed write does not affect the others.
 pub fn write_file_group(writes: &[FileWrite]) -> Vec<io::Result<()>> {
     let files: Vec<_> = writes.iter().map(FileWrite::write_temporary_file).collect();
-    let file_syncs = sync_concurrently(&files, |file| file.iter().try_for_each(|file| file.as_file().sync_all()));
+    let file_syncs = sync_concurrently(&files, |file| file.iter().try_for_each(|file| crate::sync_all(file.as_file())));
     let synced_files = file_syncs.into_iter().zip(files).map(|(result, file)| result.and(file));
     let renames: Vec<_> = writes.iter().zip(synced_files).map(|(write, file)| write.rename_file(file?)).collect();
 

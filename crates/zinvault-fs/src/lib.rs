@@ -9,6 +9,7 @@ pub mod frame;
 mod group;
 mod lock;
 mod own_files;
+mod sync;
 mod text;
 pub mod version1;
 
@@ -18,9 +19,10 @@ pub use atomic::{
     resolve_output_path, stream_single_writer_file,
 };
 pub use backup::{restore_from_backup, write_backup};
-pub use bad_sector::{is_bad_sector, read_skipping_bad_sectors};
+pub use bad_sector::{is_bad_sector, probe_device, read_skipping_bad_sectors};
 pub use directory::{create_directory, create_leaf_directory, get_parent_directory, sync_directory};
 pub use group::{FileWrite, write_file_group};
 pub use lock::{lock_directory, lock_path};
 pub use own_files::{DAMAGED_EXTENSION, is_random_name, list_own_files, parse_padded_number, set_damaged_file_aside};
+pub use sync::{set_emulated_sync_delay, sync_all, sync_data};
 pub use text::{decode_text, read_text, read_text_file};

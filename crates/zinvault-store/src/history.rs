@@ -77,7 +77,7 @@ impl HistoryStore {
         }
         let sync_log = |&volume_id: &VolumeId| {
             let path = self.build_path(volume_id);
-            durable::ignore_not_found(File::open(&path).and_then(|file| file.sync_data()))
+            durable::ignore_not_found(File::open(&path).and_then(|file| zinvault_fs::sync_data(&file)))
                 .map(drop)
                 .with_path("sync", &path)
         };

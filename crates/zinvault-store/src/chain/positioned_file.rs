@@ -141,6 +141,6 @@ impl PositionedFile {
     /// Makes all earlier writes durable. A failure never counts as a full disk: the kernel may have dropped the
     /// pages, so a retry could succeed without writing them.
     pub fn sync(&self) -> StoreResult<()> {
-        self.file.sync_data().map_err(|source| StoreError::SyncFailed { path: self.path.clone(), source })
+        zinvault_fs::sync_data(&self.file).map_err(|source| StoreError::SyncFailed { path: self.path.clone(), source })
     }
 }

@@ -22,7 +22,7 @@ struct SyncingWriter<'a>(&'a File);
 
 impl Write for SyncingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes).and_then(|length| self.0.sync_data().map(|()| length))
+        self.0.write(bytes).and_then(|length| zinvault_fs::sync_data(self.0).map(|()| length))
     }
 
     fn flush(&mut self) -> io::Result<()> {

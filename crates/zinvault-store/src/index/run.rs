@@ -209,7 +209,7 @@ fn write_pages(path: &Path, entries: impl Iterator<Item = StoreResult<IndexEntry
         page.clear();
         page_count += 1;
         if page_count % PAGES_PER_SYNC == 0 || entries.peek().is_none() {
-            writer.flush().and_then(|()| writer.get_ref().sync_all()).with_path("sync", path)?;
+            writer.flush().and_then(|()| zinvault_fs::sync_all(writer.get_ref())).with_path("sync", path)?;
         }
     }
     Ok((entry_count, bucket_starts))

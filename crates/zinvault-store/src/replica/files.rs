@@ -123,7 +123,7 @@ impl DataFile {
     }
 
     pub fn sync(&self) -> StoreResult<()> {
-        self.open()?.sync_data().with_path("sync", &self.path)
+        zinvault_fs::sync_data(&self.open()?).with_path("sync", &self.path)
     }
 
     /// Returns the length in bytes, or zero if the file is missing.

@@ -88,7 +88,7 @@ impl VerifiedLargeFile {
         let (mut partial_file, path) = (self.file.as_file(), self.file.path().with_extension(EXTENSION));
         let writer = (partial_file.write_all(&self.outboard))
             .and_then(|()| LogWriter::finish_streamed_record(&path, partial_file, codec::encode(&self.deal)))
-            .and_then(|written| partial_file.sync_data().map(|()| written));
+            .and_then(|written| zinvault_fs::sync_data(partial_file).map(|()| written));
         let (writer, record) = writer.with_path("write", self.file.path())?;
         let file = self.file.persist(&path).map_err(|error| error.error).with_path("rename a file to", &path)?;
         durable::sync_parent_directory(&path).inspect_err(|_| super::delete_file(&path))?;
@@ -138,7 +138,7 @@ impl LargeFile {
     }
 
     pub fn sync(&self) -> StoreResult<()> {
-        self.file.sync_data().with_path("sync", &self.path)
+        zinvault_fs::sync_data(&self.file).with_path("sync", &self.path)
     }
 
     pub fn mark_removed(&self) {

@@ -98,7 +98,7 @@ impl LogFile {
                 return Err(StoreError::corrupt(&self.path, "an earlier write or sync failed"));
             }
             let written_length = self.written_length.load(Ordering::SeqCst);
-            self.record_failure(self.file.sync_data()).with_path("sync", &self.path)?;
+            self.record_failure(zinvault_fs::sync_data(&self.file)).with_path("sync", &self.path)?;
             *synced_length = written_length;
         }
         Ok(())
@@ -206,7 +206,7 @@ impl Log {
 pub(super) fn recover_log_file(path: PathBuf) -> StoreResult<Vec<StagedFile>> {
     let file = File::open(&path).with_path("open", &path)?;
     // The earlier process may have died before it synced records that will now replace a durable copy.
-    file.sync_data().with_path("sync", &path)?;
+    zinvault_fs::sync_data(&file).with_path("sync", &path)?;
     let file_length = file.metadata().with_path("inspect", &path)?.len();
     let RecoveredDeals { deals, integrity, .. } = RecoveredDeals::read(&path, &file, true)?;
     let mut records = Vec::new();
