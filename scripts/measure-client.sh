@@ -104,7 +104,7 @@ run_library_example() {
     if [[ -n ${STORE_FILES:-} ]]; then
         "$STORE_FILES" "$@"
     else
-        cargo run -q --release --manifest-path "$manifest_path" -p zinvault-client --example store_files -- "$@"
+        cargo run -q --release --manifest-path "$manifest_path" -p zinvault-catalog --example store_files -- "$@"
     fi
 }
 

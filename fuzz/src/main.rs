@@ -12,7 +12,6 @@ use std::sync::LazyLock;
 use libfuzzer_sys::fuzz_target;
 use peak_alloc::PeakAlloc;
 // `private_modules::manifest` imports this from the crate root.
-use zinvault_client::FileDigest;
 
 use crate::targets::{Case, TARGETS};
 

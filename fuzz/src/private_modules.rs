@@ -12,7 +12,7 @@ use zinvault_ledger::codec;
 use crate::fixture::CONTENT;
 use crate::targets::Case;
 
-#[path = "../../crates/zinvault-client/src/catalog/manifest.rs"]
+#[path = "../../crates/zinvault-catalog/src/manifest.rs"]
 mod manifest;
 #[path = "../../crates/zinvault-gateway/src/http/range.rs"]
 mod range;

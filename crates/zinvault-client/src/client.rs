@@ -1,21 +1,22 @@
 //! The client handle, which owns the background tasks. Its operations are in the modules named after them.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use zinvault_ledger::ids::Height;
 
-use crate::catalog::Catalogs;
 use crate::chain::{LightClient, ProofCache, StateReader};
 use crate::config::ClientConfig;
+use crate::log_reader::LogSources;
 use crate::lookup::Lookup;
 use crate::transport::HedgeDelay;
 use crate::upload::{Sender, Tracker};
 use crate::withholding::refresh_known_orders;
-use crate::{ClientError, Network, SetupError};
+use crate::{ClientError, DealHistory, Network, SetupError};
 
 const DELAY_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -28,7 +29,10 @@ pub struct Client {
     pub(crate) sender: Sender,
     pub(crate) tracker: Arc<Tracker>,
     pub(crate) segment_delay: HedgeDelay,
-    pub(crate) catalogs: Catalogs,
+    pub(crate) log_sources: LogSources,
+    pub(crate) deal_history: OnceLock<Box<dyn DealHistory>>,
+    pub(crate) handle: Weak<Client>,
+    pub(crate) data_directory: Option<PathBuf>,
     next_warning_time: Mutex<Instant>,
     /// Dropping the client aborts them.
     _tasks: JoinSet<()>,
@@ -51,7 +55,10 @@ impl Client {
         Ok(Arc::new_cyclic(|client| {
             tasks.spawn(refresh_known_orders(client.clone(), light_client.network.time_unit()));
             Self {
-                catalogs: Catalogs::new(client.clone(), data_directory),
+                log_sources: LogSources::default(),
+                deal_history: OnceLock::new(),
+                handle: client.clone(),
+                data_directory,
                 state: state.clone(),
                 proofs: ProofCache::new(light_client.clone()),
                 lookup: Lookup::spawn(&light_client, state),
@@ -73,6 +80,11 @@ impl Client {
     /// Returns the network's constants.
     pub fn network(&self) -> &Network {
         &self.light_client.network
+    }
+
+    /// Returns the height of the last block that is known to be final, without any I/O.
+    pub fn get_finalized_height(&self) -> Height {
+        self.light_client.get_finalized_height()
     }
 
     /// Stores the latest checkpoint in the data directory, if there is one. A running client also does so regularly.

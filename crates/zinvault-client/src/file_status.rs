@@ -141,7 +141,7 @@ impl Client {
     }
 
     /// Finds the unproven deal that an upload by `account_id` would continue with.
-    pub(crate) async fn find_live_deal(
+    pub async fn find_live_deal(
         &self,
         account_id: AccountId,
         file_id: FileId,

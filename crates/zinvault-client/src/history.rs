@@ -207,10 +207,9 @@ impl Client {
 
     /// Describes the catalog's deals before `first_deal`. Sequences start at zero again once all deals have expired.
     async fn describe_lapsed_deals(&self, first_deal: &DealEntry) -> Option<String> {
-        let catalog = self.catalogs.find_catalog(&first_deal.account_id).filter(|_| first_deal.sequence == 0)?;
-        let file = catalog.get_recent_view().await.find_file(&first_deal.file_id).await?;
-        let deal_count =
-            file.deals.iter().filter(|deal| deal.is_saved && deal.expires_at_ms <= first_deal.recorded_at_ms).count();
+        let history = self.find_deal_history(&first_deal.account_id).filter(|_| first_deal.sequence == 0)?;
+        let deals = history.fetch_past_deals(&first_deal.account_id, &first_deal.file_id).await;
+        let deal_count = deals.expiry_times_ms.iter().filter(|&&time_ms| time_ms <= first_deal.recorded_at_ms).count();
         (deal_count > 0).then(|| {
             format!(
                 "the events of {deal_count} earlier deals are missing: they expired before the file was stored again"

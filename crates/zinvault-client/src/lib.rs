@@ -1,5 +1,7 @@
 //! Uploads, verified reads and receipt verification, for programs that trust no operator.
 //!
+//! Files have ids only. `zinvault-catalog` adds names, and lists an account's uploads.
+//!
 //! ```no_run
 //! # async fn store_and_read() -> Result<(), Box<dyn std::error::Error>> {
 //! use zinvault_client::config::ClientConfig;
@@ -7,24 +9,23 @@
 //!
 //! let config = ClientConfig::read_file("client.toml".as_ref())?;
 //! let (client, account) = (Client::from_config(&config)?, AccountKey::from_config(&config)?);
-//! let receipt = client.upload_file(&UploadRequest::from_bytes(account, "a filing")).await?;
+//! let receipt = client.upload_unlisted_file(&UploadRequest::from_bytes(account, "a filing")).await?;
 //! let bytes = client.open_file(receipt.entry().file_id).await?.read_to_vec().await?;
 //! assert_eq!(bytes, b"a filing");
-//! client.publish_catalogs().await?;
 //! # Ok(())
 //! # }
 //! ```
 
 mod account;
-pub mod archive;
 mod audit;
-pub mod catalog;
 mod chain;
 mod client;
 pub mod config;
+mod deal_history;
 mod error;
 mod file_status;
 mod history;
+mod log_reader;
 mod lookup;
 mod network;
 mod network_status;
@@ -32,6 +33,7 @@ mod read;
 mod read_ahead;
 pub mod receipt;
 mod secrets;
+pub mod term;
 mod transport;
 mod upload;
 mod withholding;
@@ -40,22 +42,18 @@ pub use account::{AccountKey, AccountStatus};
 pub use audit::{AuditVerdict, CopyAudit, FileAudit};
 pub use chain::read_checkpoint;
 pub use client::Client;
+pub use deal_history::{DealHistory, PastDeals};
 pub use error::{ClientError, SetupError};
 pub use file_status::{Availability, FileDeal, FileState, FileStatus, ReplicaStatus};
 pub use history::{FileHistory, HistoryDeal, HistoryEvent};
+pub use log_reader::{AccountState, LocationResult};
 pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::FileReader;
-pub use secrets::SecretScanner;
+pub use secrets::{SecretScanner, check_content};
 pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
 pub use upload::{Content, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest};
 pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_http::run_blocking;
-pub use zinvault_wire as wire;
-#[cfg(not(test))]
-pub use zinvault_wire::time;
-
-#[cfg(test)]
-#[path = "test_clock.rs"]
-pub mod time;
+pub use zinvault_wire::{self as wire, time};

@@ -83,12 +83,12 @@ impl Network {
         self.current_parameters.read().compute_price(size)
     }
 
-    pub(crate) fn get_current_parameters(&self) -> Parameters {
+    pub fn get_current_parameters(&self) -> Parameters {
         self.current_parameters.read().clone()
     }
 
     /// Like [`Network::compute_price`], for a catalog entry.
-    pub(crate) fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits {
+    pub fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits {
         self.current_parameters.read().compute_entry_price(size, is_attached)
     }
 
@@ -97,7 +97,7 @@ impl Network {
         self.current_parameters.read().rules().has_catalog_log
     }
 
-    pub(crate) fn get_genesis_balance(&self, account_id: &AccountId) -> Credits {
+    pub fn get_genesis_balance(&self, account_id: &AccountId) -> Credits {
         self.genesis_balances.get(account_id).copied().unwrap_or(0)
     }
 

@@ -77,7 +77,7 @@ impl Client {
     }
 
     /// Returns the local time, corrected by the median offset of the operators that have answered. It needs no I/O.
-    pub(crate) fn estimate_network_time(&self) -> u64 {
+    pub fn estimate_network_time(&self) -> u64 {
         let mut nodes = self.light_client.list_followed_nodes();
         nodes.sort_by_key(Arc::as_ptr);
         nodes.dedup_by_key(|node| Arc::as_ptr(node));
@@ -91,7 +91,7 @@ impl Client {
     }
 
     /// Fetches the verified timestamp of the final block at `height`.
-    pub(crate) async fn fetch_block_time(&self, height: Height) -> Result<u64, ClientError> {
+    pub async fn fetch_block_time(&self, height: Height) -> Result<u64, ClientError> {
         let call_node = |node: Arc<Node>| async move {
             let response = node.send_request(&HeaderProofRequest { heights: vec![height] }).await?;
             self.light_client.verify_anchor(&node, &response.anchor).await?;

@@ -118,7 +118,7 @@ impl Write for SecretScanner {
 }
 
 /// Applies [`SecretScanner::check_no_secret`] to the content of `request`, unless its caller has.
-pub(crate) async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
+pub async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
     if request.is_scanned {
         return Ok(());
     }

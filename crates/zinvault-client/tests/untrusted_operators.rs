@@ -12,6 +12,8 @@ use futures::TryStreamExt;
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use zinvault_archive::download_file;
+use zinvault_catalog::CatalogClient;
 use zinvault_client::receipt::{Receipt, ReceiptError, ReceiptForm, ReceiptVerifier};
 use zinvault_client::wire::ErrorCode;
 use zinvault_client::{AccountKey, Client, ClientError, Content, Network, Progress, UploadRequest, read_checkpoint};
@@ -48,7 +50,7 @@ async fn read_file(client: &Arc<Client>, file_id: FileId) -> Result<Vec<u8>, Cli
 
 #[tokio::test]
 async fn expired_file_is_not_published() {
-    use zinvault_client::catalog::{Catalog, Change, Entry, memory_store::MemoryStore};
+    use zinvault_catalog::{Catalog, Change, Entry, memory_store::MemoryStore};
 
     let (client, request) = (MockNetwork::start().await.start_client(), make_request(b"renewed elsewhere"));
     let (account, directory) = (request.account.clone(), tempfile::tempdir().unwrap());
@@ -59,7 +61,7 @@ async fn expired_file_is_not_published() {
         change.set_entry(&Entry { expires_at_ms: Some(1), ..Entry::new(path.into(), &deal, Default::default(), 1) });
     }
     catalog.apply_change(change).await.unwrap();
-    let archive = zinvault_client::archive::Archive::new(client, account, directory.path());
+    let archive = zinvault_archive::Archive::new(client, account, directory.path());
     let entries = archive.list_stored_entries(&catalog.get_local_view(), b"").await.unwrap();
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.path[..])), [b"stored"]);
 }
@@ -214,7 +216,7 @@ async fn one_honest_holder_is_enough_for_a_read_and_none_is_an_error() {
         network.set_behavior(HOLDERS, behavior);
         let client = network.start_client();
         assert!(matches!(read_file(&client, file_id).await, Err(ClientError::Unavailable(_))), "{behavior:?}");
-        assert!(client.download_file(file_id, &directory.path().join("output")).await.is_err());
+        assert!(download_file(&client, file_id, None, &directory.path().join("output")).await.is_err());
         assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0, "{behavior:?}");
     }
 }

@@ -60,6 +60,11 @@ impl Client {
         self.light_client.fetch_parameters().await
     }
 
+    /// Updates the prices of [`Client::network`], unless that was done within the last time unit.
+    pub async fn refresh_prices(&self) -> Result<(), ClientError> {
+        self.light_client.refresh_prices().await
+    }
+
     /// Returns the parameters as of the last time unit, or the last known ones while the network does not answer.
     pub async fn get_recent_parameters(&self) -> Parameters {
         let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.light_client.refresh_prices()).await;

@@ -11,9 +11,9 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::{SavedError, SavedProof};
 
 use crate::ClientError;
-use crate::archive::term::has_most_of_term_left;
 use crate::chain::{ChainStatus, LightClient, ProofCache, StateReader};
 use crate::receipt::{Receipt, VolumeProof};
+use crate::term::has_most_of_term_left;
 use crate::time::get_current_time_ms;
 use crate::transport::{Batch, CallError, Hedge, Node};
 use crate::wire::{

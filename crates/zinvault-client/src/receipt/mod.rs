@@ -114,7 +114,7 @@ impl VolumeProof {
 
 /// The parts of a receipt that no node can rebuild once its volume has expired.
 #[derive(Debug, Clone, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(crate) struct ReceiptProofs {
+pub struct ReceiptProofs {
     pub deal: DealProof,
     pub saved: SavedProof,
 }
@@ -143,11 +143,11 @@ impl Receipt {
     }
 
     /// Returns the hash of the catalog entry that is proven to be saved with the file.
-    pub(crate) fn catalog_entry_id(&self) -> Option<Hash> {
+    pub fn catalog_entry_id(&self) -> Option<Hash> {
         self.catalog_entry_id
     }
 
-    pub(crate) fn deal_index(&self) -> u32 {
+    pub fn deal_index(&self) -> u32 {
         self.deal.deal_index
     }
 
@@ -166,12 +166,12 @@ impl Receipt {
         &self.volume.chain
     }
 
-    pub(crate) fn to_proofs(&self) -> ReceiptProofs {
+    pub fn to_proofs(&self) -> ReceiptProofs {
         ReceiptProofs { deal: DealProof::clone(&self.deal), saved: self.volume.proof.clone() }
     }
 
     /// Returns the request that a newer chain proof for this receipt answers.
-    pub(crate) fn get_chain_request(&self) -> ChainProofRequest {
+    pub fn get_chain_request(&self) -> ChainProofRequest {
         ChainProofRequest { seal_height: self.saved().seal_height(), outcome_height: self.volume.proof.outcome_height }
     }
 

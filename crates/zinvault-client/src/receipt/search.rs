@@ -11,7 +11,7 @@ use super::{Receipt, ReceiptProofs, VolumeProof};
 use crate::file_status::RECEIPT_ATTEMPT_COUNT;
 use crate::lookup::{DealState, FoundDeal, UnverifiedReceipt};
 use crate::wire::ChainProofRequest;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, PastDeals};
 
 const MAX_CONCURRENT_VERIFICATIONS: usize = 16;
 /// Bounds the wait for the blocks that confirm a saved file.
@@ -83,11 +83,7 @@ impl Client {
     }
 
     /// Like [`Client::list_receipts`], for a file in a catalog. Its entry is visible k blocks before its receipt.
-    pub(crate) async fn wait_for_receipts(
-        &self,
-        file_id: FileId,
-        account_id: AccountId,
-    ) -> Result<Vec<Receipt>, ClientError> {
+    pub async fn wait_for_receipts(&self, file_id: FileId, account_id: AccountId) -> Result<Vec<Receipt>, ClientError> {
         let (network, start_time) = (self.network(), tokio::time::Instant::now());
         let timeout = MAX_TIME_UNITS_PER_CONFIRMATION * network.confirmation_depth() as u32 * network.time_unit();
         loop {
@@ -100,7 +96,7 @@ impl Client {
     }
 
     /// Like [`Client::list_receipts`], but omits a first receipt that lies in an unreadable part of the catalog.
-    pub(crate) async fn list_readable_receipts(
+    pub async fn list_readable_receipts(
         &self,
         file_id: FileId,
         account_id: AccountId,
@@ -152,9 +148,8 @@ impl Client {
         let own_entries = receipts.iter().map(Receipt::entry).filter(|entry| entry.account_id == account_id);
         let sequences = Vec::from_iter(own_entries.map(|entry| entry.sequence));
         let has_gaps = sequences.iter().any(|&sequence| sequence as usize >= sequences.len());
-        let Some(catalog) = self.catalogs.find_catalog(&account_id).filter(|_| has_gaps) else { return };
-        let Some(file) = catalog.get_recent_view().await.find_file(&file_id).await else { return };
-        for proofs in file.renewal_receipts {
+        let Some(history) = self.find_deal_history(&account_id).filter(|_| has_gaps) else { return };
+        for proofs in history.fetch_past_deals(&account_id, &file_id).await.renewal_receipts {
             if !sequences.contains(&proofs.deal.entry.sequence) {
                 receipts.extend(self.verify_proofs(ProofSource::Catalog(proofs.into())).await);
             }
@@ -177,11 +172,10 @@ impl Client {
         }
         let mut catalog_error = None;
         for (account_id, min_sequence) in min_sequences {
-            let Some(catalog) = self.catalogs.find_catalog(&account_id).filter(|_| min_sequence > 0) else { continue };
-            let view = catalog.get_recent_view().await;
-            let first_receipt = view.find_file(&file_id).await.and_then(|file| file.first_receipt);
+            let Some(history) = self.find_deal_history(&account_id).filter(|_| min_sequence > 0) else { continue };
+            let PastDeals { first_receipt, error, .. } = history.fetch_past_deals(&account_id, &file_id).await;
             if first_receipt.as_ref().is_none_or(|proofs| proofs.deal.entry.sequence > 0) {
-                catalog_error = catalog_error.or(view.check_complete().err());
+                catalog_error = catalog_error.or(error);
             }
             if let Some(proofs) = first_receipt.filter(|proofs| proofs.deal.entry.sequence < min_sequence) {
                 deals.push((proofs.deal.entry, ProofSource::Catalog(proofs)));

@@ -25,9 +25,9 @@ use table::{DealPosition, SavedEvent, TrackedDeal, Wakeup};
 use tracker::Registration;
 pub(crate) use tracker::Tracker;
 
-use crate::archive::term::has_most_of_term_left;
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
+use crate::term::has_most_of_term_left;
 use crate::time::get_current_time_ms;
 use crate::transport::clock;
 use crate::wire::VolumeLocation;
@@ -82,8 +82,16 @@ impl UploadRequest {
 }
 
 impl Client {
-    /// Does the work of [`Client::upload_named_file`] on the network, without any check of the content or the catalog.
-    pub(crate) async fn save_deal(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
+    /// Stores a file and waits for its verified receipt, without listing it in the account's catalog.
+    ///
+    /// Temporary failures are retried without limit. Dropping the future is safe: a later call finds the deal.
+    pub async fn upload_unlisted_file(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
+        Box::pin(crate::check_content(request)).await?;
+        self.save_deal(request).await
+    }
+
+    /// Like [`Client::upload_unlisted_file`], without the check of the content for secrets.
+    pub async fn save_deal(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
         self.network().check_file_size(request.digest.size).map_err(ClientError::Refused)?;
         let (account_id, FileDigest { file_id, sha256, size, .. }) = (request.account.id, request.digest);
         let (sequence, catalog_entry) =
@@ -266,7 +274,9 @@ impl Driver<'_> {
         let duplicates = || deals.iter().filter(|deal| deal.entry.sequence >= self.request.min_sequence);
         if !duplicates().any(|deal| deal.is_live(now_ms)) {
             let voided_deals = duplicates().filter(|deal| matches!(deal.state, DealState::Voided));
-            voided_deals.for_each(|deal| self.client.record_refund(&deal.entry));
+            if let Some(history) = self.client.find_deal_history(&self.request.account.id) {
+                voided_deals.for_each(|deal| history.record_refund(&deal.entry));
+            }
         }
         // A deal of this upload always counts, so that a fast clock cannot cause a second payment.
         for deal in deals.iter().filter(|deal| !self.has_checked_funds && !has_most_of_term_left(&deal.entry, now_ms)) {

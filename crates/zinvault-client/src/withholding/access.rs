@@ -71,9 +71,10 @@ impl Client {
         if !orders.is_known_withheld(file_id) || reader_id.is_some_and(|id| orders.has_unexpired_deal(file_id, id)) {
             return Ok(());
         }
-        if let Some(catalog) = reader_id.and_then(|id| self.catalogs.find_catalog(&id))
-            && let Ok(Some(_)) =
-                tokio::time::timeout(self.network().time_unit(), catalog.get_local_view().find_file(&file_id)).await
+        if let Some(reader_id) = reader_id
+            && let Some(history) = self.find_deal_history(&reader_id)
+            && let Ok(true) =
+                tokio::time::timeout(self.network().time_unit(), history.has_known_file(&reader_id, &file_id)).await
         {
             return Ok(());
         }
@@ -85,7 +86,7 @@ impl Client {
         let deals = self.lookup.search_volumes(file_id, None, usize::MAX).await.deals;
         let live_deals = deals.iter().filter(|deal| deal.is_live(get_current_time_ms()));
         for account_id in BTreeSet::from_iter(live_deals.map(|deal| deal.entry.account_id)) {
-            if self.catalogs.find_catalog(&account_id).is_some()
+            if self.find_deal_history(&account_id).is_some()
                 && !self.state.orders.has_unexpired_deal(file_id, account_id)
             {
                 let _ = self.record_latest_deal(file_id, account_id).await;

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use zinvault_client::catalog::{EntryDocument, View};
+use zinvault_catalog::{CatalogClient, EntryDocument, View};
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::FileId;
 

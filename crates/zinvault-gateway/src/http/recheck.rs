@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use zinvault_client::catalog::{Catalog, Entry};
+use zinvault_catalog::{Catalog, Entry};
 use zinvault_client::time::get_current_time_ms;
 
 use crate::accounts::QUOTE_TIMEOUT;

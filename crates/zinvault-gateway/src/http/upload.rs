@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::time::Instant;
-use zinvault_client::catalog::{ArchivePath, Catalog, Guard, View, Write};
+use zinvault_catalog::{ArchivePath, Catalog, Guard, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_http::{convert_body_error, discard_body};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
-use zinvault_client::catalog::{Attributes, Catalog, Naming, PendingWrite, Repetition, StampedWrite, Write};
+use zinvault_catalog::{Attributes, Catalog, CatalogClient, Naming, PendingWrite, Repetition, StampedWrite, Write};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
@@ -267,7 +267,7 @@ async fn run_while_committed<T>(
 
 #[cfg(test)]
 mod tests {
-    use zinvault_client::catalog::memory_store::MemoryStore;
+    use zinvault_catalog::memory_store::MemoryStore;
     use zinvault_ledger::crypto::Keyring;
 
     use super::*;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
-use zinvault_client::catalog::Catalog;
+use zinvault_catalog::{Catalog, CatalogClient};
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
-use zinvault_client::archive::term::has_most_of_term_left;
 use zinvault_client::receipt::Receipt;
+use zinvault_client::term::has_most_of_term_left;
 use zinvault_client::wire::WireError;
 use zinvault_client::{AccountKey, Client, Progress, ProgressObserver, Stage, StageDurations, StageTimer};
 use zinvault_ledger::ids::{AccountId, FileId};

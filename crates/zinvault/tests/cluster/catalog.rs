@@ -4,6 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use serde_json::Value;
+use zinvault_catalog::CatalogClient;
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client, UploadRequest};
 

@@ -4,7 +4,7 @@ use std::process::Output;
 use std::time::Duration;
 
 use serde_json::Value;
-use zinvault_client::archive::Archive;
+use zinvault_archive::Archive;
 use zinvault_client::config::{ClientConfig, GatewayConfig, write_toml_file};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::{AccountKey, Client, UploadRequest};

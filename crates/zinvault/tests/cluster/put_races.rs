@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
-use zinvault_client::archive::{Archive, PutOptions, PutProgress, PutSummary};
+use zinvault_archive::{Archive, PutOptions, PutProgress, PutSummary};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client, Progress};
 use zinvault_devnet::processes::signal_if_running;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use s3s::dto::{Bucket, ListBucketsInput, ListBucketsOutput};
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
-use zinvault_client::catalog::{Change, Setting, compute_next_time};
+use zinvault_catalog::{Change, Setting, compute_next_time};
 use zinvault_client::time::get_current_time_ms;
 
 use super::object::to_timestamp;

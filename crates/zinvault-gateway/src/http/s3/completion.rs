@@ -9,7 +9,7 @@ use s3s::crypto::{Checksum, Md5};
 use s3s::dto::{ChecksumType, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::SetOnce;
-use zinvault_client::catalog::{Condition, Entry, PendingWrite};
+use zinvault_catalog::{Condition, Entry, PendingWrite};
 use zinvault_ledger::ids::FileId;
 
 use super::assembly::assemble_parts;

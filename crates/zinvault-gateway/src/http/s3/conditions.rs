@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use axum::http::HeaderMap;
 use s3s::dto::ETag;
 use s3s::{S3Result, s3_error};
-use zinvault_client::catalog::{Condition, Entry, EtagSet};
+use zinvault_catalog::{Condition, Entry, EtagSet};
 
 /// Parses the header `name`. A malformed value is an error, since ignoring it would drop a condition.
 fn parse_header<T>(headers: &HeaderMap, name: &str, parse_text: impl Fn(&str) -> Option<T>) -> S3Result<Option<T>> {

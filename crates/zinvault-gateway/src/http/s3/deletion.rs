@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use futures::future::join_all;
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
-use zinvault_client::catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite, compute_next_time};
+use zinvault_catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite, compute_next_time};
 
 use super::admission::SharedBodyState;
 use super::checksums::BodyCheck;

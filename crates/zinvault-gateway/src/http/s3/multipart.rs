@@ -6,7 +6,7 @@ use std::time::Duration;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tempfile::NamedTempFile;
-use zinvault_client::catalog::Setting;
+use zinvault_catalog::Setting;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::WireError;
 

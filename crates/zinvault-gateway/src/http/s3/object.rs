@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use s3s::dto::{ETag, Timestamp};
 use s3s::{S3Result, s3_error};
-use zinvault_client::catalog::{Attributes, Entry};
+use zinvault_catalog::{Attributes, Entry};
 use zinvault_ledger::ids::FileId;
 
 pub(super) const ETAG_HEADER: &str = "etag";

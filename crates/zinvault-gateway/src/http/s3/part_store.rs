@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tempfile::NamedTempFile;
-use zinvault_client::catalog::Attributes;
+use zinvault_catalog::Attributes;
 use zinvault_fs::append_log::{LogWriter, scan_log};
 use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, list_own_files};
 use zinvault_ledger::ids::AccountId;

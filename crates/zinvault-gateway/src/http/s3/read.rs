@@ -5,7 +5,7 @@ use std::ops::Range;
 use axum::http::{HeaderMap, StatusCode};
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_client::catalog::{Attributes, Entry};
+use zinvault_catalog::{Attributes, Entry};
 use zinvault_client::wire::WireError;
 
 use super::checksums::CHECKSUM_PREFIX;

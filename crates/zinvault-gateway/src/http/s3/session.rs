@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use s3s::dto::Owner;
 use s3s::{S3Request, S3Result, s3_error};
+use zinvault_catalog::{Catalog, Entry, Guard, PendingWrite, View, Write};
 use zinvault_client::ClientError;
-use zinvault_client::catalog::{Catalog, Entry, Guard, PendingWrite, View, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::ids::AccountId;
 

@@ -3,9 +3,7 @@
 use axum::http::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_client::catalog::{
-    Attributes, Change, Condition, Entry, Naming, Origin, PendingWrite, Write, compute_next_time,
-};
+use zinvault_catalog::{Attributes, Change, Condition, Entry, Naming, Origin, PendingWrite, Write, compute_next_time};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::deal::DealEntry;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use zinvault_catalog::CatalogClient;
 use zinvault_client::key_file::{generate_key_file, read_key_file};
 use zinvault_client::{AccountKey, AccountStatus, Client};
 use zinvault_ledger::crypto::Keyring;

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zinvault_client::archive::{Archive, ArchiveError, ArchivePath};
-use zinvault_client::catalog::{
-    Catalog, ManifestEntry, PathVersion, Revision, View, encode_manifest, get_real_time, is_at_or_below,
+use zinvault_archive::{Archive, ArchiveError, ArchivePath};
+use zinvault_catalog::{
+    Catalog, CatalogClient, ManifestEntry, PathVersion, Revision, View, encode_manifest, get_real_time, is_at_or_below,
 };
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_client::{ClientError, UploadRequest};

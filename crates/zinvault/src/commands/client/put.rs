@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use zinvault_client::archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
+use zinvault_archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
 
 use super::report::{Reporter, format_path, merge_fields, print_message};
 use super::session::{ArchiveArguments, PaymentArguments};

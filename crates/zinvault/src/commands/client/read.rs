@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zinvault_client::archive::{ArchiveError, read_receipt_file, write_standalone_receipt};
+use zinvault_archive::{ArchiveError, download_file, read_receipt_file, write_standalone_receipt};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::FileId;
@@ -53,7 +53,7 @@ pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
     let GetArguments { source, config, output: path } = arguments;
     let operation = config.run_with_client(async |client, config| {
         // A public file needs no key, so an unreadable key file must not prevent its download.
-        let download = |file_id| client.download_file_as(file_id, read_optional_key(config).unwrap_or_default(), &path);
+        let download = |file_id| download_file(client, file_id, read_optional_key(config).unwrap_or_default(), &path);
         // A search for deals waits for several operators, while a download needs one holder.
         if let Ok(file_id) = source.to_string_lossy().parse() {
             match download(file_id).await {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use zinvault_client::archive::{
+use zinvault_archive::{
     Archive, ArchiveError, Expiries, OwnedFile, RenewalOptions, RenewalQuote, RenewedFile, StoredFile,
 };
-use zinvault_client::catalog::{Change, Draft, View};
+use zinvault_catalog::{Change, Draft, View};
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_ledger::ids::FileId;
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use zinvault_client::archive::{FileReport, StoredFile};
+use zinvault_archive::{FileReport, StoredFile};
 use zinvault_client::time::format_timestamp;
 
 use crate::output::Output;

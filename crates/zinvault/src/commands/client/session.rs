@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use zinvault_client::archive::Archive;
-use zinvault_client::catalog::Catalog;
+use zinvault_archive::Archive;
+use zinvault_catalog::{Catalog, CatalogClient};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client};
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use zinvault_client::archive::{LineKind, StatementLine};
+use zinvault_archive::{LineKind, StatementLine};
 use zinvault_client::time::format_timestamp;
 use zinvault_ledger::ids::FileId;
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zinvault_client::archive::{ArchiveError, read_receipt_file, write_standalone_receipt};
+use zinvault_archive::{ArchiveError, read_receipt_file, write_standalone_receipt};
 use zinvault_client::receipt::{Receipt, ReceiptDocument, ReceiptError, ReceiptForm, ReceiptVerifier};
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_client::{FileDigest, Network, read_checkpoint};

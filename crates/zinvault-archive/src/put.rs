@@ -1,0 +1,378 @@
+//! Stores files and directories, and lists them in the catalog.
+//!
+//! Run again, it skips readable files with a valid local receipt, and the upload's own look-up finds the deals that
+//! were paid for without a receipt reaching the disk.
+
+mod confirmation;
+mod logged;
+mod receipts;
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::task::JoinSet;
+use zinvault_catalog::{Catalog, CatalogClient, Change, Entry, PendingWrite, PutPaths, View};
+use zinvault_client::receipt::{Receipt, ReceiptForm};
+use zinvault_client::{ClientError, Content, UploadRequest};
+use zinvault_ledger::deal::DealEntry;
+
+use super::naming::{build_root, describe_local_file, has_other_shape, select_roots};
+use super::put_progress::FileProgress;
+use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
+use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
+
+/// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
+const MAX_PENDING_FILES: usize = 24_000;
+/// The files that are being listed. They share one sync of the disk.
+const MAX_CONCURRENT_LISTINGS: usize = 256;
+/// The stored files that are being read back. Each holds one segment.
+const MAX_CONCURRENT_READS: usize = 64;
+const MAX_UNSENT_FILES: usize = 1024;
+/// A run with more catalog records, three for each file, publishes them in several commits.
+pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 90_000;
+/// A run of up to this many files and no directory lists them in the catalog log. Any other run commits.
+const MAX_LOGGED_FILES: usize = 32;
+/// A file's timeout grows by its size over this rate, in bytes a second.
+const MIN_STORE_RATE: u64 = 500_000;
+
+/// Settings of [`Archive::put_paths`] and [`Archive::quote_paths`].
+#[derive(Debug, Clone)]
+pub struct PutOptions {
+    /// Whether the catalog gets the files' paths. It lists their deals in any case.
+    pub store_manifest: bool,
+    /// The path in the catalog of each given path, in place of its last component.
+    pub root_name: Option<ArchivePath>,
+    /// How long a small file may wait for its receipt.
+    pub timeout: Duration,
+    /// The client's own key file and data directory. They and the receipt directory are never stored.
+    pub excluded_paths: Vec<PathBuf>,
+}
+
+/// A file with its saved receipt.
+#[derive(Debug, Clone)]
+pub struct StoredFile {
+    pub receipt: Receipt,
+    pub receipt_path: PathBuf,
+}
+
+/// The result for one local file.
+#[derive(Debug)]
+pub struct FileReport {
+    pub path: PathBuf,
+    pub result: Result<StoredFile, ArchiveError>,
+}
+
+/// The result of a whole run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PutSummary {
+    pub saved_count: u64,
+    pub failed_count: u64,
+    /// The paths that had other content before.
+    pub replaced_count: u64,
+}
+
+/// What the tasks of one run share.
+struct Run {
+    archive: Archive,
+    catalog: Arc<Catalog>,
+    uses_log: bool,
+    confirms_paths: bool,
+    /// The paths of the current pass.
+    paths: Mutex<PutPaths>,
+    options: PutOptions,
+    progress: PutProgress,
+    report_file: Box<dyn Fn(FileReport) + Send + Sync>,
+    /// The paths that have been reported as failed.
+    failed_paths: Mutex<HashSet<PathBuf>>,
+    /// Set once every file has been reported. Later passes list files under other names, and report new failures only.
+    is_repeating: AtomicBool,
+    read_permits: Semaphore,
+    replaced_count: AtomicU64,
+    listing_permits: Semaphore,
+}
+
+impl Archive {
+    /// Stores every file under `paths`, saves the receipts and publishes the catalog.
+    ///
+    /// Each file's result goes to `report_file` at once.
+    pub async fn put_paths(
+        &self,
+        paths: &[PathBuf],
+        options: &PutOptions,
+        progress: &PutProgress,
+        report_file: impl Fn(FileReport) + Send + Sync + 'static,
+    ) -> Result<PutSummary, ArchiveError> {
+        zinvault_fs::create_directory(self.receipts.directory()).with_path("create", self.receipts.directory())?;
+        let catalog = self.catalog()?;
+        apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
+        let (mut scan, totals) = self.prepare_scan(paths, options).await?;
+        let uses_log = self.uses_log(&scan).await?;
+        let confirms_paths = self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
+        progress.0.lock().file_count = totals.file_count;
+        let run = Arc::new(Run {
+            archive: self.clone(),
+            catalog: catalog.clone(),
+            uses_log,
+            confirms_paths,
+            paths: PutPaths::new(&catalog).into(),
+            options: options.clone(),
+            progress: progress.clone(),
+            report_file: Box::new(report_file),
+            replaced_count: AtomicU64::new(0),
+            listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
+            failed_paths: Mutex::default(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            is_repeating: false.into(),
+        });
+        loop {
+            let end_signal = SetOnce::new();
+            tokio::join!(run.store_files(scan.clone(), &end_signal), run.publish_full_batches(&end_signal));
+            progress.0.lock().is_publishing_catalog = true;
+            run.publish_and_confirm(&scan).await?;
+
+            let revoked_roots = scan.roots.iter().filter(|root| root.is_revoked());
+            let unlisted_paths = Vec::from_iter(revoked_roots.map(|root| root.path.clone()));
+            if unlisted_paths.is_empty() {
+                break;
+            }
+            run.is_repeating.store(true, Ordering::Relaxed);
+            let result = self.prepare_scan(&unlisted_paths, options).await;
+            (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
+            *run.paths.lock() = PutPaths::new(&catalog);
+        }
+        if self.client.network().has_catalog_log()
+            && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await
+        {
+            tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
+        }
+        let (counts, replaced_count) = (progress.get_counts(), run.replaced_count.load(Ordering::Relaxed));
+        Ok(PutSummary { saved_count: counts.saved_count, failed_count: counts.failed_count, replaced_count })
+    }
+
+    /// Call it after [`Archive::prepare_scan`], which reads the network's version.
+    pub(super) async fn uses_log(&self, scan: &Scan) -> Result<bool, ArchiveError> {
+        let view = self.catalog()?.get_local_view();
+        let mut uses_log = self.client.network().has_catalog_log() && scan.roots.len() <= MAX_LOGGED_FILES;
+        for root in &scan.roots {
+            // Deletions may not fit into an entry, and must wait until the file that causes them is stored.
+            uses_log = uses_log && !root.path.is_dir() && !has_other_shape(&view, root.name.as_bytes()).await;
+        }
+        // Only a complete catalog shows whether a guard has held.
+        Ok(uses_log && view.check_complete().is_ok())
+    }
+
+    pub(super) async fn prepare_scan(
+        &self,
+        paths: &[PathBuf],
+        options: &PutOptions,
+    ) -> Result<(Arc<Scan>, ScanTotals), ArchiveError> {
+        let excluded_paths = [&options.excluded_paths[..], &[self.receipts.directory().to_owned()]].concat();
+        let catalog_directory = self.client.get_catalog_directory(&self.account.id);
+        let (scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
+        let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
+        let roots = match &options.root_name {
+            None if options.store_manifest => select_roots(&scan, &root_paths, &*self.catalog()?, &view).await?,
+            name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
+        };
+        let scan = Arc::new(scan.with_roots(roots));
+        let totals = scan.clone().compute_totals().await;
+        if totals.file_count == 0 {
+            return Err(ArchiveError::NoFiles { paths: paths.to_vec() });
+        }
+        Ok((scan, totals))
+    }
+}
+
+pub(super) async fn apply_timeout<T, E: Into<ArchiveError>>(
+    timeout: Duration,
+    operation: impl Future<Output = Result<T, E>>,
+) -> Result<T, ArchiveError> {
+    let result = tokio::time::timeout(timeout, operation).await;
+    result.map_err(|_| ArchiveError::Timeout { timeout_s: timeout.as_secs() })?.map_err(E::into)
+}
+
+/// Extends `timeout`, which suits a small file, for a file of `size` bytes.
+pub(super) fn scale_timeout(timeout: Duration, size: u64) -> Duration {
+    timeout.saturating_add(Duration::from_secs(size / MIN_STORE_RATE))
+}
+
+/// A [`ScannedFile`] that could be read.
+struct PendingFile {
+    path: PathBuf,
+    is_root: bool,
+    root: Arc<Root>,
+    content: ScannedContent,
+}
+
+async fn check_unchanged(file: &PendingFile) -> Result<(), ArchiveError> {
+    let (path, version) = (file.path.clone(), file.content.version);
+    if run_blocking(move || version.is_outdated(&path)).await {
+        let message = format!("it changed while its first {} bytes were being stored", file.content.digest.size);
+        return Err(std::io::Error::other(message)).with_path("store", &file.path);
+    }
+    Ok(())
+}
+
+impl Run {
+    async fn store_files(self: &Arc<Self>, scan: Arc<Scan>, end_signal: &SetOnce<()>) {
+        let (mut tasks, unsent_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSENT_FILES)));
+        let mut files = scan.hash_files(self.archive.receipts.clone());
+        while let Some(ScannedFile { path, is_root, root, content }) = files.next().await
+            && let Ok(permit) = unsent_permits.clone().acquire_owned().await
+        {
+            match content {
+                Ok(content) => {
+                    let file = Box::new(PendingFile { path, is_root, root, content });
+                    tasks.spawn(self.clone().store_file(file, FileProgress::new(&self.progress, permit)));
+                }
+                Err(error) => self.report_result(path, Err(error)),
+            }
+            let result = if tasks.len() < MAX_PENDING_FILES { tasks.try_join_next() } else { tasks.join_next().await };
+            if let Some(Err(error)) = result {
+                std::panic::resume_unwind(error.into_panic());
+            }
+        }
+        tasks.join_all().await;
+        let _ = end_signal.set(());
+    }
+
+    /// Bounds the catalog records in memory. A failure recurs in the last publication, which reports it.
+    async fn publish_full_batches(&self, end_signal: &SetOnce<()>) {
+        while tokio::time::timeout(Duration::from_secs(1), end_signal.wait()).await.is_err() {
+            if self.catalog.count_unpublished_records() > MAX_UNPUBLISHED_RECORDS
+                && self.archive.publish_catalog(self.options.timeout).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    fn report_result(&self, path: PathBuf, result: Result<StoredFile, ArchiveError>) {
+        let is_repeating = self.is_repeating.load(Ordering::Relaxed);
+        let is_new_failure = result.is_err() && self.failed_paths.lock().insert(path.clone());
+        if is_repeating && !is_new_failure {
+            return;
+        }
+        {
+            let counts = &mut *self.progress.0.lock();
+            counts.saved_count = counts.saved_count.saturating_sub(is_repeating.into());
+            *(if result.is_ok() { &mut counts.saved_count } else { &mut counts.failed_count }) += 1;
+        }
+        (self.report_file)(FileReport { path, result });
+    }
+
+    /// `file` and the steps are boxed, because a future keeps their space for as long as the file is pending.
+    async fn store_file(self: Arc<Self>, file: Box<PendingFile>, progress: Arc<FileProgress>) {
+        let result = if self.uses_log {
+            Box::pin(self.store_logged_file(&file, &progress)).await
+        } else {
+            let receipt = Box::pin(self.obtain_receipt(&file, &progress, None)).await;
+            Box::pin(async { self.finish_file(&file, receipt?).await }).await
+        };
+        self.report_result(file.path, result);
+    }
+
+    fn get_archive_path<'a>(&self, file: &'a PendingFile) -> Option<&'a ArchivePath> {
+        self.options.store_manifest.then_some(&file.content.archive_path)
+    }
+
+    async fn find_entry(&self, view: &View, file: &PendingFile) -> Option<Entry> {
+        view.find_entry(self.get_archive_path(file)?.as_bytes()).await
+    }
+
+    fn count_replacement(&self, old_entry: Option<Entry>, deal: &DealEntry) {
+        let is_replaced = old_entry.is_some_and(|entry| entry.digest.file_id != deal.file_id);
+        self.replaced_count.fetch_add(is_replaced.into(), Ordering::Relaxed);
+    }
+
+    /// A receipt does not show that a copy is left, so the file is read back. After a failure, the upload checks it again.
+    async fn is_still_stored(&self, receipt: &Receipt) -> bool {
+        let (Archive { client, account, .. }, file_id) = (&self.archive, receipt.entry().file_id);
+        // A deal that the catalog lacks may be from a chain that the network has rejected.
+        if !self.catalog.get_local_view().has_deal(receipt.entry()).await {
+            match client.find_deal(file_id, Some(account.id)).await.map(|deal| deal.entry) {
+                Err(ClientError::NotFound { .. }) => return false,
+                Ok(deal) if deal.sequence == receipt.entry().sequence && deal != *receipt.entry() => return false,
+                _ => {}
+            }
+        }
+        let _permit = self.read_permits.acquire().await;
+        Box::pin(client.is_deal_readable(receipt.saved().volume_id, receipt.entry(), account)).await
+    }
+
+    async fn obtain_receipt(
+        &self,
+        file: &PendingFile,
+        progress: &Arc<FileProgress>,
+        write: Option<&PendingWrite>,
+    ) -> Result<Receipt, ArchiveError> {
+        if let Some(receipt) = &file.content.local_receipt
+            && Box::pin(self.is_still_stored(receipt)).await
+        {
+            return Ok(receipt.clone());
+        }
+        let content = Content::VersionedFile { path: file.path.as_path().into(), version: file.content.version };
+        let mut request = UploadRequest::new(self.archive.account.clone(), file.content.digest, content);
+        request.observer = Some(progress.clone());
+        let upload = match write {
+            Some(write) => self.archive.client.save_with_write(&self.catalog, &request, write).boxed(),
+            None => self.archive.client.save_deal(&request).boxed(),
+        };
+        apply_timeout(scale_timeout(self.options.timeout, request.digest.size), upload).await
+    }
+
+    async fn finish_file(&self, file: &PendingFile, receipt: Receipt) -> Result<StoredFile, ArchiveError> {
+        if let Err(error) = check_unchanged(file).await {
+            Box::pin(self.list_deal(receipt.entry())).await?;
+            return Err(error);
+        }
+        let permit = self.listing_permits.acquire().await;
+        let listing_result = Box::pin(self.list_file(file, receipt.entry())).await;
+        drop(permit);
+        let stored =
+            if file.content.local_receipt.as_ref().is_some_and(|it| it.entry() == receipt.entry()) && !file.is_root {
+                StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
+            } else {
+                let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
+                Box::pin(self.save_receipts(receipt, form)).await?
+            };
+        listing_result.map(|()| stored)
+    }
+
+    /// Lists `deal` without a path.
+    async fn list_deal(&self, deal: &DealEntry) -> Result<(), ArchiveError> {
+        let mut change = Change::default();
+        change.add_deal(deal);
+        Ok(self.catalog.apply_change(change).await?)
+    }
+
+    async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {
+        let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
+        self.count_replacement(self.find_entry(&view, file).await, deal);
+        let change = describe_local_file(&view, deal, path, &file.root).await;
+        if let Some(path) = path {
+            self.paths.lock().add_file(path.as_bytes(), deal.file_id, &change);
+        }
+        apply_timeout(self.options.timeout, self.catalog.apply_change(change)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn task_of_a_pending_file_is_small() {
+        fn get_future_size<A, B, C, F>(_: impl Fn(A, B, C) -> F) -> usize {
+            size_of::<F>()
+        }
+        let size = get_future_size(Run::store_file);
+        assert!(size <= 512, "each of {MAX_PENDING_FILES} tasks takes {size} bytes");
+    }
+}

@@ -1,0 +1,192 @@
+//! Lists and hashes the files under the paths given to `put`, in an order that is the same on every run.
+
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt};
+use walkdir::WalkDir;
+use zinvault_catalog::{NameClaim, Origin};
+use zinvault_client::receipt::Receipt;
+use zinvault_client::{FileDigest, Network};
+use zinvault_ledger::ids::Credits;
+
+use super::stable_file::hash_stable_file;
+use super::{ArchiveError, ArchivePath, IoContext, ReceiptStore, run_blocking};
+
+const MAX_CONCURRENT_HASHES: usize = 8;
+const WALK_QUEUE_LENGTH: usize = 256;
+
+/// A file that the scan found, or an entry that it could not read.
+pub(super) struct ScannedFile {
+    pub path: PathBuf,
+    /// Set if the file itself was given, and not a directory above it.
+    pub is_root: bool,
+    pub root: Arc<Root>,
+    pub content: Result<ScannedContent, ArchiveError>,
+}
+
+pub(super) struct ScannedContent {
+    pub archive_path: ArchivePath,
+    pub digest: FileDigest,
+    pub version: zinvault_client::FileVersion,
+    /// The valid receipt that an earlier run left.
+    pub local_receipt: Option<Receipt>,
+}
+
+pub(super) struct WalkedFile {
+    pub path: PathBuf,
+    pub size: u64,
+    pub archive_path: io::Result<ArchivePath>,
+    is_root: bool,
+    root: Arc<Root>,
+}
+
+/// A given path with its name in the catalog.
+#[derive(Clone)]
+pub(super) struct Root {
+    pub path: PathBuf,
+    pub name: ArchivePath,
+    pub origin: Origin,
+    /// `None` if the user has chosen the name.
+    pub claim: Option<Arc<NameClaim>>,
+}
+
+pub(super) struct Scan {
+    pub roots: Vec<Arc<Root>>,
+    /// Device and inode numbers.
+    excluded_files: Vec<(u64, u64)>,
+    pub network: Network,
+}
+
+/// The totals of a scan without hashing.
+#[derive(Default)]
+pub(super) struct ScanTotals {
+    /// The number of items that [`Scan::hash_files`] yields.
+    pub file_count: u64,
+    pub path_byte_count: u64,
+    /// The price if every file is new.
+    pub max_price: Credits,
+}
+
+fn get_identity(metadata: &Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
+impl Root {
+    /// Returns whether another local path has taken its name.
+    pub fn is_revoked(&self) -> bool {
+        self.claim.as_ref().is_some_and(|claim| claim.is_revoked())
+    }
+}
+
+impl Scan {
+    /// Lists the name of each root, with a final slash for a directory.
+    pub fn list_root_prefixes(&self) -> Vec<Vec<u8>> {
+        let get_suffix = |root: &Root| if root.path.is_dir() { &b"/"[..] } else { &[] };
+        self.roots.iter().map(|root| [root.name.as_bytes(), get_suffix(root)].concat()).collect()
+    }
+
+    /// Creates a scan without roots.
+    pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
+        let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
+        Self { roots: Vec::new(), excluded_files: excluded_files.collect(), network: network.clone() }
+    }
+
+    /// Returns `paths` without the excluded ones and those in `private_directory`, of which it warns.
+    pub fn remove_excluded_paths(&self, paths: &[PathBuf], private_directory: Option<&Path>) -> Vec<PathBuf> {
+        let private_directory = private_directory.and_then(|directory| directory.canonicalize().ok());
+        let is_private = |path: &Path| {
+            private_directory.as_ref().zip(path.canonicalize().ok()).is_some_and(|(it, path)| path.starts_with(it))
+        };
+        let (skipped_paths, paths): (Vec<_>, _) =
+            paths.iter().cloned().partition(|path| self.is_excluded(path) || is_private(path));
+        for path in skipped_paths {
+            tracing::warn!("skipping {path:?}, since the key file, data_dir and the receipt directory are not stored");
+        }
+        paths
+    }
+
+    pub fn with_roots(&self, roots: Vec<Root>) -> Self {
+        let roots = roots.into_iter().map(Arc::new).collect();
+        Self { roots, excluded_files: self.excluded_files.clone(), network: self.network.clone() }
+    }
+
+    pub async fn compute_totals(self: Arc<Self>) -> ScanTotals {
+        run_blocking(move || {
+            self.walk_files().fold(ScanTotals::default(), |totals, file| ScanTotals {
+                file_count: totals.file_count + 1,
+                path_byte_count: totals.path_byte_count + file.archive_path.map_or(0, |it| it.as_bytes().len() as u64),
+                max_price: totals.max_price.saturating_add(self.network.compute_price(file.size)),
+            })
+        })
+        .await
+    }
+
+    pub fn list_files(self: Arc<Self>) -> impl Stream<Item = WalkedFile> + Unpin {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(WALK_QUEUE_LENGTH);
+        tokio::task::spawn_blocking(move || self.walk_files().all(|file| sender.blocking_send(file).is_ok()));
+        futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+    }
+
+    /// Hashes every file, and finds its receipt in `receipts`.
+    pub fn hash_files(self: Arc<Self>, receipts: Arc<ReceiptStore>) -> impl Stream<Item = ScannedFile> + Unpin {
+        let start_hash = move |file| {
+            let receipts = receipts.clone();
+            run_blocking(move || hash_file(file, &receipts))
+        };
+        self.list_files().map(start_hash).buffered(MAX_CONCURRENT_HASHES)
+    }
+
+    fn walk_files(&self) -> impl Iterator<Item = WalkedFile> {
+        self.roots.iter().flat_map(move |root| {
+            let walk = WalkDir::new(&root.path).sort_by_file_name().into_iter();
+            let walk = walk.filter_entry(|entry| entry.depth() == 0 || !self.is_excluded(entry.path()));
+            walk.filter_map(move |entry| {
+                let (is_root, result, path) = match entry {
+                    Ok(entry) if entry.file_type().is_dir() || (entry.depth() == 0 && root.path.is_dir()) => {
+                        return None;
+                    }
+                    Ok(entry) => (entry.depth() == 0, self.inspect_file(root, entry.path()), entry.into_path()),
+                    Err(error) => {
+                        let path = error.path().unwrap_or(&root.path).to_owned();
+                        let cause = error.into_io_error();
+                        (false, Err(cause.unwrap_or_else(|| io::Error::other("symbolic links form a loop"))), path)
+                    }
+                };
+                let size = result.as_ref().map_or(0, |(_, size)| *size);
+                Some(WalkedFile { path, size, archive_path: result.map(|(path, _)| path), is_root, root: root.clone() })
+            })
+        })
+    }
+
+    fn is_excluded(&self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|metadata| self.excluded_files.contains(&get_identity(&metadata)))
+    }
+
+    /// Returns the file's path in the catalog and its size.
+    fn inspect_file(&self, root: &Root, path: &Path) -> io::Result<(ArchivePath, u64)> {
+        let metadata = path.metadata()?;
+        if !metadata.is_file() {
+            return Err(io::Error::other("it is neither a regular file nor a symbolic link to one"));
+        }
+        self.network.check_file_size(metadata.len()).map_err(io::Error::other)?;
+        let names = root.name.as_path().iter().chain(path.strip_prefix(&root.path).map_err(io::Error::other)?);
+        Ok((ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?, metadata.len()))
+    }
+}
+
+fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
+    let WalkedFile { path, archive_path, is_root, root, .. } = file;
+    let scan_content = || {
+        let archive_path = archive_path.with_path("store", &path)?;
+        let (digest, version) = hash_stable_file(&path).with_path("store", &path)?;
+        let local_receipt = receipts.find_valid_receipt(&digest.file_id);
+        receipts.check_receipt_path(&digest.file_id)?;
+        Ok(ScannedContent { archive_path, digest, version, local_receipt })
+    };
+    ScannedFile { content: scan_content(), path, is_root, root }
+}

@@ -1,0 +1,292 @@
+//! An account's catalog: every deal that it made and every name that it gave, encrypted and stored on the network.
+//!
+//! The ledger holds one pointer for each account, which names the catalog's head, and a log of the entries that the
+//! head has not absorbed. `docs/catalog.md` has the design.
+//!
+//! ```no_run
+//! # async fn store_and_read() -> Result<(), Box<dyn std::error::Error>> {
+//! use zinvault_catalog::CatalogClient;
+//! use zinvault_client::config::ClientConfig;
+//! use zinvault_client::{AccountKey, Client, UploadRequest};
+//!
+//! let config = ClientConfig::read_file("client.toml".as_ref())?;
+//! let (client, account) = (Client::from_config(&config)?, AccountKey::from_config(&config)?);
+//! let receipt = client.upload_file(&UploadRequest::from_bytes(account, "a filing")).await?;
+//! let bytes = client.open_file(receipt.entry().file_id).await?.read_to_vec().await?;
+//! assert_eq!(bytes, b"a filing");
+//! client.publish_catalogs().await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod adoption;
+mod commit_content;
+mod compaction;
+mod condition;
+mod confirmation;
+mod history;
+mod intent;
+mod log;
+mod manifest;
+mod manifest_terms;
+#[doc(hidden)]
+pub mod memory_store;
+mod name_claim;
+mod outbox;
+mod publish;
+mod records;
+mod relisting;
+mod renewal;
+mod series;
+mod snapshot;
+mod store;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+#[path = "test_clock.rs"]
+mod time;
+mod tree;
+mod uploads;
+mod view;
+mod write;
+mod writer;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::time::Instant;
+use zinvault_client::{AccountKey, ClientError};
+use zinvault_ledger::catalog_log::{CommitMark, LogPosition};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
+
+pub use condition::{Condition, EtagSet};
+pub use confirmation::PutPaths;
+pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
+use manifest_terms::TermCache;
+pub use name_claim::NameClaim;
+use outbox::Outbox;
+pub use publish::Draft;
+pub use records::get_root_name;
+pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
+pub use renewal::CatalogTerms;
+use snapshot::Snapshot;
+pub use snapshot::{Revision, get_real_time};
+pub use store::{CatalogStore, SavedEntry};
+use tree::{BlockReader, Secret, Sources, Table};
+pub use uploads::{CatalogClient, Repetition};
+pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, compute_next_time, is_at_or_below};
+pub use write::outcome::WriteId;
+pub use write::{Guard, Naming, StampedWrite, Write};
+pub use writer::PendingWrite;
+
+pub use zinvault_client::AccountState;
+#[cfg(not(test))]
+use zinvault_client::time;
+
+/// How long a reader waits for the state that a node reports to have the account's last change.
+const CHANGE_TIMEOUT_TIME_UNITS: u32 = 6;
+/// With two round trips, it bounds the time until a reader sees another process's write.
+const MAX_VIEW_AGE: Duration = Duration::from_millis(500);
+
+fn build_read_error(file_id: FileId, cause: impl std::fmt::Display) -> ClientError {
+    ClientError::Catalog(format!("cannot read catalog file {file_id}: {cause}"))
+}
+
+/// One process's handle of an account's catalog. Any number of processes may write to one catalog.
+pub struct Catalog {
+    account: Arc<AccountKey>,
+    secret: Secret,
+    store: Arc<dyn CatalogStore>,
+    reader: Arc<BlockReader>,
+    terms: Arc<TermCache>,
+    outbox: Arc<Outbox>,
+    snapshot: Mutex<Arc<Snapshot>>,
+    /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
+    last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
+    /// Guards the prices of the files that were stored since this process's last published head.
+    publication_lock: tokio::sync::Mutex<Mutex<HashMap<FileId, Credits>>>,
+    entry_cache: Mutex<log::EntryCache>,
+    series: Arc<Mutex<series::SeriesTable>>,
+    /// The writes that wait for a commit, on a network without catalog logs.
+    queued_writes: Mutex<Vec<Weak<writer::QueuedWrite>>>,
+    /// The outbox is frozen only under its write lock.
+    own_intents: tokio::sync::RwLock<intent::OwnIntents>,
+    name_claims: Mutex<Vec<Weak<NameClaim>>>,
+    /// The state of this block has every write that this process has acknowledged.
+    min_height: AtomicU64,
+    compaction: compaction::Trigger,
+    /// Holds the cache of a catalog without a directory.
+    _temporary_directory: Option<TempDir>,
+}
+
+impl Catalog {
+    /// Opens the catalog without any network I/O. `directory` keeps its cache and its unpublished changes.
+    pub fn open(
+        store: Arc<dyn CatalogStore>,
+        account: Arc<AccountKey>,
+        directory: Option<PathBuf>,
+    ) -> Result<Self, ClientError> {
+        let temporary_directory = directory.is_none().then(tempfile::tempdir).transpose();
+        let temporary_directory = temporary_directory
+            .map_err(|cause| ClientError::Catalog(format!("cannot create a directory for the catalog: {cause}")))?;
+        let cache_parent = directory.as_deref().or(temporary_directory.as_ref().map(TempDir::path));
+        let reader = BlockReader::new(store.clone(), cache_parent.map(|path| path.join("cache")).unwrap_or_default());
+        let error = Some(ClientError::Catalog("the catalog has not been loaded from the network yet".into()));
+        Ok(Self {
+            secret: Secret::from(&account.keyring),
+            terms: Arc::new(TermCache::new(store.clone(), account.id)),
+            account,
+            compaction: compaction::Trigger::new(store.time_unit()),
+            store,
+            reader: Arc::new(reader),
+            outbox: Outbox::open(directory)?,
+            snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
+            last_refresh: Default::default(),
+            publication_lock: Default::default(),
+            entry_cache: Default::default(),
+            series: Default::default(),
+            queued_writes: Default::default(),
+            own_intents: Default::default(),
+            name_claims: Default::default(),
+            min_height: Default::default(),
+            _temporary_directory: temporary_directory,
+        })
+    }
+
+    /// Returns the id of the account.
+    pub fn account_id(&self) -> AccountId {
+        self.account.id
+    }
+
+    /// Returns the number of unpublished records.
+    pub fn count_unpublished_records(&self) -> usize {
+        self.outbox.count_records()
+    }
+
+    /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
+    /// in memory only after an error. A change that replaces content may wait for the log entry of an intent.
+    pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
+        if change.0.is_empty() {
+            return Ok(());
+        }
+        let view = self.build_view(self.snapshot.lock().clone(), Vec::new());
+        let (has_intents, _lock) = self.save_intents(&view, &change.0).await;
+        // An adopted change without guard records replaces no value.
+        let guard_records = if has_intents { view.build_guard_records(&change.0).await } else { Vec::new() };
+        self.outbox.append_records(change.0, guard_records).await
+    }
+
+    /// Returns the catalog with every change that any process has acknowledged before the call.
+    pub async fn fetch_view(&self) -> Result<View, ClientError> {
+        let (change_height, snapshot) =
+            tokio::join!(self.store.find_last_change(&self.account), self.refresh_snapshot());
+        // Stale nodes give a low hint, and the state that they prove may precede a block that is known to be final.
+        let change_height = change_height.max(self.store.get_final_height());
+        if snapshot?.height < change_height {
+            // The height is a hint, so it may never be reached.
+            let timeout = CHANGE_TIMEOUT_TIME_UNITS * self.store.time_unit();
+            drop(tokio::time::timeout(timeout, self.store.read_account(&self.account, change_height)).await);
+            self.refresh_snapshot().await?;
+        }
+        Ok(self.get_local_view())
+    }
+
+    /// Returns the catalog as of half a second ago or later, with all writes that this process has acknowledged. If
+    /// the network does not answer, it returns the last known state, for which [`View::check_complete`] fails.
+    pub async fn get_recent_view(&self) -> View {
+        let min_start_time = Instant::now().checked_sub(MAX_VIEW_AGE).unwrap_or_else(Instant::now);
+        let result = Box::pin(self.refresh_since(min_start_time, self.min_height.load(Ordering::Relaxed))).await;
+        let view = self.get_local_view();
+        if let Err(error) = result {
+            let _ = view.sources.first_error.set(error);
+        }
+        view
+    }
+
+    /// Returns the last known state, without any network I/O.
+    pub fn get_local_view(&self) -> View {
+        // A publication replaces the snapshot before it removes its table, so this order misses no record.
+        let tables = self.outbox.list_tables();
+        self.build_view(self.snapshot.lock().clone(), tables)
+    }
+
+    /// Like [`Catalog::get_local_view`], unless that state lacks a write that this process has acknowledged.
+    pub fn find_view_with_own_writes(&self) -> Option<View> {
+        Some(self.get_local_view()).filter(|view| view.snapshot.height >= self.min_height.load(Ordering::Relaxed))
+    }
+
+    /// Returns the earlier state, or the manifest, with the id `revision_id`.
+    pub async fn fetch_revision_view(&self, revision_id: FileId) -> Result<View, ClientError> {
+        // The current state has the secrets of earlier keys. A manifest of another account needs none.
+        let log_state = self.refresh_snapshot().await.ok().and_then(|current| current.head.log_state.clone());
+        self.read_revision(revision_id).await?;
+        let mut snapshot = Snapshot { head_id: Some(revision_id), ..Snapshot::default() };
+        snapshot.head.log_state = log_state;
+        let mut snapshot = self.load_snapshot(snapshot, CommitMark::default()).await;
+        // The ledger no longer has that commit's position, so its changes get the time of the writer's clock.
+        let time_ms = snapshot.head.charges.iter().map(|charge| charge.time_ms).max().unwrap_or(0);
+        snapshot.unplaced_runs.iter_mut().filter(|it| it.0.time_ms == 0).for_each(|it| it.0.time_ms = time_ms);
+        snapshot.apply_commits(LogPosition::MAX);
+        Ok(self.build_view(Arc::new(snapshot), Vec::new()))
+    }
+
+    /// Returns `view` without the changes that are still in the outbox.
+    pub fn build_published_view(&self, view: &View) -> View {
+        View { resolves_terms: view.resolves_terms, ..self.build_view(view.snapshot.clone(), Vec::new()) }
+    }
+
+    fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
+        tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
+        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
+        View { sources, snapshot, terms: self.terms.clone(), resolves_terms: false }
+    }
+
+    async fn refresh_snapshot(&self) -> Result<Arc<Snapshot>, ClientError> {
+        let refresh = Box::pin(self.refresh_since(Instant::now(), self.min_height.load(Ordering::Relaxed)));
+        refresh.await.map(|()| self.snapshot.lock().clone())
+    }
+
+    /// Loads the account's state, unless a refresh has started after `min_start_time` and reached `min_height`.
+    async fn refresh_since(&self, min_start_time: Instant, min_height: Height) -> Result<(), ClientError> {
+        let mut last_refresh = self.last_refresh.lock().await;
+        let old_snapshot = self.snapshot.lock().clone();
+        if let Some((_, result)) = last_refresh.as_ref().filter(|(start_time, _)| *start_time > min_start_time)
+            && (result.is_err() || old_snapshot.height >= min_height)
+        {
+            return result.clone();
+        }
+        let start_time = Instant::now();
+        self.reader.clear_errors();
+        let result = self.store.read_account(&self.account, self.min_height.load(Ordering::Relaxed)).await;
+        if let &Ok(AccountState { ref account, height, has_log, has_exclusive_commits }) = &result {
+            let (head_id, mut snapshot) = (account.manifest, Snapshot::clone(&old_snapshot));
+            if head_id != snapshot.head_id
+                || !snapshot.is_complete()
+                || head_id.is_some() && snapshot.file_ids.is_empty()
+            {
+                let empty_snapshot = Snapshot { head_id, ..Snapshot::default() };
+                snapshot = self.load_snapshot(empty_snapshot, account.catalog_log.last_commit).await;
+            }
+            if has_log {
+                self.apply_log(&mut snapshot, account).await;
+            }
+            // A view reports the same error if it reads the affected keys.
+            drop(self.resolve_adopted_records(&snapshot).await);
+            let log_time_ms = self.store.estimate_log_time().unwrap_or(0);
+            *self.snapshot.lock() = Arc::new(Snapshot {
+                height,
+                max_expired_record_time_ms: log_time_ms.saturating_sub(self.store.get_min_term_ms() / 2),
+                has_log,
+                has_exclusive_commits,
+                open_intents: Default::default(),
+                ..snapshot
+            });
+        }
+        last_refresh.insert((start_time, result.map(drop))).1.clone()
+    }
+}

@@ -1,0 +1,394 @@
+//! The keys and values of a catalog.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `B` name | whether the bucket exists |
+//! | `C` time, previous head | the price of one commit |
+//! | `D` nonce, path | nothing; the path was deleted |
+//! | `F` file id, 0, height | a [`ListedDeal`] |
+//! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
+//! | `F` file id, 2 | the proofs of the first receipt |
+//! | `F` file id, 3, nonce, path | the file's size; the path got this content |
+//! | `F` file id, 4, height | the proofs of the receipt of a renewal that was renewed again |
+//! | `I` time, nonce, name | whether the intent to replace content at and below that name is closed |
+//! | `K` range of paths | the state in which `put` has found them unchanged |
+//! | `N` path | the current content, or none after a deletion |
+//! | `R` path | whether the files at and below the path are renewed |
+//! | `U` name | the origin that took the name while the catalog was incomplete |
+//! | `W` series | the counter of the series' last write, and its time if it was applied |
+//! | `W` series, counter | nothing; that write has succeeded |
+//! | `W` hash | nothing; the batch of changes with that hash is published |
+//!
+//! A value starts with a [`Rank`], which decides between concurrent writers.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_client::FileDigest;
+use zinvault_client::receipt::ReceiptProofs;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{Credits, FileId, Height};
+use zinvault_ledger::{Hash, codec};
+
+use super::tree::{Charge, PROVISIONAL_TIME_FLAG, Record};
+use crate::time::format_timestamp;
+
+pub(crate) const BUCKET_SECTION: u8 = b'B';
+pub(crate) const CHARGE_SECTION: u8 = b'C';
+pub(crate) const DELETION_SECTION: u8 = b'D';
+pub(crate) const FILE_SECTION: u8 = b'F';
+pub(crate) const INTENT_SECTION: u8 = b'I';
+pub(crate) const CONFIRMATION_SECTION: u8 = b'K';
+pub(crate) const NAME_SECTION: u8 = b'N';
+pub(crate) const RENEWAL_SECTION: u8 = b'R';
+pub(crate) const UNVERIFIED_NAME_SECTION: u8 = b'U';
+pub(crate) const WRITE_SECTION: u8 = b'W';
+const DEAL_TAG: u8 = 0;
+const PATH_TAG: u8 = 1;
+const RECEIPT_TAG: u8 = 2;
+const VERSION_TAG: u8 = 3;
+const RENEWAL_RECEIPT_TAG: u8 = 4;
+/// The low bytes of a change's first time keep it apart from other changes of the same path.
+pub(crate) const NONCE_LENGTH: usize = 4;
+
+fn add_nonce(path: &[u8], time_ms: u64) -> Vec<u8> {
+    [&time_ms.to_le_bytes()[..NONCE_LENGTH], path].concat()
+}
+
+/// Converts `key` for a catalog that clients of protocol version 2 may read. It keeps one version for each path and content.
+pub(crate) fn to_released_key(key: bytes::Bytes) -> bytes::Bytes {
+    match ListedFile::split_key(&key).filter(|_| key[0] == FILE_SECTION) {
+        Some((file_id, [VERSION_TAG, suffix @ ..])) => {
+            build_file_key(&file_id, PATH_TAG, &suffix[NONCE_LENGTH..]).into()
+        }
+        _ => key,
+    }
+}
+
+pub(crate) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
+    [&[section], name].concat()
+}
+
+/// Returns the first component of `path`.
+pub fn get_root_name(path: &[u8]) -> &[u8] {
+    path.split(|&byte| byte == b'/').next().unwrap_or_default()
+}
+
+fn build_file_key(file_id: &FileId, tag: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[FILE_SECTION][..], &file_id.0, &[tag], suffix].concat()
+}
+
+pub(crate) fn build_deal_key(deal: &DealEntry) -> Vec<u8> {
+    build_file_key(&deal.file_id, DEAL_TAG, &deal.height.to_be_bytes())
+}
+
+/// The later change wins, and of two copies of one change, that with the later expiry.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rank {
+    pub time_ms: u64,
+    /// Zero if there is none, or if it is not known.
+    pub expiry_ms: u64,
+}
+
+impl Rank {
+    /// Splits `value` into its rank and its body.
+    pub fn split_value(value: &[u8]) -> Option<(Self, &[u8])> {
+        let (rank, body) = value.split_first_chunk()?;
+        let rank = u128::from_be_bytes(*rank);
+        Some((Self { time_ms: (rank >> 64) as u64, expiry_ms: rank as u64 }, body))
+    }
+}
+
+pub(crate) fn decode_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T)> {
+    let (rank, body) = Rank::split_value(value)?;
+    Some((Rank { time_ms: rank.time_ms & !PROVISIONAL_TIME_FLAG, ..rank }, codec::decode(body, body.len()).ok()?))
+}
+
+/// How a path got its content.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// Through a gateway or the library.
+    #[default]
+    Upload,
+    /// From a manifest of release 0.1.0.
+    Manifest,
+    /// From the argument of `put` whose absolute path has this hash.
+    LocalPath(u64),
+}
+
+/// What a writer states about a path, beside its content.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attributes {
+    pub origin: Origin,
+    pub content_type: Option<String>,
+    /// The other stored headers of an S3 object by their lower-case names, such as `etag` and `x-amz-meta-mtime`.
+    pub headers: BTreeMap<String, String>,
+}
+
+impl Attributes {
+    /// The key in `headers` for the length of the path's prefix that `put --as` has chosen. It is no S3 header.
+    pub const ROOT_LENGTH_KEY: &str = "x-zinvault-root-length";
+}
+
+/// A path with its current content.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Entry {
+    /// Any bytes. Only those of an [`ArchivePath`](super::ArchivePath) can be restored.
+    pub path: Vec<u8>,
+    pub digest: FileDigest,
+    /// When the path got this content. For [`Origin::Manifest`] it only orders the manifests.
+    pub modified_at_ms: u64,
+    /// Unknown for [`Origin::Manifest`] until a renewal.
+    pub expires_at_ms: Option<u64>,
+    pub attributes: Attributes,
+}
+
+/// The JSON form of an [`Entry`]. Times are RFC 3339.
+#[derive(Debug, serde::Serialize)]
+pub struct EntryDocument {
+    path: String,
+    /// The exact bytes of a path that is not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path_hex: Option<String>,
+    file_id: FileId,
+    sha256: Hash,
+    size: u64,
+    content_type: String,
+    modified_at: Option<String>,
+    expires_at: Option<String>,
+}
+
+impl Entry {
+    /// Describes the file of `deal` at `path`.
+    pub fn new(path: Vec<u8>, deal: &DealEntry, attributes: Attributes, modified_at_ms: u64) -> Self {
+        Self { path, digest: deal.into(), modified_at_ms, expires_at_ms: Some(deal.expires_at_ms), attributes }
+    }
+
+    /// Returns the path.
+    pub fn as_path(&self) -> &Path {
+        Path::new(OsStr::from_bytes(&self.path))
+    }
+
+    /// Returns the stated content type, or else the usual one of the path's extension.
+    pub fn get_content_type(&self) -> &str {
+        match &self.attributes.content_type {
+            Some(content_type) => content_type,
+            None => mime_guess::from_path(self.as_path()).first_raw().unwrap_or("application/octet-stream"),
+        }
+    }
+
+    /// Returns whether the paid term is known to have ended at `now_ms`.
+    pub fn is_expired(&self, now_ms: u64) -> bool {
+        self.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms)
+    }
+
+    /// Returns whether it is an empty object by which an S3 client represents a directory.
+    pub fn is_directory_marker(&self) -> bool {
+        self.digest.size == 0 && self.path.ends_with(b"/")
+    }
+
+    /// Builds the JSON form.
+    pub fn to_document(&self) -> EntryDocument {
+        EntryDocument {
+            path: String::from_utf8_lossy(&self.path).into(),
+            path_hex: str::from_utf8(&self.path).is_err().then(|| hex::encode(&self.path)),
+            file_id: self.digest.file_id,
+            sha256: self.digest.sha256,
+            size: self.digest.size,
+            content_type: self.get_content_type().into(),
+            modified_at: super::get_real_time(self.modified_at_ms).map(format_timestamp),
+            expires_at: self.expires_at_ms.map(format_timestamp),
+        }
+    }
+
+    /// Returns `None` for a deleted path.
+    pub(crate) fn decode(path: &[u8], value: &[u8]) -> Option<Self> {
+        let (Rank { time_ms, expiry_ms }, content) = decode_value::<Option<_>>(value)?;
+        let ((digest, attributes), expires_at_ms) = (content?, (expiry_ms > 0).then_some(expiry_ms));
+        Some(Self { path: path.to_vec(), digest, modified_at_ms: time_ms, expires_at_ms, attributes })
+    }
+}
+
+/// One of the account's deals. The fields are those of [`DealEntry`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListedDeal {
+    /// Otherwise the deal was removed from its volume and refunded.
+    pub is_saved: bool,
+    pub size: u64,
+    pub sequence: u32,
+    pub price: Credits,
+    pub height: Height,
+    #[borsh(skip)]
+    pub recorded_at_ms: u64,
+    #[borsh(skip)]
+    pub expires_at_ms: u64,
+}
+
+impl From<&DealEntry> for ListedDeal {
+    fn from(&DealEntry { size, sequence, price, height, recorded_at_ms, expires_at_ms, .. }: &DealEntry) -> Self {
+        Self { is_saved: true, size, sequence, price, height, recorded_at_ms, expires_at_ms }
+    }
+}
+
+/// A path that has or had a file's content.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PathVersion {
+    pub path: Vec<u8>,
+    /// See [`Entry::modified_at_ms`].
+    pub modified_at_ms: u64,
+}
+
+/// All that a catalog has about one content.
+#[derive(Debug, Clone, Default)]
+pub struct ListedFile {
+    pub file_id: FileId,
+    pub size: u64,
+    /// Oldest first. Empty for a file that only a manifest listed.
+    pub deals: Vec<ListedDeal>,
+    /// The last time at which each path got this content, in the order of the paths.
+    pub versions: Vec<PathVersion>,
+    /// Every time at which a path got this content, in the order of the paths and then of the times.
+    pub history: Vec<PathVersion>,
+    /// The versions that were written under protocol version 2.
+    pub version2_history: Vec<PathVersion>,
+    /// Kept from the first renewal on, since holders keep it only for the first term.
+    pub first_receipt: Option<Box<ReceiptProofs>>,
+    /// The receipts between the first and the last. They name the volumes of the file's history.
+    pub renewal_receipts: Vec<ReceiptProofs>,
+}
+
+impl From<FileId> for ListedFile {
+    fn from(file_id: FileId) -> Self {
+        Self { file_id, ..Self::default() }
+    }
+}
+
+impl ListedFile {
+    /// Returns the saved deal that expires last.
+    pub fn get_latest_deal(&self) -> Option<&ListedDeal> {
+        self.deals.iter().filter(|deal| deal.is_saved).max_by_key(|deal| deal.expires_at_ms)
+    }
+
+    /// Returns the path that got this content last.
+    pub fn get_latest_path(&self) -> Option<&Path> {
+        let version = self.versions.iter().max_by_key(|version| version.modified_at_ms)?;
+        Some(Path::new(OsStr::from_bytes(&version.path)))
+    }
+
+    /// Returns the file id in `key`, and the bytes after it.
+    pub(crate) fn split_key(key: &[u8]) -> Option<(FileId, &[u8])> {
+        key.get(1..)?.split_first_chunk().map(|(file_id, suffix)| (Hash(*file_id), suffix))
+    }
+
+    /// Call it after the last record.
+    pub(crate) fn sort_versions(&mut self) {
+        self.history.sort();
+        self.history.dedup();
+        let histories = self.history.chunk_by(|left, right| left.path == right.path);
+        self.versions = histories.filter_map(|history| history.last().cloned()).collect();
+    }
+
+    pub(crate) fn add_record(&mut self, key_suffix: &[u8], value: &[u8]) -> Option<()> {
+        match key_suffix.split_first()? {
+            (&DEAL_TAG, _) => {
+                let (Rank { time_ms, expiry_ms }, deal) = decode_value::<ListedDeal>(value)?;
+                self.deals.push(ListedDeal { recorded_at_ms: time_ms, expires_at_ms: expiry_ms, ..deal });
+                self.size = deal.size;
+            }
+            (&tag @ (PATH_TAG | VERSION_TAG), suffix) => {
+                let path = if tag == PATH_TAG { suffix } else { suffix.get(NONCE_LENGTH..)? };
+                let (rank, size) = decode_value(value)?;
+                self.history.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                self.version2_history.extend(self.history.last().filter(|_| tag == PATH_TAG).cloned());
+                self.size = size;
+            }
+            (&RECEIPT_TAG, _) => self.first_receipt = Some(decode_value::<([u8; 8], _)>(value)?.1.1),
+            (&RENEWAL_RECEIPT_TAG, _) => self.renewal_receipts.push(decode_value(value)?.1),
+            _ => {}
+        }
+        Some(())
+    }
+}
+
+/// Records that reach a catalog together. The time of a new one is [`compute_next_time`](super::compute_next_time).
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Change(pub(crate) Vec<Record>);
+
+impl Change {
+    pub(crate) fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
+        let value = [&time_ms.to_be_bytes()[..], &expiry_ms.to_be_bytes(), &codec::encode(body)].concat();
+        self.0.push((key.into(), value.into()));
+    }
+
+    /// Returns whether the change has no records.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the records of `other`.
+    pub fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// Returns the length of the change in a catalog entry.
+    pub fn count_bytes(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+
+    /// Lists a deal that has a receipt.
+    pub fn add_deal(&mut self, deal: &DealEntry) {
+        self.add_record(build_deal_key(deal), deal.recorded_at_ms, deal.expires_at_ms, &ListedDeal::from(deal));
+    }
+
+    /// Lists a deal that was refunded.
+    pub fn add_refund(&mut self, deal: &DealEntry) {
+        self.add_record(build_deal_key(deal), deal.recorded_at_ms, 0, &ListedDeal { is_saved: false, ..deal.into() });
+    }
+
+    /// Makes `entry` a version of its path. The version with the latest `modified_at_ms` is the current one.
+    pub fn set_entry(&mut self, entry: &Entry) {
+        let Entry { path, digest, modified_at_ms, expires_at_ms, attributes } = entry;
+        let content = Some((digest, attributes));
+        self.add_record(build_key(NAME_SECTION, path), *modified_at_ms, expires_at_ms.unwrap_or(0), &content);
+        self.add_version(digest.file_id, digest.size, path, *modified_at_ms);
+    }
+
+    pub(crate) fn add_version(&mut self, file_id: FileId, size: u64, path: &[u8], time_ms: u64) {
+        self.add_record(build_file_key(&file_id, VERSION_TAG, &add_nonce(path, time_ms)), time_ms, 0, &size);
+    }
+
+    /// Deletes the name `path`. Its versions stay stored and listed.
+    pub fn remove_entry(&mut self, path: &[u8], time_ms: u64) {
+        self.add_record(build_key(NAME_SECTION, path), time_ms, 0, &None::<()>);
+        self.add_record(build_key(DELETION_SECTION, &add_nonce(path, time_ms)), time_ms, 0, &());
+    }
+
+    /// Creates or deletes a bucket, which is a first path component that exists without any path below it.
+    pub fn set_bucket(&mut self, name: &str, exists: bool, time_ms: u64) {
+        self.add_record(build_key(BUCKET_SECTION, name.as_bytes()), time_ms, 0, &exists);
+    }
+
+    /// Resumes or stops the renewal of the files at and below `path`, or of the file with that id.
+    pub fn set_renewal(&mut self, path: &[u8], is_renewed: bool, time_ms: u64) {
+        self.add_record(build_key(RENEWAL_SECTION, path), time_ms, 0, &is_renewed);
+    }
+
+    /// The inverted height makes the earliest receipt win.
+    pub fn add_first_receipt(&mut self, proofs: &ReceiptProofs) {
+        let DealEntry { file_id, height, .. } = proofs.deal.entry;
+        self.add_record(build_file_key(&file_id, RECEIPT_TAG, &[]), 0, 0, &((!height).to_be_bytes(), proofs));
+    }
+
+    pub fn add_renewal_receipt(&mut self, proofs: &ReceiptProofs) {
+        let DealEntry { file_id, height, .. } = proofs.deal.entry;
+        self.add_record(build_file_key(&file_id, RENEWAL_RECEIPT_TAG, &height.to_be_bytes()), 0, 0, proofs);
+    }
+
+    pub(crate) fn add_charge(&mut self, charge: &Charge) {
+        let name = [&charge.time_ms.to_be_bytes()[..], &charge.previous_id.unwrap_or_default().0].concat();
+        self.add_record(build_key(CHARGE_SECTION, &name), charge.time_ms, 0, &charge.price);
+    }
+}

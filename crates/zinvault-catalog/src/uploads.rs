@@ -1,0 +1,349 @@
+//! A client's open catalogs, and the uploads that it lists in them.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+use zinvault_client::receipt::Receipt;
+use zinvault_client::{AccountKey, Client, ClientError, DealHistory, PastDeals, UploadRequest};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{AccountId, Credits, FileId};
+
+use super::store::NetworkStore;
+use super::{Catalog, Change, ListedFile, Naming, PendingWrite, StampedWrite, View, Write};
+
+const MAX_EARLIER_WRITE_POLLS: usize = 60;
+/// About the size of a commit for one file.
+const SMALL_COMMIT_BYTES: u64 = 5_000;
+
+/// The encoded length of a [`DealEntry`].
+const DEAL_ENTRY_BYTES: u64 = 148;
+
+/// What an upload does if its account has stored the file before, and the catalog has it under the same name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Repetition {
+    /// It writes and costs nothing, unless the name has had that content since before the write began.
+    Skip,
+    /// It writes the name again, which gets a new time.
+    Write,
+}
+
+struct OpenCatalog {
+    catalog: Arc<Catalog>,
+    publisher: Option<AbortOnDropHandle<()>>,
+}
+
+/// The catalogs that one client has opened.
+struct Catalogs {
+    client: Weak<Client>,
+    data_directory: Option<PathBuf>,
+    by_account: Mutex<HashMap<AccountId, OpenCatalog>>,
+}
+
+impl Catalogs {
+    fn find_catalog(&self, account_id: &AccountId) -> Option<Arc<Catalog>> {
+        self.by_account.lock().get(account_id).map(|open| open.catalog.clone())
+    }
+
+    fn start_publisher(&self, account_id: &AccountId) {
+        if let Some(OpenCatalog { catalog, publisher: publisher @ None }) = self.by_account.lock().get_mut(account_id) {
+            let catalog = catalog.clone();
+            *publisher = Some(AbortOnDropHandle::new(tokio::spawn(async move { catalog.run_publisher().await })));
+        }
+    }
+}
+
+#[async_trait]
+impl DealHistory for Catalogs {
+    fn has_account(&self, account_id: &AccountId) -> bool {
+        self.by_account.lock().contains_key(account_id)
+    }
+
+    async fn has_known_file(&self, account_id: &AccountId, file_id: &FileId) -> bool {
+        let Some(catalog) = self.find_catalog(account_id) else { return false };
+        catalog.get_local_view().find_file(file_id).await.is_some()
+    }
+
+    async fn fetch_past_deals(&self, account_id: &AccountId, file_id: &FileId) -> PastDeals {
+        let Some(catalog) = self.find_catalog(account_id) else { return PastDeals::default() };
+        let view = catalog.get_recent_view().await;
+        let ListedFile { deals, first_receipt, renewal_receipts, .. } =
+            view.find_file(file_id).await.unwrap_or_default();
+        let expiry_times_ms = deals.iter().filter(|deal| deal.is_saved).map(|deal| deal.expires_at_ms).collect();
+        PastDeals { first_receipt, renewal_receipts, expiry_times_ms, error: view.check_complete().err() }
+    }
+
+    /// Lists `deal` with the account's next changes.
+    fn record_refund(&self, deal: &DealEntry) {
+        if let Some(catalog) = self.find_catalog(&deal.account_id) {
+            let mut change = Change::default();
+            change.add_refund(deal);
+            catalog.outbox.insert_records(change.0);
+        }
+    }
+}
+
+fn get_catalogs(client: &Client) -> &Catalogs {
+    client.get_or_create_deal_history(|client, data_directory| Catalogs {
+        client,
+        data_directory,
+        by_account: Mutex::default(),
+    })
+}
+
+/// The operations of a [`Client`] that use its accounts' catalogs.
+pub trait CatalogClient {
+    /// Returns this client's one handle of the catalog of `account`.
+    fn open_catalog(&self, account: &Arc<AccountKey>) -> Result<Arc<Catalog>, ClientError>;
+
+    /// Like [`Self::upload_named_file`], for a file that the catalog lists as `unnamed/FILE_ID`.
+    fn upload_file(&self, request: &UploadRequest) -> impl Future<Output = Result<Receipt, ClientError>> + Send;
+
+    /// Stores a file, waits for its verified receipt and lists it in the account's catalog.
+    ///
+    /// If the account has stored it before, only a path is charged. Temporary failures are retried without limit, so apply
+    /// a timeout if you need one. Dropping the future is safe: the deal may still be recorded, and a later call finds
+    /// it. On return the network has the file and its name.
+    fn upload_named_file(
+        &self,
+        request: &UploadRequest,
+        naming: Naming,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send;
+
+    /// Stores a file with the entry of `write` in its deal. Call [`Catalog::finish_upload`] next.
+    ///
+    /// An error means that the account was not charged.
+    fn upload_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send;
+
+    /// Like [`Self::upload_with_write`], without a check of the content.
+    fn save_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send;
+
+    /// Gives a resumed `write` without a time of acceptance the time of its stamp's block, so that it replaces no later
+    /// change. It waits out an outage of the network.
+    fn limit_resumed_write(&self, write: &mut PendingWrite) -> impl Future<Output = ()> + Send;
+
+    /// Estimates the price of `write` for a file that is new if `is_new_file`, and otherwise stored already.
+    fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError>;
+
+    /// Computes the price of [`Self::upload_file`] with its entry, and of a compaction that the entry makes due.
+    fn quote_unnamed_upload(
+        &self,
+        request: &UploadRequest,
+    ) -> impl Future<Output = Result<Credits, ClientError>> + Send;
+
+    /// Publishes all applied changes, and finishes the compactions that are due. Call it before the program ends.
+    fn publish_catalogs(&self) -> impl Future<Output = Result<(), ClientError>> + Send;
+
+    /// Returns the directory of the cache and the unpublished changes of `account_id`, if there is a data directory.
+    fn get_catalog_directory(&self, account_id: &AccountId) -> Option<PathBuf>;
+}
+
+impl CatalogClient for Client {
+    fn open_catalog(&self, account: &Arc<AccountKey>) -> Result<Arc<Catalog>, ClientError> {
+        let is_current = |open: &OpenCatalog| open.catalog.account.keyring.public_key() == account.keyring.public_key();
+        match get_catalogs(self).by_account.lock().entry(account.id) {
+            Entry::Occupied(entry) if is_current(entry.get()) => Ok(entry.get().catalog.clone()),
+            entry => {
+                let (client, network) = (get_catalogs(self).client.clone(), self.network().clone());
+                let store = Arc::new(NetworkStore {
+                    client,
+                    network,
+                    account: account.clone(),
+                    newest_account: Mutex::default(),
+                });
+                let directory = self.get_catalog_directory(&account.id);
+                let catalog = Arc::new(Catalog::open(store, account.clone(), directory)?);
+                entry.insert_entry(OpenCatalog { catalog: catalog.clone(), publisher: None });
+                Ok(catalog)
+            }
+        }
+    }
+
+    async fn upload_file(&self, request: &UploadRequest) -> Result<Receipt, ClientError> {
+        self.upload_named_file(request, Naming::default()).await
+    }
+
+    async fn upload_named_file(&self, request: &UploadRequest, naming: Naming) -> Result<Receipt, ClientError> {
+        let catalog = self.open_catalog(&request.account)?;
+        get_catalogs(self).start_publisher(&request.account.id);
+        // Without a new time, the path could lose to a late write of another process.
+        let repetition = if naming.path.is_some() { Repetition::Write } else { Repetition::Skip };
+        let write = catalog.begin_write(naming.into());
+        let receipt = self.upload_with_write(&catalog, request, &write).await?;
+        catalog.finish_upload(&write, &receipt, repetition).await.map(|_| receipt)
+    }
+
+    async fn upload_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> Result<Receipt, ClientError> {
+        Box::pin(zinvault_client::check_content(request)).await?;
+        self.save_with_write(catalog, request, write).await
+    }
+
+    async fn save_with_write(
+        &self,
+        catalog: &Catalog,
+        request: &UploadRequest,
+        write: &PendingWrite,
+    ) -> Result<Receipt, ClientError> {
+        write.wait_until_unblocked().await;
+        let catalog_entry = catalog.store.has_log().await.then(|| catalog.start_entry(write, None)).transpose()?;
+        let request = UploadRequest { catalog_entry, ..request.clone() };
+        catalog.compaction.watch_write(Box::pin(self.save_deal(&request))).await.inspect_err(|_| write.mark_settled())
+    }
+
+    async fn limit_resumed_write(&self, write: &mut PendingWrite) {
+        let stamped = &mut write.stamped;
+        while stamped.write.accepted_at_ms.is_none() && stamped.write.is_unconditional_on_a_path() {
+            match self.fetch_block_time(stamped.stamp.series_id.height.max(1)).await {
+                Ok(time_ms) => stamped.write.accepted_at_ms = Some(time_ms),
+                Err(_) => tokio::time::sleep(self.network().time_unit()).await,
+            }
+        }
+    }
+
+    fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError> {
+        let size = catalog.measure_entry(write.clone())? + if is_new_file { 0 } else { DEAL_ENTRY_BYTES };
+        Ok(match self.network().has_catalog_log() {
+            true => self.network().compute_entry_price(size, is_new_file),
+            false => self.network().compute_price(SMALL_COMMIT_BYTES),
+        })
+    }
+
+    async fn quote_unnamed_upload(&self, request: &UploadRequest) -> Result<Credits, ClientError> {
+        let catalog = self.open_catalog(&request.account)?;
+        let file_price = self.quote_price(request.account.id, &request.digest).await?;
+        if catalog.may_have_path(&request.digest.file_id).await && file_price == 0 {
+            return Ok(0);
+        }
+        let entry_price = self.quote_write(&catalog, &Naming::default().into(), file_price > 0)?;
+        Ok(file_price + entry_price + catalog.quote_compaction().await?)
+    }
+
+    async fn publish_catalogs(&self) -> Result<(), ClientError> {
+        let catalogs: Vec<_> = get_catalogs(self).by_account.lock().values().map(|open| open.catalog.clone()).collect();
+        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.publish_changes())).await?;
+        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.compact_if_due())).await.map(drop)
+    }
+
+    fn get_catalog_directory(&self, account_id: &AccountId) -> Option<PathBuf> {
+        // Networks that share a data directory and a key still have separate catalogs.
+        let name = format!("{account_id}-{:.16}", self.network().id());
+        get_catalogs(self).data_directory.as_ref().map(|directory| directory.join("catalog").join(name))
+    }
+}
+
+impl View {
+    /// Returns whether the resumed write `stamped` has not applied, and the content of its path is older. A write that
+    /// another process accepted between them would then replace that content.
+    pub(crate) async fn needs_new_time(&self, stamped: &StampedWrite) -> bool {
+        let StampedWrite { stamp, write } = stamped;
+        let Some(path) = write.list_paths().next() else { return false };
+        let last_write = stamp.series_id.search_all_runs(&self.sources).await;
+        let is_later = |entry: super::Entry| write.get_time_limit().is_some_and(|it| entry.modified_at_ms >= it);
+        last_write.is_none_or(|(counter, _)| counter < stamp.counter)
+            && !self.find_entry(path).await.is_some_and(is_later)
+    }
+
+    /// Returns whether `file_id` is the current content of any path.
+    pub(crate) async fn has_path(&self, file_id: &FileId) -> bool {
+        for version in self.find_file(file_id).await.unwrap_or_default().versions {
+            if self.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == *file_id) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+impl Catalog {
+    /// Returns whether `file_id` may be the content of some path, so that an unnamed upload of it adds none.
+    pub async fn may_have_path(&self, file_id: &FileId) -> bool {
+        let view = self.get_recent_view().await;
+        view.has_path(file_id).await || view.check_complete().is_err()
+    }
+
+    /// Returns whether `receipt` proves the entry of `write`, from this process or from its first.
+    pub fn is_attached(&self, write: &PendingWrite, receipt: &Receipt) -> bool {
+        let is_proven = |stamped| {
+            let entry = self.encrypt_entry(stamped, None);
+            entry.is_ok_and(|entry| receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
+        };
+        is_proven(write.as_stamped().clone()) || write.list_original_forms().any(is_proven)
+    }
+
+    /// Ends the `abandoned` write. It is forgotten at once if `receipt` has its entry or that of its `replacement`.
+    pub fn release_abandoned_write(&self, abandoned: PendingWrite, replacement: &PendingWrite, receipt: &Receipt) {
+        if self.is_attached(&abandoned, receipt) {
+            self.finish_entry(&abandoned, receipt.into());
+        } else if self.is_attached(replacement, receipt) {
+            abandoned.mark_settled();
+        }
+    }
+
+    /// Returns once the network has `write` for the file of `receipt`. The result is `false` if its guard has failed.
+    ///
+    /// That takes no time if the receipt proves the write's entry. Otherwise the file was stored before, or the network
+    /// has no catalog logs.
+    pub async fn finish_upload(
+        &self,
+        write: &PendingWrite,
+        receipt: &Receipt,
+        repetition: Repetition,
+    ) -> Result<bool, ClientError> {
+        let (deal, stamped) = (receipt.entry(), write.as_stamped());
+        if self.is_attached(write, receipt) {
+            self.finish_entry(write, receipt.into());
+            return Box::pin(self.read_outcome(write)).await;
+        }
+        let is_listed = async {
+            // An earlier write may still replace the name. That of an identical request ends within moments.
+            for _ in 0..MAX_EARLIER_WRITE_POLLS {
+                if !self.series.lock().has_earlier_write(stamped) {
+                    break;
+                }
+                tokio::time::sleep(self.store.time_unit() / 20).await;
+            }
+            if self.series.lock().has_earlier_write(stamped) {
+                return false;
+            }
+            let Ok(view) = self.fetch_view().await else { return false };
+            // Unpublished changes do not count.
+            let view = self.build_view(view.snapshot, Vec::new());
+            let is_listed = match &stamped.write.naming {
+                Some(naming @ Naming { path: None, .. }) => view.has_upload(deal, naming).await,
+                Some(naming) => {
+                    view.has_upload(deal, naming).await
+                        && !view.needs_new_time(stamped).await
+                        && (!write.is_resumed || view.has_successful_write(&stamped.get_id()).await)
+                }
+                None => view.has_deal(deal).await,
+            };
+            is_listed && stamped.write.change.is_empty() && view.check_complete().is_ok()
+        };
+        if repetition == Repetition::Skip && Box::pin(is_listed).await {
+            write.mark_settled();
+            return Ok(true);
+        }
+        // `receipt` may precede a renewal.
+        let deal = Box::pin(self.get_recent_view().await.find_latest_deal(deal)).await;
+        Box::pin(self.apply_write(write, Some(deal))).await
+    }
+}
