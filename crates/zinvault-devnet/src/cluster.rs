@@ -9,7 +9,7 @@ use zinvault_fs::{OWNER_ONLY_MODE, get_parent_directory, replace_file};
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_node::config::Role;
 
-use crate::settings::GATEWAY_HOST_INDEX;
+use crate::settings::DelayRange;
 
 /// The content of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,9 +18,15 @@ pub struct Cluster {
     pub confirmation_depth: u64,
     /// The time unit, which bounds the mean block interval on the slowest links.
     pub block_interval_ms: u64,
-    /// Empty for a network on the loopback interface. The gateways run on the first.
+    /// Empty for a network on the loopback interface.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// The emulated one-way delays between nodes.
+    #[serde(default)]
+    pub link_delay_ms: DelayRange,
+    /// The emulated one-way delays between nodes and clients.
+    #[serde(default)]
+    pub client_delay_ms: DelayRange,
     pub nodes: Vec<NodeInfo>,
     pub gateways: Vec<GatewayInfo>,
     pub clients: Vec<ClientInfo>,
@@ -70,7 +76,10 @@ pub struct NodeInfo {
 pub struct GatewayInfo {
     #[serde(flatten)]
     pub process: ProcessInfo,
-    /// Absent in a network that release 0.1.0 created, or that has over 50 gateways.
+    /// An index into [`Cluster::hosts`].
+    #[serde(default)]
+    pub host_index: usize,
+    /// Absent in a network that release 0.1.0 created, or that has over 50 gateways on a host.
     pub s3_url: Option<String>,
 }
 
@@ -88,7 +97,7 @@ impl std::ops::DerefMut for GatewayInfo {
     }
 }
 
-/// One funded account. Every gateway accepts its token.
+/// One funded account.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub account_id: AccountId,
@@ -97,6 +106,9 @@ pub struct ClientInfo {
     pub s3_access_key_id: String,
     #[serde(default)]
     pub s3_secret_access_key: String,
+    /// The only gateway that accepts the token. Without it, every gateway does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_index: Option<usize>,
     pub config: PathBuf,
 }
 
@@ -146,7 +158,7 @@ impl Cluster {
     /// Lists the processes that host `host_index` runs.
     pub(crate) fn list_host_processes(&mut self, host_index: usize) -> impl Iterator<Item = &mut ProcessInfo> {
         let nodes = self.nodes.iter_mut().filter(move |node| node.host_index == host_index);
-        let gateways = self.gateways.iter_mut().filter(move |_| host_index == GATEWAY_HOST_INDEX);
+        let gateways = self.gateways.iter_mut().filter(move |gateway| gateway.host_index == host_index);
         nodes.map(|node| &mut node.process).chain(gateways.map(|gateway| &mut gateway.process))
     }
 

@@ -15,7 +15,7 @@ use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, T
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::version::PROTOCOL_VERSION;
-use zinvault_net::faults::FaultConfig;
+use zinvault_net::faults::{ClientDelay, FaultConfig};
 use zinvault_node::config::{NodeConfig, PeerConfig, Role, ThreadConfig};
 use zinvault_node::keys::generate_node_key;
 
@@ -65,6 +65,8 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
         confirmation_depth: genesis.parameters.confirmation_depth,
         block_interval_ms: genesis.parameters.time_unit_ms(),
         hosts: settings.hosts.clone(),
+        link_delay_ms: settings.link_delay_ms,
+        client_delay_ms: settings.client_delay_ms.unwrap_or_default(),
         nodes,
         gateways,
         clients,
@@ -100,7 +102,8 @@ fn create_client(layout: &Layout, settings: &Settings, index: u16) -> Result<(Cl
     let token = Hash(rand::random()).to_string();
     let account_id = AccountId::from_first_key(&key);
     let (s3_access_key_id, s3_secret_access_key) = (account_id.to_string(), token.clone());
-    Ok((ClientInfo { account_id, token, s3_access_key_id, s3_secret_access_key, config }, key))
+    let gateway_index = settings.get_client_gateway_index(index);
+    Ok((ClientInfo { account_id, token, s3_access_key_id, s3_secret_access_key, gateway_index, config }, key))
 }
 
 fn create_node(
@@ -129,9 +132,10 @@ fn create_node(
             seed: delay_seed,
             min_link_delay_ms: settings.link_delay_ms.min_ms.into(),
             max_link_delay_ms: settings.link_delay_ms.max_ms.into(),
+            link_model: settings.link_model,
             client_delay_ms: settings
                 .client_delay_ms
-                .map(|range| rand::random_range(range.min_ms..=range.max_ms).into()),
+                .map(|range| ClientDelay::Range(range.min_ms.into(), range.max_ms.into())),
             partition_file: layout.to_config_path(settings, layout.partition_file()),
         }),
     };
@@ -179,7 +183,9 @@ fn divide_threads(operators_per_host: usize) -> ThreadConfig {
 
 fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[ClientInfo]) -> Result<GatewayInfo> {
     let directory = layout.member_directory("gateway", index);
-    let accounts = clients.iter().zip(0..=u16::MAX).map(|(client, client_index)| GatewayAccount {
+    let clients = clients.iter().zip(0..=u16::MAX);
+    let clients = clients.filter(|(client, _)| client.gateway_index.is_none_or(|owner| owner == usize::from(index)));
+    let accounts = clients.map(|(client, client_index)| GatewayAccount {
         token: client.token.clone(),
         key_file: layout.to_config_path(settings, layout.member_directory("client", client_index).join("client.key")),
         account_id: None,
@@ -201,7 +207,8 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
     let config_path = directory.join("gateway.toml");
     write_toml_file(&config_path, &config)?;
     let s3_url = s3_endpoint.map(|endpoint| format!("http://{}", endpoint.public_address));
-    Ok(GatewayInfo { process: describe_process("gateway", &config_path, &endpoint)?, s3_url })
+    let host_index = settings.get_gateway_host_index(index);
+    Ok(GatewayInfo { host_index, process: describe_process("gateway", &config_path, &endpoint)?, s3_url })
 }
 
 fn describe_process(subcommand: &str, config_path: &Path, endpoint: &Endpoint) -> Result<ProcessInfo> {

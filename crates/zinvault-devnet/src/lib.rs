@@ -19,6 +19,7 @@ use zinvault_store::durable::{read_optional_file, remove_optional_file};
 
 use self::cluster::Cluster;
 use self::processes::ProcessSet;
+pub use self::settings::DelayRange;
 use self::settings::{Layout, Settings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

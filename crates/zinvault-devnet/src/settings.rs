@@ -1,18 +1,19 @@
 //! The options of a local network, and where they put its files and ports.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
 use serde::{Deserialize, Serialize};
+use zinvault_links::LinkModel;
 
 /// The offset of the first gateway's port from the base port. Nodes skip the range of the gateways.
 const GATEWAY_PORT_OFFSET: u16 = 100;
+/// On one host.
 const MAX_GATEWAY_COUNT: u16 = 100;
-/// The host that runs all gateways.
-pub const GATEWAY_HOST_INDEX: usize = 0;
 
 /// What a network is created with. Resuming it keeps these.
 #[derive(Debug, Clone, Args, Serialize, Deserialize)]
@@ -27,9 +28,13 @@ pub struct Settings {
     /// Funded accounts.
     #[arg(long, default_value_t = 4)]
     pub clients: u16,
-    /// Gateways, each with every account's token.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_GATEWAY_COUNT)))]
+    /// Gateways, each with every account's token. A host runs at most 100.
+    #[arg(long, default_value_t = 1)]
     pub gateways: u16,
+    /// Gives each gateway its own accounts instead, in turn, as separate organizations have.
+    #[arg(long)]
+    #[serde(default)]
+    pub split_accounts: bool,
     /// `dev` divides every deadline of `production` by ten, and has small volumes and one sealing round.
     #[arg(long, default_value = "dev", value_parser = ["dev", "production"])]
     pub profile: String,
@@ -39,21 +44,33 @@ pub struct Settings {
     /// Each link between nodes gets a fixed one-way delay, drawn from 0 to N or from MIN to MAX.
     #[arg(long, default_value = "0", value_name = "N|MIN-MAX")]
     pub link_delay_ms: DelayRange,
-    /// Each node gets a fixed one-way delay to all clients and gateways, drawn in the same way.
+    /// Each node gets a fixed one-way delay to the clients and gateways of each host, drawn in the same way.
     #[arg(long, value_name = "N|MIN-MAX")]
     #[serde(default)]
     pub client_delay_ms: Option<DelayRange>,
+    /// `independent` draws each delay by itself. `sphere` derives them from distances between random points on a sphere.
+    #[arg(long, default_value_t, value_name = "independent|sphere")]
+    #[serde(default)]
+    pub link_model: LinkModel,
     /// Overrides a parameter of the profile. `--help` lists them.
     #[arg(long, value_name = "PARAMETER=VALUE")]
     pub set: Vec<String>,
-    /// Spreads the nodes in turn over these host names or IPv4 addresses. The gateways run on the first.
+    /// Spreads the nodes in turn over these host names or IPv4 addresses.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...", value_parser = parse_host)]
     #[serde(default)]
     pub hosts: Vec<String>,
-    /// Runs no node on the first of --hosts.
+    /// Spreads the gateways in turn over this many of --hosts, from the first.
+    #[arg(long, default_value_t = NonZeroU16::MIN, requires = "hosts", value_name = "COUNT")]
+    #[serde(default = "get_default_gateway_host_count")]
+    pub gateway_hosts: NonZeroU16,
+    /// Runs no node on the hosts of the gateways.
     #[arg(long, requires = "hosts")]
     #[serde(default)]
     pub dedicated_gateway_host: bool,
+}
+
+fn get_default_gateway_host_count() -> NonZeroU16 {
+    NonZeroU16::MIN
 }
 
 fn parse_host(text: &str) -> Result<String> {
@@ -70,10 +87,17 @@ pub struct Endpoint {
 }
 
 /// The bounds of the link delays.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DelayRange {
     pub min_ms: u32,
     pub max_ms: u32,
+}
+
+impl DelayRange {
+    /// Returns the mean delay, which is the same in both link models.
+    pub fn get_mean_ms(self) -> f64 {
+        f64::from(self.min_ms).midpoint(self.max_ms.into())
+    }
 }
 
 impl FromStr for DelayRange {
@@ -90,9 +114,18 @@ impl FromStr for DelayRange {
 impl Settings {
     /// Fails if no host is left for the nodes, or if the highest port is not a port number.
     pub fn check_addresses(&self) -> Result<()> {
+        let min_host_count = usize::from(self.gateway_hosts.get()) + usize::from(self.dedicated_gateway_host);
         ensure!(
-            !self.dedicated_gateway_host || self.hosts.len() > 1,
-            "--dedicated-gateway-host needs at least 2 --hosts"
+            self.hosts.len().max(1) >= min_host_count,
+            "--gateway-hosts {}{} needs at least {min_host_count} --hosts",
+            self.gateway_hosts,
+            if self.dedicated_gateway_host { " with --dedicated-gateway-host" } else { "" }
+        );
+        ensure!(
+            self.count_gateways_per_host() <= MAX_GATEWAY_COUNT,
+            "--gateways {} on --gateway-hosts {} exceeds the limit of {MAX_GATEWAY_COUNT} on a host",
+            self.gateways,
+            self.gateway_hosts
         );
         let port_count = GATEWAY_PORT_OFFSET + MAX_GATEWAY_COUNT + 2 * (self.operators + self.observers);
         let base_port = self.base_port;
@@ -117,14 +150,32 @@ impl Settings {
         Ok(())
     }
 
+    fn count_gateways_per_host(&self) -> u16 {
+        self.gateways.div_ceil(self.gateway_hosts.get())
+    }
+
+    fn get_first_node_host_index(&self) -> usize {
+        if self.dedicated_gateway_host { self.gateway_hosts.get().into() } else { 0 }
+    }
+
+    /// Returns the index of the host that runs gateway `index`.
+    pub fn get_gateway_host_index(&self, index: u16) -> usize {
+        (index % self.gateway_hosts).into()
+    }
+
+    /// Returns the only gateway that has the account of client `index`, or `None` if all have it.
+    pub fn get_client_gateway_index(&self, index: u16) -> Option<usize> {
+        index.checked_rem(self.gateways).filter(|_| self.split_accounts).map(usize::from)
+    }
+
     /// Returns the number of hosts that run nodes.
     pub fn count_node_hosts(&self) -> usize {
-        self.hosts.len().max(1) - usize::from(self.dedicated_gateway_host)
+        self.hosts.len().max(1) - self.get_first_node_host_index()
     }
 
     /// Returns the index of the host that runs node `index`.
     pub fn get_node_host_index(&self, index: u16) -> usize {
-        usize::from(self.dedicated_gateway_host) + usize::from(index) % self.count_node_hosts()
+        self.get_first_node_host_index() + usize::from(index) % self.count_node_hosts()
     }
 
     /// Checks the value of `--host-index`, which only a network on one host may omit.
@@ -145,12 +196,14 @@ impl Settings {
 
     /// Returns the endpoint of gateway `index`.
     pub fn get_gateway_endpoint(&self, index: u16) -> Endpoint {
-        self.get_endpoint(GATEWAY_HOST_INDEX, GATEWAY_PORT_OFFSET + index)
+        self.get_endpoint(self.get_gateway_host_index(index), GATEWAY_PORT_OFFSET + index / self.gateway_hosts)
     }
 
     /// Returns the S3 endpoint of gateway `index`, if the gateways' ports suffice for two each.
     pub fn get_s3_endpoint(&self, index: u16) -> Option<Endpoint> {
-        (2 * self.gateways <= MAX_GATEWAY_COUNT).then(|| self.get_gateway_endpoint(MAX_GATEWAY_COUNT / 2 + index))
+        let port_offset = GATEWAY_PORT_OFFSET + MAX_GATEWAY_COUNT / 2 + index / self.gateway_hosts;
+        let has_ports = 2 * self.count_gateways_per_host() <= MAX_GATEWAY_COUNT;
+        has_ports.then(|| self.get_endpoint(self.get_gateway_host_index(index), port_offset))
     }
 
     /// A host name need not resolve where the network is created, so its processes listen on all interfaces.

@@ -27,6 +27,13 @@ pub struct MeteredSocket {
     pub(crate) connection: Arc<Connection>,
 }
 
+impl MeteredSocket {
+    /// Returns the client's address.
+    pub fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
+        self.socket.peer_addr()
+    }
+}
+
 impl AsyncRead for MeteredSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,

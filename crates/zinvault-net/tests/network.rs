@@ -93,8 +93,8 @@ async fn start_linked_pair(delay_ms: u64, directory: &Path) -> [TestNode; 2] {
             seed: 1,
             min_link_delay_ms: delay_ms,
             max_link_delay_ms: delay_ms,
-            client_delay_ms: None,
             partition_file: directory.join("partition.json"),
+            ..FaultConfig::default()
         };
         start_node(index, NetworkConfig { faults: Some(faults), ..make_config() })
     });

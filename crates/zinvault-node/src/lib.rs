@@ -25,6 +25,7 @@ mod withholding;
 
 pub use self::audit::AttestationRequest;
 pub use context::{NodeContext, report_store_error};
+pub use http::arrivals::BlockArrival;
 pub use node::Node;
 #[cfg(any(test, feature = "test-utils"))]
 pub use sealer::test_utils::SealerFixture;

@@ -91,8 +91,7 @@ impl Node {
         crate::query::start_cleanup(context);
         restored_chain.start(context)?;
         let router = services::start_services(context)?;
-        let client_delay_ms = context.config.devnet.as_ref().and_then(|faults| faults.client_delay_ms);
-        context.spawn_service("http", serve_http(listener, router, network_id, client_delay_ms));
+        context.spawn_service("http", serve_http(listener, router, network_id, context.config.devnet.clone()));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
         Ok(node)

@@ -7,6 +7,7 @@ mod delayed_stream;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use zinvault_ledger::codec::hash_value;
+use zinvault_links::{Endpoint, LinkDelays, LinkModel};
 
 use crate::counted_stream::CountedStream;
 use delayed_stream::DelayedStream;
@@ -32,20 +33,46 @@ pub struct FaultConfig {
     pub seed: u64,
     pub min_link_delay_ms: u64,
     pub max_link_delay_ms: u64,
-    /// The one-way delay between this node and its HTTP clients.
+    #[serde(default, skip_serializing_if = "LinkModel::is_independent")]
+    pub link_model: LinkModel,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub client_delay_ms: Option<u64>,
+    pub client_delay_ms: Option<ClientDelay>,
     /// A [`Partition`] in JSON, to be replaced atomically. A missing file cuts nothing.
     pub partition_file: PathBuf,
+}
+
+/// The one-way delay between a node and its HTTP clients, in milliseconds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ClientDelay {
+    /// The same for all clients.
+    Fixed(u64),
+    /// The bounds within which the link model draws a delay for each client address.
+    Range(u64, u64),
 }
 
 impl FaultConfig {
     /// Computes the one-way delay to and from node `peer_index`.
     pub fn compute_link_delay(&self, peer_index: u32) -> Duration {
-        let link = (self.seed, self.node_index.min(peer_index), self.node_index.max(peer_index));
-        let draw = u64::from_le_bytes(hash_value("link-delay", &link).0.as_chunks().0[0]);
-        let range_ms = self.max_link_delay_ms.saturating_sub(self.min_link_delay_ms);
-        Duration::from_millis(self.min_link_delay_ms + draw % range_ms.saturating_add(1))
+        self.compute_delay(Endpoint::Node(peer_index), self.min_link_delay_ms, self.max_link_delay_ms)
+    }
+
+    /// Computes the one-way delay to and from the clients at `address`.
+    pub fn compute_client_delay(&self, address: IpAddr) -> Duration {
+        let number = match address.to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        match self.client_delay_ms {
+            None => Duration::ZERO,
+            Some(ClientDelay::Fixed(delay_ms)) => Duration::from_millis(delay_ms),
+            Some(ClientDelay::Range(min_ms, max_ms)) => self.compute_delay(Endpoint::Client(number), min_ms, max_ms),
+        }
+    }
+
+    fn compute_delay(&self, peer: Endpoint, min_ms: u64, max_ms: u64) -> Duration {
+        let delays = LinkDelays { model: self.link_model, seed: self.seed, min_ms, max_ms };
+        Duration::from_millis(delays.compute_delay_ms(Endpoint::Node(self.node_index), peer))
     }
 }
 

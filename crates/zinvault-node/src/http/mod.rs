@@ -1,23 +1,23 @@
 //! The HTTP server, and the routes that need only the chain.
 
+pub(crate) mod arrivals;
 mod blocks;
+mod client_delay;
 mod status;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::{HeaderValue, Uri};
-use axum::middleware::{Next, from_fn, map_request, map_response};
+use axum::middleware::{map_request, map_response};
 use axum::response::Response;
 use axum::routing::get;
-use futures::FutureExt;
 use tokio::net::TcpListener;
-use tokio::time::sleep;
 use zinvault_config::fit_to_file_limit;
-use zinvault_http::{HttpServer, RouterExt, check_body_fields};
+use zinvault_http::{HttpServer, MeteredSocket, RouterExt, check_body_fields};
 use zinvault_ledger::ids::NetworkId;
+use zinvault_net::faults::FaultConfig;
 use zinvault_wire::{
     ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, UploadOrder, UploadOrderRequest, WireError,
 };
@@ -28,28 +28,24 @@ use crate::{NodeContext, run_blocking};
 const MAX_CONNECTION_COUNT: usize = 16_384;
 
 /// Serves `router` with at most a quarter of the process's file descriptors.
-///
-/// A local network's `client_delay_ms` delays each request and each response, and a new connection twice.
 pub(crate) async fn serve_http(
     listener: TcpListener,
     router: Router,
     network_id: NetworkId,
-    client_delay_ms: Option<u64>,
+    faults: Option<FaultConfig>,
 ) -> anyhow::Result<()> {
     let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));
     let headers = [(NETWORK_HEADER, HeaderValue::try_from(network_id.to_string())?)];
     let add_headers = move |response: Response| std::future::ready((headers.clone(), response));
     let router = router.layer(map_request(check_body_fields)).layer(map_response(add_headers));
-    let Some(delay) = client_delay_ms.map(Duration::from_millis) else {
+    let Some(faults) = faults.filter(|faults| faults.client_delay_ms.is_some()) else {
         match server.serve(&listener, router).await {}
     };
-    let router = router.layer(from_fn(move |request: Request, next: Next| async move {
-        sleep(delay).await;
-        let response = next.run(request).await;
-        sleep(delay).await;
-        response
-    }));
-    match server.serve_with_handshake(&listener, router, |socket| sleep(2 * delay).map(|()| Ok(socket))).await {}
+    let delay_socket = |socket: MeteredSocket| {
+        let delay = socket.get_peer_address().map(|address| faults.compute_client_delay(address.ip()));
+        async move { Ok(client_delay::delay_socket(socket, delay?).await) }
+    };
+    match server.serve_with_handshake(&listener, router, delay_socket).await {}
 }
 
 /// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.
@@ -63,6 +59,7 @@ pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
         .route_request(get_upload_order)
         .fallback(reject_unknown_route)
         .with_state(context.clone())
+        .merge(arrivals::start_recording(context))
 }
 
 async fn submit_record(context: Arc<NodeContext>, request: SubmitRequest) -> Result<(), WireError> {
