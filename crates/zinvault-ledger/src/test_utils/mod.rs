@@ -1,5 +1,6 @@
 //! Keys, genesis documents and chains for tests and simulations. The keys are public knowledge.
 
+mod aged;
 mod chain;
 mod holdings;
 mod model;
@@ -8,6 +9,7 @@ mod records;
 
 use zinvault_seal::merkle::Accumulator;
 
+pub use self::aged::build_aged_state;
 pub use self::chain::TestChain;
 pub use self::holdings::Holdings;
 pub use self::model::ModelNetwork;
