@@ -8,7 +8,7 @@ use imbl::{OrdMap, OrdSet};
 use super::State;
 use super::operator_timers::OperatorTimers;
 use super::repair_queue::RepairRequest;
-use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
+use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
 use crate::parity::GroupRequest;
@@ -47,6 +47,12 @@ pub(crate) struct VolumeIndex {
     pub(crate) open: OrdSet<VolumeId>,
     /// The volumes with something to seal, repair or answer.
     pub(crate) busy: OrdSet<VolumeId>,
+    /// The volumes with a suspended holder.
+    short_count: u64,
+    /// The busy volumes whose saved files have fewer than three good copies.
+    degraded_count: u64,
+    /// The ledger time of each volume's oldest unsaved deal.
+    unsaved_times: OrdSet<(u64, VolumeId)>,
     /// The copies that are [`ReplicaStatus::Unresponsive`].
     unresponsive: ReplicaSet,
     pub(crate) repair_requests: OrdSet<RepairRequest>,
@@ -109,6 +115,13 @@ impl VolumeIndex {
         });
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
+        update_count(&mut self.short_count, change, |volume| {
+            !volume.holders().iter().all(Replica::is_in_good_standing)
+        });
+        update_count(&mut self.degraded_count, change, |volume| {
+            volume.saved_prefix.deal_count > 0 && volume.count_good_copies() < REPLICA_COUNT && is_busy(volume)
+        });
+        update_set(&mut self.unsaved_times, change, |volume| Some((volume.appends.first()?.ledger_time_ms, volume.id)));
         update_set(&mut self.unresponsive, change, |volume| {
             list_replica_keys(volume, |replica| replica.status == ReplicaStatus::Unresponsive)
         });
@@ -142,6 +155,21 @@ impl State {
     /// Counts the volumes with clients' saved files by [`Volume::find_protection`].
     pub fn count_volumes_by_protection(&self) -> ProtectionCounts {
         self.index.protection_counts
+    }
+
+    /// Counts the volumes with a suspended holder.
+    pub fn count_short_volumes(&self) -> u64 {
+        self.index.short_count
+    }
+
+    /// Counts the volumes whose saved files wait for a third good copy.
+    pub fn count_degraded_volumes(&self) -> u64 {
+        self.index.degraded_count
+    }
+
+    /// Finds the ledger time at which the oldest unsaved deal was recorded.
+    pub fn find_oldest_unsaved_time_ms(&self) -> Option<u64> {
+        self.index.unsaved_times.get_min().map(|&(time_ms, _)| time_ms)
     }
 
     /// Lists the volumes that lack a standby from `start` on, the most urgent first.
@@ -241,6 +269,11 @@ fn update_set<K: Ord + Copy, I: IntoIterator<Item = K>>(
     }
     set.extend(new_keys.iter().copied().filter(|key| !old_keys.contains(key)));
     old_keys != new_keys
+}
+
+fn update_count(count: &mut u64, change: [Option<&Volume>; 2], is_counted: impl Fn(&Volume) -> bool) {
+    let [old_count, new_count] = change.map(|volume| u64::from(volume.is_some_and(&is_counted)));
+    *count = *count + new_count - old_count;
 }
 
 /// Returns whether the volume's terms have changed.

@@ -23,7 +23,7 @@ pub fn build_aged_state(genesis: &Genesis, volume_count: usize) -> State {
         let mut volume = state.get_volume(volume_id).expect("the volume was just listed").clone();
         let derive_hash = |purpose: &str, index: u32| hash_value("test-aged", &(purpose, volume_id, index));
         let get_node =
-            |id: zinvault_seal::merkle::NodeId| Ok::<_, std::convert::Infallible>(derive_hash("deal", id.level.into()));
+            |id: zinvault_seal::merkle::NodeId| Ok::<_, std::convert::Infallible>(derive_hash("deal", id.level));
         let Ok(accumulator) = zinvault_seal::merkle::Accumulator::from_nodes(volume.prefix.deal_count.into(), get_node);
         volume.prefix.deal_root = accumulator.compute_root();
         let prefix = volume.prefix;

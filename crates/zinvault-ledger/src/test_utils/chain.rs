@@ -160,6 +160,7 @@ impl TestChain {
         }
         self.state = applied.state.clone();
         assert_eq!(self.state.sum_credits(), self.state.supply(), "credits are not conserved");
+        assert_counts_match_volumes(&self.state);
     }
 
     /// Extends the chain by a verified block from `template`, with those of `batches` that apply.
@@ -226,4 +227,15 @@ impl TestChain {
         let operator_ids = self.state.list_operators().map(|operator| operator.id);
         operator_ids.filter(|id| !self.offline_ids.contains(id) && !self.non_sealer_ids.contains(id)).collect()
     }
+}
+
+/// Compares the counts that `state` maintains incrementally with a pass over its volumes.
+fn assert_counts_match_volumes(state: &State) {
+    let short_volumes = state.list_busy_volumes().filter(|it| it.holders().iter().any(|it| !it.is_in_good_standing()));
+    assert_eq!(state.count_short_volumes(), short_volumes.count() as u64);
+    let saved_volumes = state.list_busy_volumes().filter(|volume| volume.saved_prefix.deal_count > 0);
+    let degraded_volumes = saved_volumes.filter(|volume| volume.count_good_copies() < crate::ids::REPLICA_COUNT);
+    assert_eq!(state.count_degraded_volumes(), degraded_volumes.count() as u64);
+    let appends = state.list_busy_volumes().filter_map(|volume| volume.appends.first());
+    assert_eq!(state.find_oldest_unsaved_time_ms(), appends.map(|append| append.ledger_time_ms).min());
 }

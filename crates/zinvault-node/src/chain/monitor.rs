@@ -5,7 +5,6 @@ use std::sync::Arc;
 use prometheus_client::metrics::histogram::linear_buckets;
 use zinvault_consensus::{ChainView, UpgradeStatus};
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::Replica;
 
 use crate::NodeContext;
 use crate::metrics::Histogram;
@@ -41,7 +40,7 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         tip_height.set(view.tip.block.height as i64);
         finalized_height.set(view.finalized.block.height as i64);
         finality_lag.set(tip_height.get() - finalized_height.get());
-        short_volumes.set(count_short_volumes(&view.tip.state) as i64);
+        short_volumes.set(view.tip.state.count_short_volumes() as i64);
         let protection_counts = view.finalized.state.count_volumes_by_protection();
         parity_volumes.set(protection_counts.parity as i64);
         standby_volumes.set(protection_counts.standbys as i64);
@@ -75,13 +74,8 @@ fn count_replaced_blocks(previous: &ChainView, view: &ChainView) -> usize {
     replaced_blocks.count()
 }
 
-fn count_short_volumes(state: &State) -> usize {
-    state.list_busy_volumes().filter(|volume| !volume.holders().iter().all(Replica::is_in_good_standing)).count()
-}
-
 fn compute_receipt_wait_ms(state: &State) -> u64 {
-    let oldest_appends = state.list_busy_volumes().filter_map(|volume| volume.appends.first());
-    oldest_appends.map(|append| state.ledger_time_ms().saturating_sub(append.ledger_time_ms)).max().unwrap_or(0)
+    state.find_oldest_unsaved_time_ms().map_or(0, |time_ms| state.ledger_time_ms().saturating_sub(time_ms))
 }
 
 fn log_changes(previous: &ChainView, view: &ChainView) {

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use zinvault_consensus::{ChainBlock, ChainView};
-use zinvault_ledger::ids::{AccountId, REPLICA_COUNT};
+use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::outcome::Outcome;
-use zinvault_ledger::volume::Volume;
 use zinvault_wire::{
     ActivityRequest, BlockActivity, BlockEvents, DealEvent, EventsRequest, MAX_EVENT_BLOCKS, SealEvent,
 };
@@ -18,15 +17,13 @@ pub(super) fn list_events(view: &ChainView, request: EventsRequest) -> Vec<Block
 
 pub(super) fn list_activity(view: &ChainView, request: ActivityRequest) -> Vec<BlockActivity> {
     let heights = request.first_height..=view.finalized.block.height;
-    let needs_repair =
-        |volume: &&Volume| volume.saved_prefix.deal_count > 0 && volume.count_good_copies() < REPLICA_COUNT;
     let blocks = view.recent_blocks.iter().filter(|block| heights.contains(&block.header().height));
     let activity = blocks.map(|block| BlockActivity {
         height: block.header().height,
         timestamp_ms: block.header().timestamp_ms,
         deal_count: block.applied.appended.iter().flat_map(|it| &it.entries).filter(|it| !it.is_catalog_entry()).count()
             as u64,
-        repair_backlog: block.applied.state.list_busy_volumes().filter(needs_repair).count() as u64,
+        repair_backlog: block.applied.state.count_degraded_volumes(),
     });
     activity.collect()
 }
