@@ -31,6 +31,7 @@ pub(crate) struct AddressBook {
     /// Addresses from peer exchange, which nobody vouches for.
     learned_addresses: HashMap<PublicKey, String>,
     pinned_peers: HashSet<PublicKey>,
+    data_peers: HashSet<PublicKey>,
     overlay_peers: HashSet<PublicKey>,
     backoffs: HashMap<PublicKey, Backoff>,
     offenders: HashMap<PublicKey, Offender>,
@@ -55,6 +56,7 @@ impl AddressBook {
             recorded_addresses: HashMap::new(),
             learned_addresses: HashMap::new(),
             pinned_peers: HashSet::new(),
+            data_peers: HashSet::new(),
             overlay_peers: HashSet::new(),
             backoffs: HashMap::new(),
             offenders: HashMap::new(),
@@ -69,6 +71,14 @@ impl AddressBook {
     pub fn set_pinned_peers(&mut self, mut peers: HashSet<PublicKey>) {
         peers.remove(&self.local_key);
         self.pinned_peers = peers;
+    }
+
+    pub fn set_data_peers(&mut self, peers: HashSet<PublicKey>) {
+        self.data_peers = peers;
+    }
+
+    pub fn is_data_peer(&self, peer: &PublicKey) -> bool {
+        self.data_peers.contains(peer)
     }
 
     /// Takes in a Hello message. Only `sender` itself can change an address that is already known.

@@ -7,14 +7,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use libp2p::identity::Keypair;
+use libp2p::noise;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 
 use crate::address_book::AddressBook;
 use crate::config::Timing;
+use crate::faults::FaultInjector;
 use crate::inbox::Inbox;
-use crate::link::Link;
+use crate::link::{DataContext, Link};
 use crate::runtime::PeerRuntime;
 use crate::service::{Command, LinkWaiter, Service};
 use crate::{InboundMessage, InboundRequest, MAX_BODY_LENGTH, NetworkConfig, Protocol, RequestError, Topic};
@@ -44,6 +47,8 @@ pub struct NetworkStatistics {
     /// Outbound messages that found their queue full or their peer unreachable.
     pub dropped_outbound_count: AtomicU64,
     pub ban_count: AtomicU64,
+    /// Accepted gossip that was not relayed, because it had left gossipsub's cache before its verdict.
+    pub expired_gossip_count: AtomicU64,
 }
 
 pub(crate) struct Shared {
@@ -58,9 +63,11 @@ pub(crate) struct Shared {
     pub offered_gossip_bytes: Arc<AtomicU64>,
     /// A dial has failed the handshake of this network, and no connection has been made since.
     pub has_foreign_peers: AtomicBool,
+    pub faults: Option<Arc<FaultInjector>>,
+    pub data_context: DataContext,
     direct_inbox: Inbox<InboundMessage>,
     gossip_inboxes: [Inbox<InboundMessage>; Topic::ALL.len()],
-    request_inboxes: [Inbox<InboundRequest>; Protocol::ALL.len()],
+    request_inboxes: [Inbox<(InboundRequest, OwnedSemaphorePermit)>; Protocol::ALL.len()],
 }
 
 impl Shared {
@@ -79,15 +86,20 @@ impl Shared {
         self.statistics.received_message_count.fetch_add(1, Ordering::Relaxed);
         let inbox = topic.map_or(&self.direct_inbox, |topic| &self.gossip_inboxes[topic as usize]);
         if !inbox.push(message.peer, message.body.len(), message) {
-            self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);
+            self.count_dropped_inbound();
         }
     }
 
-    pub fn deliver_request(&self, protocol: Protocol, request: InboundRequest) {
+    /// Queues `request`, and holds `permit` until the application takes it.
+    pub fn deliver_request(&self, protocol: Protocol, request: InboundRequest, permit: OwnedSemaphorePermit) {
         self.statistics.received_request_count.fetch_add(1, Ordering::Relaxed);
-        if !self.request_inboxes[protocol as usize].push(request.peer, request.body.len(), request) {
-            self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);
+        if !self.request_inboxes[protocol as usize].push(request.peer, request.body.len(), (request, permit)) {
+            self.count_dropped_inbound();
         }
+    }
+
+    pub fn count_dropped_inbound(&self) {
+        self.statistics.dropped_inbound_count.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn count_outbound_message(&self, is_queued: bool) {
@@ -117,7 +129,7 @@ pub struct Network {
 }
 
 impl Network {
-    /// Opens the listening socket. Spawn the returned future, which serves the connections on a thread of their own
+    /// Opens the listening socket. Spawn the returned future, which serves the connections on threads of their own
     /// until it or the last handle is dropped.
     pub fn start(
         mut config: NetworkConfig,
@@ -130,6 +142,12 @@ impl Network {
             std::net::TcpListener::bind(address).and_then(|listener| listener.local_addr()).map_err(to_error)?;
         config.listen_address = listen_address;
         let (local_key, timing) = (keyring.transport_public_key(), Timing::new(config.time_unit));
+        let runtime = PeerRuntime::start("peers", 1).map_err(to_error)?;
+        let data_runtime = PeerRuntime::start("peer-data", 2).map_err(to_error)?;
+        let runtime_guard = runtime.handle().enter();
+        let keypair = Keypair::ed25519_from_bytes(keyring.transport_secret()).expect("the secret has 32 bytes");
+        let noise = noise::Config::new(&keypair).expect("an Ed25519 key can sign");
+        let data_handle = data_runtime.handle().clone();
         let shared = Arc::new(Shared {
             timing,
             links: RwLock::default(),
@@ -138,17 +156,21 @@ impl Network {
             statistics: NetworkStatistics::default(),
             offered_gossip_bytes: Arc::default(),
             has_foreign_peers: AtomicBool::new(false),
+            faults: config.faults.clone().map(FaultInjector::start),
+            data_context: DataContext::new(noise.clone(), &config.network_id, data_handle, config.max_connection_count),
             direct_inbox: Inbox::default(),
             gossip_inboxes: Default::default(),
             request_inboxes: Default::default(),
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        let runtime = PeerRuntime::start().map_err(to_error)?;
-        let service = {
-            let _guard = runtime.handle().enter();
-            Service::listen(config, keyring, shared.clone()).map_err(to_error)?
+        let service =
+            Service::listen(config, keypair.public().to_peer_id(), noise, shared.clone()).map_err(to_error)?;
+        drop(runtime_guard);
+        let service_future = async move {
+            runtime.run_task(service.run(command_receiver)).await;
+            drop(data_runtime);
         };
-        Ok((Self { shared, commands, local_key, listen_address }, runtime.run_task(service.run(command_receiver))))
+        Ok((Self { shared, commands, local_key, listen_address }, service_future))
     }
 
     /// Returns this node's transport key.
@@ -220,7 +242,7 @@ impl Network {
 
     /// Waits for the next request of `protocol`. Several tasks may wait, and cancellation loses nothing.
     pub async fn next_request(&self, protocol: Protocol) -> InboundRequest {
-        self.shared.request_inboxes[protocol as usize].pop().await
+        self.shared.request_inboxes[protocol as usize].pop().await.0
     }
 
     /// Starts to dial `peer` unless it is connected. The connection closes again when it stays unused.
@@ -240,6 +262,23 @@ impl Network {
     /// With a [`Self::connect`] in each time unit, this holds for any number of operators, whatever the connection limit.
     pub fn was_recently_connected(&self, peer: &PublicKey) -> bool {
         self.is_connected(peer) || self.shared.contact_times.lock().contains_key(peer)
+    }
+
+    /// Returns the least of the last few round trips to `peer`, which excludes time in queues.
+    ///
+    /// It is `None` without a connection, during a connection's first round trips, and for a peer of link revision 1.
+    pub fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
+        self.shared.links.read().get(peer)?.iter().rev().find_map(|link| link.get_round_trip())
+    }
+
+    /// Returns the [`crate::LINK_REVISION`] of a connected `peer`, once its first message has arrived.
+    pub fn get_link_revision(&self, peer: &PublicKey) -> Option<u64> {
+        self.shared.links.read().get(peer)?.iter().rev().find_map(|link| link.get_peer_revision())
+    }
+
+    /// Counts the open data connections to all peers.
+    pub fn count_data_connections(&self) -> usize {
+        self.shared.links.read().values().flatten().map(|link| link.count_data_connections()).sum()
     }
 
     /// Lists the peers for which [`Self::is_connected`] holds, in no particular order.
@@ -262,6 +301,14 @@ impl Network {
     pub fn set_pinned_peers(&self, peers: impl IntoIterator<Item = PublicKey>) {
         let peers = peers.into_iter().collect();
         self.shared.address_book.lock().set_pinned_peers(peers);
+    }
+
+    /// Replaces the operators to which a data connection is kept open, so that no long frame waits for a handshake.
+    ///
+    /// It applies to peers that are connected. Other operators get data connections on demand.
+    pub fn set_data_peers(&self, peers: impl IntoIterator<Item = PublicKey>) {
+        let peers = peers.into_iter().collect();
+        self.shared.address_book.lock().set_data_peers(peers);
     }
 
     /// Counts an invalid direct message or request against `peer`. A burst of them causes a temporary ban.

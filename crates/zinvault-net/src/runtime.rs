@@ -1,4 +1,4 @@
-//! The thread that serves all connections.
+//! The threads that serve connections: one for all control connections, and two for data connections.
 //!
 //! On a runtime with several workers, each arriving message also wakes a second one. On the application's runtime, its
 //! load would delay gossip. See journal/node-threads.md.
@@ -11,8 +11,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 pub(crate) struct PeerRuntime(Option<Runtime>);
 
 impl PeerRuntime {
-    pub fn start() -> io::Result<Self> {
-        Ok(Self(Some(Builder::new_multi_thread().worker_threads(1).thread_name("peers").enable_all().build()?)))
+    pub fn start(thread_name: &str, thread_count: usize) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        Ok(Self(Some(builder.worker_threads(thread_count).thread_name(thread_name).enable_all().build()?)))
     }
 
     pub fn handle(&self) -> &Handle {

@@ -5,16 +5,14 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
-use libp2p::multiaddr::{Multiaddr, Protocol};
+use libp2p::Multiaddr;
 use libp2p::swarm::{ConnectionDenied, ConnectionId};
 use zinvault_config::address::to_source;
 
+use crate::transport::to_socket_address;
+
 pub(crate) fn parse_source(address: &Multiaddr) -> Option<IpAddr> {
-    match address.iter().next()? {
-        Protocol::Ip4(address) => Some(to_source(address.into())),
-        Protocol::Ip6(address) => Some(to_source(address.into())),
-        _ => None,
-    }
+    to_socket_address(address).map(|address| to_source(address.ip()))
 }
 
 /// A source may take a slot while it holds less than one `divisor`th of the free ones.

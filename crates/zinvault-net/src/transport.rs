@@ -1,41 +1,33 @@
 //! The connection stack, and conversions between our keys and addresses and libp2p's.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use futures::future::Either;
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
-use libp2p::identity::{self, Keypair};
+use libp2p::identity;
 use libp2p::{Multiaddr, PeerId, Transport, multiaddr, noise, tcp};
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_ledger::ids::NetworkId;
 
 use crate::config::HANDSHAKE_TIMEOUT;
-use crate::counted_stream::CountedStream;
-use crate::faults::{FaultInjector, exchange_node_indices};
+use crate::link::{DATA_PREFIX, accept_connection};
 use crate::muxer::MuxerUpgrade;
 use crate::network::Shared;
+use crate::socket::PeerSocket;
 
-/// Builds TCP, Noise and Yamux, with the devnet's link faults below Noise if `faults` is given.
-pub(crate) fn build_transport(
-    keypair: &Keypair,
-    network_id: &NetworkId,
-    shared: Arc<Shared>,
-    faults: Option<Arc<FaultInjector>>,
-) -> Boxed<(PeerId, StreamMuxerBox)> {
-    let noise = noise::Config::new(keypair).expect("an Ed25519 key can sign").with_prologue(network_id.0.to_vec());
+/// Builds TCP, Noise and Yamux, with the devnet's link faults below Noise. Data connections leave it before Noise.
+pub(crate) fn build_transport(noise: noise::Config, shared: Arc<Shared>) -> Boxed<(PeerId, StreamMuxerBox)> {
     let muxer = MuxerUpgrade { offered_gossip_bytes: shared.offered_gossip_bytes.clone() };
-    tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
+    tcp::tokio::Transport::default()
         .and_then(move |socket, endpoint| async move {
-            limit_unsent_bytes(&socket.0);
-            let mut socket = CountedStream { inner: socket, unread_bytes: Default::default(), shared };
-            let peer_index = exchange_node_indices(&mut socket, faults.as_deref(), endpoint.is_dialer()).await?;
-            std::io::Result::Ok(match faults.zip(peer_index) {
-                Some((faults, peer_index)) => Either::Left(faults.wrap_stream(socket, peer_index)),
-                None => Either::Right(socket),
-            })
+            let mut socket = PeerSocket::open(socket.0, shared.clone(), endpoint.is_dialer()).await?;
+            if endpoint.is_listener() && socket.strip_prefix(DATA_PREFIX).await? {
+                accept_connection(socket, &shared).await?;
+                return Err(io::Error::other("the socket is a data connection"));
+            }
+            Ok(socket.apply_faults())
         })
         .upgrade(Version::V1Lazy)
         .authenticate(noise)
@@ -44,11 +36,13 @@ pub(crate) fn build_transport(
         .boxed()
 }
 
-/// Keeps a backlog of bulk bytes in Yamux, which alternates between streams, and out of the kernel's FIFO buffer.
-fn limit_unsent_bytes(socket: &tokio::net::TcpStream) {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(socket).set_tcp_notsent_lowat(128 << 10) {
-        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+/// Returns `None` unless `address` starts with an IP address and a TCP port.
+pub(crate) fn to_socket_address(address: &Multiaddr) -> Option<SocketAddr> {
+    let mut protocols = address.iter();
+    match (protocols.next()?, protocols.next()?) {
+        (multiaddr::Protocol::Ip4(ip), multiaddr::Protocol::Tcp(port)) => Some((ip, port).into()),
+        (multiaddr::Protocol::Ip6(ip), multiaddr::Protocol::Tcp(port)) => Some((ip, port).into()),
+        _ => None,
     }
 }
 

@@ -11,7 +11,7 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::history::OutcomePosition;
 use zinvault_seal::Hash;
 
-use self::control::{ControlMessage, Heartbeat};
+use self::control::{ControlMessage, DataOffer, Heartbeat};
 use self::index::{HistorySyncRequest, PeerRequest, ShardRequest};
 use self::transfer::{FileRef, Query, Refusal};
 use super::verify::{build_receipt_proofs, prove_outcomes};
@@ -53,6 +53,9 @@ fn list_link_cases() -> Vec<Case> {
                 peers: vec![(PublicKey(HASH.0), address)],
             },
             ControlMessage::Heartbeat(Heartbeat { is_receiving: true, is_needed: false }),
+            ControlMessage::Ping(1),
+            ControlMessage::Pong(1),
+            ControlMessage::DataOffer(DataOffer { token: 1, permitted_count: 8, needed_count: 1 }),
         ]),
     ]
 }

@@ -155,8 +155,8 @@ pub(crate) async fn exchange_node_indices<S: AsyncRead + AsyncWrite + Unpin>(
     let (own_index, mut peer_index) = (faults.map_or(NO_INDEX, |it| it.config.node_index.to_le_bytes()), NO_INDEX);
     if !is_dialer {
         stream.read_exact(&mut peer_index).await?;
-        if peer_index == HANDSHAKE_PREFIX {
-            stream.unread_bytes.extend(HANDSHAKE_PREFIX);
+        if [HANDSHAKE_PREFIX, crate::link::DATA_PREFIX].contains(&peer_index) {
+            stream.unread_bytes.extend(peer_index);
             return Ok(None);
         }
         stream.write_all(&own_index).await?;

@@ -12,6 +12,20 @@ pub(crate) enum ControlMessage {
         peers: Vec<(PublicKey, String)>,
     },
     Heartbeat(Heartbeat),
+    /// From link revision 2 on, like the following ones. The receiver answers with a `Pong` of the same nonce.
+    Ping(u64),
+    Pong(u64),
+    /// Replaces the sender's previous offer.
+    DataOffer(DataOffer),
+}
+
+/// The sender's terms for the link's data connections.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DataOffer {
+    /// Names the link when the receiver dials a data connection.
+    pub token: u64,
+    pub permitted_count: u8,
+    pub needed_count: u8,
 }
 
 /// The sender's view of the connection.

@@ -24,11 +24,12 @@ pub(super) struct QueuedFrame {
     pub _permit: OwnedSemaphorePermit,
 }
 
+pub(super) type FrameSender = mpsc::UnboundedSender<QueuedFrame>;
 pub(super) type FrameReceiver = mpsc::UnboundedReceiver<QueuedFrame>;
 
 /// The sending end of a frame queue that is bounded in bytes.
 pub(super) struct Outbox {
-    frames: mpsc::UnboundedSender<QueuedFrame>,
+    pub frames: FrameSender,
     capacity: Arc<Semaphore>,
 }
 
@@ -44,23 +45,30 @@ impl Outbox {
         permit.is_ok_and(|permit| self.frames.send(QueuedFrame { tag, body, _permit: permit }).is_ok())
     }
 
-    /// Waits for room, and queues a frame unless the queue is closed.
-    pub async fn push(&self, tag: u64, body: Bytes) -> bool {
+    /// Waits for room, and returns a frame that occupies it until it is written.
+    pub async fn reserve_frame(&self, tag: u64, body: Bytes) -> QueuedFrame {
         let permit = self.capacity.clone().acquire_many_owned(compute_cost(&body)).await;
-        permit.is_ok_and(|permit| self.frames.send(QueuedFrame { tag, body, _permit: permit }).is_ok())
+        QueuedFrame { tag, body, _permit: permit.expect("the semaphore is never closed") }
     }
 }
 
-fn compute_cost(body: &Bytes) -> u32 {
+pub(super) fn compute_cost(body: &Bytes) -> u32 {
     (body.len().min(MAX_BODY_LENGTH) + FRAME_OVERHEAD_BYTES) as u32
+}
+
+pub(super) fn encode_header(frame: &QueuedFrame) -> [u8; HEADER_LENGTH] {
+    let mut header = [0; HEADER_LENGTH];
+    let mut writer = &mut header[..];
+    writer.put_u32_le(frame.body.len() as u32);
+    writer.put_u64_le(frame.tag);
+    header
 }
 
 /// Writes frames until the queue closes.
 pub(super) async fn write_frames(mut writer: impl AsyncWrite + Unpin, mut frames: FrameReceiver) -> io::Result<()> {
     let mut buffer = Vec::new();
     while let Some(frame) = frames.recv().await {
-        buffer.put_u32_le(frame.body.len() as u32);
-        buffer.put_u64_le(frame.tag);
+        buffer.extend(encode_header(&frame));
         let (head, tail) = frame.body.split_at(frame.body.len().min(COALESCE_LENGTH.saturating_sub(buffer.len())));
         buffer.extend_from_slice(head);
         if buffer.len() >= COALESCE_LENGTH || frames.is_empty() {

@@ -22,7 +22,7 @@ use super::Link;
 use crate::config::HANDSHAKE_TIMEOUT;
 use crate::network::Shared;
 use crate::source_limits::{SourceSlots, parse_source};
-use crate::transport::to_public_key;
+use crate::transport::{to_public_key, to_socket_address};
 
 pub(crate) const STREAM_PROTOCOL: StreamProtocol = StreamProtocol::new("/zinvault/link/1");
 /// Allows one source address 8 concurrent handshakes, however low `max_connection_count` is.
@@ -71,6 +71,7 @@ impl LinkBehaviour {
         id: ConnectionId,
         peer_id: PeerId,
         remote_address: &Multiaddr,
+        endpoint: Endpoint,
     ) -> Result<LinkHandler, ConnectionDenied> {
         let peer = to_public_key(&peer_id).ok_or_else(|| ConnectionDenied::new("the peer's key is not Ed25519"))?;
         if self.shared.address_book.lock().is_banned(&peer) {
@@ -80,7 +81,8 @@ impl LinkBehaviour {
             self.operator_sources.extend(parse_source(remote_address).map(|source| (peer, source)));
         }
         let (sender, stream_requests) = mpsc::unbounded_channel();
-        let link = Link::new(self.shared.clone(), peer, peer_id, id, sender);
+        let dial_address = to_socket_address(remote_address).filter(|_| endpoint.is_dialer());
+        let link = Link::new(self.shared.clone(), peer, peer_id, id, dial_address, sender);
         self.new_links.push_back(link.clone());
         Ok(LinkHandler { link, stream_requests })
     }
@@ -115,7 +117,7 @@ impl NetworkBehaviour for LinkBehaviour {
         if !to_public_key(&peer_id).is_some_and(|peer| self.shared.address_book.lock().is_operator(&peer)) {
             self.stranger_slots.take_slot(id, remote_address)?;
         }
-        self.create_handler(id, peer_id, remote_address)
+        self.create_handler(id, peer_id, remote_address, Endpoint::Listener)
     }
 
     fn handle_established_outbound_connection(
@@ -126,7 +128,7 @@ impl NetworkBehaviour for LinkBehaviour {
         _: Endpoint,
         _: PortUse,
     ) -> Result<LinkHandler, ConnectionDenied> {
-        self.create_handler(id, peer_id, remote_address)
+        self.create_handler(id, peer_id, remote_address, Endpoint::Dialer)
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm<'_>) {

@@ -2,15 +2,20 @@
 //!
 //! Each side opens a control stream at once, and one stream for a protocol on its first request. A stream starts with
 //! one byte that names its kind and lasts as long as the connection, so no message waits for a negotiation and
-//! Yamux's window stays open. The failure of any stream closes the link.
+//! Yamux's window stays open. Long requests and responses use [`data`] connections instead. The failure of any stream
+//! or data connection closes the link.
 
 mod control;
 mod control_message;
+mod data;
 mod frame;
 mod handler;
-mod requests;
+mod request_server;
+mod requester;
+mod round_trip;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -25,18 +30,23 @@ use tokio_util::sync::CancellationToken;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 
+pub use control::LINK_REVISION;
 pub(crate) use control_message::ControlMessage;
+pub(crate) use data::{DATA_PREFIX, DataContext, accept_connection};
 pub use frame::MAX_BODY_LENGTH;
 pub(crate) use handler::{LinkBehaviour, STREAM_PROTOCOL};
-pub use requests::Responder;
+pub use request_server::Responder;
 
 use crate::network::Shared;
 use crate::{Protocol, RequestError};
-use control::{CONTROL_TAG, MESSAGE_TAG};
+use control::MESSAGE_TAG;
 use control_message::Heartbeat;
+use data::DataChannel;
 use frame::Outbox;
 use handler::StreamRequest;
-use requests::Requester;
+use request_server::RequestServer;
+use requester::Requester;
+use round_trip::RoundTripMeter;
 
 /// The first byte of a control stream. That of a request stream is its [`Protocol`].
 const CONTROL_STREAM_KIND: u8 = u8::MAX;
@@ -45,7 +55,7 @@ const BULK_STREAM_KIND: u8 = u8::MAX - 1;
 /// Half of Yamux's initial window.
 const MAX_SHORT_MESSAGE_LENGTH: usize = 128 << 10;
 
-/// One connection to a peer.
+/// One control connection to a peer, with its data connections.
 pub(crate) struct Link {
     pub peer: PublicKey,
     pub peer_id: PeerId,
@@ -55,6 +65,11 @@ pub(crate) struct Link {
     control_outbox: OnceLock<Outbox>,
     bulk_outbox: OnceLock<Outbox>,
     requesters: [OnceLock<Arc<Requester>>; Protocol::ALL.len()],
+    request_servers: [OnceLock<Arc<RequestServer>>; Protocol::ALL.len()],
+    data: DataChannel,
+    /// Known from the peer's first message on.
+    peer_revision: OnceLock<u64>,
+    round_trip_meter: Mutex<RoundTripMeter>,
     /// By stream kind.
     has_inbound_stream: [AtomicBool; 256],
     activity: Mutex<Activity>,
@@ -84,6 +99,7 @@ impl Link {
         peer: PublicKey,
         peer_id: PeerId,
         connection_id: ConnectionId,
+        dial_address: Option<SocketAddr>,
         stream_requests: mpsc::UnboundedSender<StreamRequest>,
     ) -> Arc<Self> {
         let now = Instant::now();
@@ -97,6 +113,10 @@ impl Link {
             control_outbox: OnceLock::new(),
             bulk_outbox: OnceLock::new(),
             requesters: Default::default(),
+            request_servers: Default::default(),
+            data: DataChannel::new(dial_address),
+            peer_revision: OnceLock::new(),
+            round_trip_meter: Mutex::default(),
             has_inbound_stream: std::array::from_fn(|_| AtomicBool::new(false)),
             activity: Mutex::new(Activity { received_at: now, used_at: now, heartbeat_sent_at: now, peer_heartbeat }),
             closed: CancellationToken::new(),
@@ -128,6 +148,7 @@ impl Link {
         self.stream_requests.send(request).map_err(|_| io::ErrorKind::NotConnected)?;
         let mut stream = stream.await.map_err(|_| io::ErrorKind::NotConnected)?;
         stream.write_all(&[kind]).await?;
+        stream.flush().await?;
         Ok(stream)
     }
 
@@ -139,7 +160,7 @@ impl Link {
             return Err(io::Error::other(format!("second stream of kind {kind}")));
         }
         match Protocol::ALL.get(usize::from(kind)) {
-            Some(&protocol) => requests::serve_requests(&self, protocol, stream).await,
+            Some(&protocol) => self.get_request_server(protocol).serve_stream(&self, stream).await,
             None if matches!(kind, CONTROL_STREAM_KIND | BULK_STREAM_KIND) => {
                 control::serve_control(&self, stream).await
             }
@@ -163,7 +184,7 @@ impl Link {
     }
 
     pub fn send_control(self: &Arc<Self>, message: &ControlMessage) {
-        self.queue_frame(CONTROL_TAG, codec::encode(message).into());
+        self.queue_frame(LINK_REVISION, codec::encode(message).into());
     }
 
     /// Sends a heartbeat if one is due.
@@ -173,13 +194,41 @@ impl Link {
         if activity.heartbeat_sent_at.elapsed() >= self.shared.timing.heartbeat_interval.mul_f32(0.9) {
             activity.heartbeat_sent_at = Instant::now();
             self.send_control(&ControlMessage::Heartbeat(Heartbeat { is_receiving, is_needed }));
+            self.send_ping();
         }
+    }
+
+    /// Sends a ping if one is due.
+    fn send_ping(self: &Arc<Self>) {
+        let interval = self.shared.timing.unresponsive_timeout;
+        if self.is_peer_current()
+            && let Some(nonce) = self.round_trip_meter.lock().start_ping(Instant::now(), interval)
+        {
+            self.send_control(&ControlMessage::Ping(nonce));
+        }
+    }
+
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip_meter.lock().get_round_trip()
+    }
+
+    pub fn get_peer_revision(&self) -> Option<u64> {
+        self.peer_revision.get().copied()
+    }
+
+    fn is_peer_current(&self) -> bool {
+        self.get_peer_revision() >= Some(LINK_REVISION)
+    }
+
+    fn get_request_server(&self, protocol: Protocol) -> &Arc<RequestServer> {
+        self.request_servers[protocol as usize].get_or_init(|| Arc::new(RequestServer::new(protocol)))
     }
 
     pub async fn request(self: &Arc<Self>, protocol: Protocol, body: Bytes) -> Result<Bytes, RequestError> {
         self.activity.lock().used_at = Instant::now();
         let requester = self.requesters[protocol as usize].get_or_init(|| Requester::start(self, protocol));
-        self.closed.run_until_cancelled(requester.request(body)).await.unwrap_or(Err(RequestError::Disconnected))
+        let response = self.closed.run_until_cancelled(requester.request(self, body)).await;
+        response.unwrap_or(Err(RequestError::Disconnected))
     }
 
     /// Records the arrival of a frame of the application.

@@ -32,6 +32,7 @@ impl Service {
                     continue;
                 }
                 link.send_heartbeat(is_needed);
+                link.maintain_data_connections(is_newest);
                 link_count += 1;
                 if !is_needed {
                     evictable_links.push(link.clone());

@@ -13,17 +13,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::upgrade::Version;
-use libp2p::identity::Keypair;
 use libp2p::swarm::{self, NetworkBehaviour, SwarmEvent};
-use libp2p::{PeerId, Swarm, gossipsub};
+use libp2p::{PeerId, Swarm, gossipsub, noise};
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 use zinvault_config::address::AddressPolicy;
-use zinvault_ledger::crypto::{Keyring, PublicKey};
+use zinvault_ledger::crypto::PublicKey;
 
 use crate::address_book::MAX_EXCHANGED_PEER_COUNT;
-use crate::faults::FaultInjector;
 use crate::gossip::{VerdictReport, build_gossip};
 use crate::link::{ControlMessage, Link, LinkBehaviour};
 use crate::network::Shared;
@@ -72,14 +70,13 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn listen(config: NetworkConfig, keyring: &Keyring, shared: Arc<Shared>) -> io::Result<Self> {
-        let keypair = Keypair::ed25519_from_bytes(keyring.transport_secret()).map_err(io::Error::other)?;
-        let transport = build_transport(
-            &keypair,
-            &config.network_id,
-            shared.clone(),
-            config.faults.clone().map(FaultInjector::start),
-        );
+    pub fn listen(
+        config: NetworkConfig,
+        peer_id: PeerId,
+        noise: noise::Config,
+        shared: Arc<Shared>,
+    ) -> io::Result<Self> {
+        let transport = build_transport(noise.with_prologue(config.network_id.0.to_vec()), shared.clone());
         // Maintenance enforces `max_connection_count` by eviction, so that strangers cannot lock operators out.
         let hard_limit = u32::try_from(config.max_connection_count.saturating_mul(2)).ok();
         let limits = ConnectionLimits::default()
@@ -92,7 +89,7 @@ impl Service {
         };
         let swarm_config =
             swarm::Config::with_tokio_executor().with_substream_upgrade_protocol_override(Version::V1Lazy);
-        let mut swarm = Swarm::new(transport, behaviour, keypair.public().to_peer_id(), swarm_config);
+        let mut swarm = Swarm::new(transport, behaviour, peer_id, swarm_config);
         swarm.listen_on(to_multiaddr(config.listen_address)).map_err(io::Error::other)?;
         // libp2p's IPv6 sockets accept only IPv6.
         if config.listen_address.ip() == Ipv6Addr::UNSPECIFIED {
@@ -144,7 +141,13 @@ impl Service {
             self.shared.offered_gossip_bytes.fetch_add(length as u64, Ordering::Relaxed);
         }
         let gossip = &mut self.swarm.behaviour_mut().filtered.gossip;
-        gossip.report_message_validation_result(&message_id, &source, verdict.into());
+        let was_cached = gossip.report_message_validation_result(&message_id, &source, verdict.into());
+        if !was_cached && verdict == Verdict::Accept {
+            let expired_count = self.shared.statistics.expired_gossip_count.fetch_add(1, Ordering::Relaxed) + 1;
+            if expired_count.is_power_of_two() {
+                tracing::warn!(expired_count, "gossip was validated too late to be relayed; the node is overloaded");
+            }
+        }
         // The sender may have disconnected since.
         if verdict == Verdict::Reject
             && let Some(peer) = to_public_key(&source)

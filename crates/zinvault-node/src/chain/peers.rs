@@ -24,6 +24,7 @@ pub(super) async fn follow_ledger(context: Arc<NodeContext>) -> anyhow::Result<(
         }
         if let Some(operator_id) = context.operator_id {
             let neighbors = list_grid_neighbors(state, &operator_id);
+            context.network.set_data_peers(list_co_holders(state, operator_id));
             context.network.set_pinned_peers(list_co_holders(state, operator_id).chain(neighbors));
         }
     }

@@ -102,7 +102,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
 
 type SelectCounter = fn(&NetworkStatistics) -> &AtomicU64;
 
-const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 7] = [
+const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 8] = [
     ("p2p_received_messages", "Direct and gossip messages", |statistics| &statistics.received_message_count),
     ("p2p_received_bytes", "Bytes read from peers' sockets", |statistics| &statistics.received_bytes),
     ("p2p_sent_bytes", "Bytes written to peers' sockets", |statistics| &statistics.sent_bytes),
@@ -110,6 +110,7 @@ const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 7] = [
     ("p2p_dropped_inbound", "Arrivals at a full queue", |statistics| &statistics.dropped_inbound_count),
     ("p2p_dropped_outbound", "Messages that were not sent", |statistics| &statistics.dropped_outbound_count),
     ("p2p_bans", "Bans for flooding or invalid messages", |statistics| &statistics.ban_count),
+    ("p2p_expired_gossip", "Gossip validated too late to be relayed", |statistics| &statistics.expired_gossip_count),
 ];
 
 /// Copies of the network layer's counters, refreshed at each scrape.

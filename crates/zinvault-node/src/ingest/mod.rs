@@ -13,7 +13,6 @@ mod replication;
 mod reservation;
 mod route;
 mod upload;
-mod warm_up;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,7 +100,6 @@ pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (A
     context.spawn_service("upload acknowledgements", co_holder::serve_requests(ingest.clone()));
     context.spawn_service("upload ranges", range_transfer::serve_requests(ingest.clone()));
     context.spawn_service("relayed uploads", relay::serve_requests(ingest.clone()));
-    context.spawn_service("stream warm-up", warm_up::warm_up_streams(ingest.clone()));
     let router = Router::new().route(UPLOAD_PATH, post(route::handle_upload)).route_request(route::handle_admission);
     (ingest.clone(), router.with_state(ingest))
 }

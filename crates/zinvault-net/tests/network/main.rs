@@ -1,5 +1,7 @@
 //! Drives several networks over loopback sockets.
 
+mod data_connections;
+
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -87,6 +89,10 @@ async fn wait_for_connectivity(first: &TestNode, second: &TestNode, expected: bo
 }
 
 async fn start_linked_pair(delay_ms: u64, directory: &Path) -> [TestNode; 2] {
+    start_linked_pair_with_time_unit(delay_ms, directory, make_config().time_unit).await
+}
+
+async fn start_linked_pair_with_time_unit(delay_ms: u64, directory: &Path, time_unit: Duration) -> [TestNode; 2] {
     let [first, second] = [0, 1].map(|index| {
         let faults = FaultConfig {
             node_index: index.into(),
@@ -96,7 +102,7 @@ async fn start_linked_pair(delay_ms: u64, directory: &Path) -> [TestNode; 2] {
             partition_file: directory.join("partition.json"),
             ..FaultConfig::default()
         };
-        start_node(index, NetworkConfig { faults: Some(faults), ..make_config() })
+        start_node(index, NetworkConfig { faults: Some(faults), time_unit, ..make_config() })
     });
     first.set_addresses(&[&second]);
     wait_for_connectivity(&first, &second, true).await;
