@@ -133,6 +133,7 @@ fn create_node(
             min_link_delay_ms: settings.link_delay_ms.min_ms.into(),
             max_link_delay_ms: settings.link_delay_ms.max_ms.into(),
             link_model: settings.link_model,
+            link_rate_mbit: settings.link_rate_mbit,
             client_delay_ms: settings
                 .client_delay_ms
                 .map(|range| ClientDelay::Range(range.min_ms.into(), range.max_ms.into())),

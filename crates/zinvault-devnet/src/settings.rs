@@ -52,6 +52,10 @@ pub struct Settings {
     #[arg(long, default_value_t, value_name = "independent|sphere")]
     #[serde(default)]
     pub link_model: LinkModel,
+    /// Limits each node's traffic with all other nodes together, in each direction. Clients' traffic is not limited.
+    #[arg(long, value_name = "N")]
+    #[serde(default)]
+    pub link_rate_mbit: Option<std::num::NonZeroU32>,
     /// Overrides a parameter of the profile. `--help` lists them.
     #[arg(long, value_name = "PARAMETER=VALUE")]
     pub set: Vec<String>,

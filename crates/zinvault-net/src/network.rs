@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -309,6 +310,11 @@ impl Network {
     pub fn set_data_peers(&self, peers: impl IntoIterator<Item = PublicKey>) {
         let peers = peers.into_iter().collect();
         self.shared.address_book.lock().set_data_peers(peers);
+    }
+
+    /// Limits a devnet node's traffic with all peers to `bytes_per_second` each way. `None` restores the configured rate.
+    pub fn set_emulated_link_rate(&self, bytes_per_second: Option<NonZeroU64>) {
+        self.shared.faults.iter().for_each(|faults| faults.override_link_rate(bytes_per_second));
     }
 
     /// Counts an invalid direct message or request against `peer`. A burst of them causes a temporary ban.

@@ -1,13 +1,15 @@
-//! Link delays and partitions for a local test network.
+//! Link delays, rates and partitions for a local test network.
 //!
 //! Faults act on the byte stream below Noise, at the receiver. A cut link holds its bytes back, as TCP does while it
 //! retransmits, so the peers notice only silence.
 
 mod delayed_stream;
+mod paced_stream;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use zinvault_links::{Endpoint, LinkDelays, LinkModel};
 
 use crate::counted_stream::CountedStream;
 use delayed_stream::DelayedStream;
+use paced_stream::{AccessLink, PacedStream};
 
 /// How often the partition file is read. A change takes effect within twice this time.
 pub const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +38,9 @@ pub struct FaultConfig {
     pub max_link_delay_ms: u64,
     #[serde(default, skip_serializing_if = "LinkModel::is_independent")]
     pub link_model: LinkModel,
+    /// The rate of this node's traffic with all other nodes together, in each direction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_rate_mbit: Option<NonZeroU32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client_delay_ms: Option<ClientDelay>,
     /// A [`Partition`] in JSON, to be replaced atomically. A missing file cuts nothing.
@@ -100,12 +106,14 @@ impl Partition {
 pub(crate) struct FaultInjector {
     config: FaultConfig,
     partition: RwLock<Partition>,
+    access_link: Arc<AccessLink>,
 }
 
 impl FaultInjector {
     /// Reads the partition file now, and again periodically for as long as the injector is in use.
     pub fn start(config: FaultConfig) -> Arc<Self> {
-        let injector = Arc::new(Self { config, partition: RwLock::default() });
+        let injector = Arc::new(Self { config, partition: RwLock::default(), access_link: Arc::default() });
+        injector.override_link_rate(None);
         injector.reload_partition();
         let weak_injector = Arc::downgrade(&injector);
         tokio::spawn(async move {
@@ -114,6 +122,13 @@ impl FaultInjector {
             }
         });
         injector
+    }
+
+    /// Sets the link rate, or restores the configured one if `bytes_per_second` is `None`.
+    pub fn override_link_rate(&self, bytes_per_second: Option<NonZeroU64>) {
+        let configured_rate =
+            self.config.link_rate_mbit.and_then(|mbit| NonZeroU64::new(u64::from(mbit.get()) * 125_000));
+        self.access_link.set_rate(bytes_per_second.or(configured_rate));
     }
 
     fn reload_partition(&self) {
@@ -136,8 +151,8 @@ impl FaultInjector {
         self: Arc<Self>,
         stream: S,
         peer_index: u32,
-    ) -> DelayedStream<S> {
-        DelayedStream::new(stream, self, peer_index)
+    ) -> DelayedStream<PacedStream<S>> {
+        DelayedStream::new(PacedStream::new(stream, self.access_link.clone()), self, peer_index)
     }
 }
 

@@ -133,7 +133,7 @@ async fn authenticate_peer(
     socket: PeerSocket,
     is_dialer: bool,
 ) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-    detect_stalls(socket.get_tcp_stream(), link.shared.timing.silence_timeout)?;
+    detect_stalls(socket.get_tcp_stream(), link.shared.timing.silence_timeout.max(HANDSHAKE_TIMEOUT))?;
     let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, socket.apply_faults());
     let noise = link.shared.data_context.noise.clone();
     let handshake = if is_dialer { noise.upgrade_outbound(socket, "") } else { noise.upgrade_inbound(socket, "") };
