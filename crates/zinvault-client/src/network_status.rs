@@ -64,6 +64,20 @@ impl Client {
         self.light_client.wait_for_status(|status| ChainPosition::from(status) != position).await;
     }
 
+    /// Waits until a further final block has been verified.
+    pub async fn wait_for_final_block(&self) {
+        let height = self.get_chain_position().finalized_height;
+        self.light_client.wait_for_status(|status| status.finalized_height > height).await;
+    }
+
+    /// Returns whether one of the followed nodes reports a pause, or none answers as a synced node.
+    pub async fn has_pause_hint(&self) -> bool {
+        let call_node = |node: Arc<Node>| async move { node.fetch_report().await };
+        let hedge = self.light_client.hedge_across_followed_nodes(call_node);
+        let report = tokio::time::timeout(SURVEY_TIMEOUT, hedge.get_first_response("the network's status")).await;
+        !matches!(report, Ok(Ok(report)) if report.synced && report.pause_reason.is_none())
+    }
+
     /// Fails if no node of this network answers at all.
     pub async fn check_reachable(&self) -> Result<(), ClientError> {
         let call_node = |node: Arc<Node>| async move { node.fetch_report().await.map(drop) };

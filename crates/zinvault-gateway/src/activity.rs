@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 use zinvault_client::Client;
 use zinvault_client::wire::BlockActivity;
 use zinvault_ledger::ids::Height;
@@ -29,21 +30,49 @@ impl ActivityLog {
         self.pause_reason.lock().clone()
     }
 
-    /// Keeps the pause reason current while the chain does not advance. Never returns.
+    /// Keeps the pause reason current while no block becomes final. Never returns.
+    ///
+    /// A survey asks every operator, so between the routine ones it needs a hint from a followed node.
     async fn survey_operators(&self, client: &Client) {
+        let time_unit = client.network().time_unit();
         let interval = 2 * Duration::from_millis(client.network().parameters().idle_interval_ms());
-        let mut delay =
-            if client.get_chain_position().finalized_height == 0 { Duration::from_secs(1) } else { interval };
+        let has_final_block = client.get_chain_position().finalized_height > 0;
+        let mut survey_time = Instant::now() + if has_final_block { interval } else { Duration::from_secs(1) };
+        let mut hint_delay = time_unit;
         loop {
-            tokio::time::sleep(std::mem::replace(&mut delay, interval)).await;
+            let wait_for_hint = async {
+                sleep(hint_delay).await;
+                while self.get_pause_reason().is_some() || !client.has_pause_hint().await {
+                    sleep(time_unit / 4).await;
+                }
+            };
+            if timeout_at(survey_time, wait_for_hint).await.is_ok() {
+                // The other nodes may notice the pause later, or the hint is false.
+                hint_delay = if hint_delay == time_unit { time_unit / 4 } else { hint_delay * 3 };
+            }
             let status = Box::pin(client.get_network_status()).await;
             let reason = status.map_or_else(|error| Some(error.to_string()), |status| status.pause_reason);
             *self.pause_reason.lock() = reason.inspect(|reason| tracing::warn!(%reason, "receipts are paused"));
+            survey_time = Instant::now() + interval;
         }
     }
 
-    /// Adds each new final block. Never returns.
+    /// Follows the chain. Never returns.
     pub async fn follow_blocks(&self, client: &Client) {
+        let explain_pauses = async {
+            loop {
+                // A tip can change during a partition, as the client follows nodes on either side.
+                tokio::select! {
+                    () = client.wait_for_final_block() => *self.pause_reason.lock() = None,
+                    () = self.survey_operators(client) => {}
+                }
+            }
+        };
+        tokio::join!(explain_pauses, self.add_final_blocks(client));
+    }
+
+    /// Adds each new final block. Never returns.
+    async fn add_final_blocks(&self, client: &Client) {
         loop {
             let position = client.get_chain_position();
             let next_height = self.blocks.lock().last_key_value().map_or(1, |(height, _)| height + 1);
@@ -59,11 +88,8 @@ impl ActivityLog {
                 }
             }
             // Nodes keep 2k final blocks, which take longer than this.
-            tokio::time::sleep(client.network().time_unit() / 5).await;
-            tokio::select! {
-                () = client.wait_for_chain_change(position) => *self.pause_reason.lock() = None,
-                () = self.survey_operators(client) => {}
-            }
+            sleep(client.network().time_unit() / 5).await;
+            client.wait_for_chain_change(position).await;
         }
     }
 }

@@ -1,10 +1,10 @@
 //! What all duties of one holder share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{Signable, Signed};
 use zinvault_ledger::state::State;
@@ -21,6 +21,8 @@ pub(crate) struct Context {
     /// The Unix time less the monotonic time, wrapping, as of the latest view.
     pub unix_offset_ms: u64,
     pub free_disk_bytes: u64,
+    /// The volumes whose stored versions get no seal record, because they are unusable or await a scan.
+    pub unrecordable_ids: BTreeSet<VolumeId>,
     pub actions: VecDeque<Action>,
     /// The earliest time that [`Self::is_due`] has found in the future since the duties last began to advance.
     pub timeout_ms: u64,

@@ -62,6 +62,7 @@ impl Holder {
             unix_offset_ms: view.tip.state.timestamp_ms().wrapping_sub(now_ms),
             view,
             free_disk_bytes: 0,
+            unrecordable_ids: BTreeSet::new(),
             actions: VecDeque::new(),
             timeout_ms: now_ms,
         };
@@ -120,6 +121,7 @@ impl Holder {
             Event::VersionsSearched { missing_versions } => {
                 self.inventory.handle_result(context, outbox, missing_versions);
             }
+            Event::CopyScanned { volume_id, is_usable } => self.inventory.handle_scan(context, volume_id, is_usable),
             Event::ShardsEncoded { task, result } => self.shard_signer.handle_result(context, &task, result),
             Event::OperatorsProbed { reachable_ids } => sealing.handle_probe_result(context, &reachable_ids),
             Event::DiskMeasured { free_bytes } => {
@@ -174,7 +176,7 @@ impl Holder {
         if let Some(changed_ids) = self.take_changed_volumes() {
             self.attester.handle_tip(&self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
-            self.inventory.handle_tip(&self.context, &changed_ids);
+            self.inventory.handle_tip(&mut self.context, &changed_ids);
             self.standby_checks.handle_tip(&self.context, &changed_ids);
             self.answers.handle_tip();
         }
@@ -188,6 +190,7 @@ impl Holder {
         self.standby_checks.advance(context);
         // It first drops the answers that no longer apply, so that they are built again.
         self.spot_checks.advance(context, outbox);
+        self.inventory.report_unusable_copies(context, outbox);
         outbox.advance(context);
         self.answers.advance(context, outbox);
         self.inventory.advance(context);

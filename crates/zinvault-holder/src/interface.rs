@@ -88,6 +88,10 @@ pub enum Action {
     },
     /// Look for these versions of own replicas in the store. Report [`Event::VersionsSearched`].
     FindVersions(Vec<(VolumeId, ReplicaVersion)>),
+    /// Read the whole own copy of the volume, and heal it. Report [`Event::CopyScanned`].
+    ScanCopy {
+        volume_id: VolumeId,
+    },
     /// Dial all other operators. Report [`Event::OperatorsProbed`] without waiting for the dials.
     ProbeOperators,
     /// Run the task and report [`Event::ShardsEncoded`]. An earlier one that still runs may end without its event.
@@ -132,6 +136,11 @@ pub enum Event {
     /// `missing_versions` are certainly not stored. An I/O error does not make a version missing.
     VersionsSearched {
         missing_versions: Vec<(VolumeId, ReplicaVersion)>,
+    },
+    /// It also reports routine scans. A copy is not usable if the own disk keeps it from being read or healed.
+    CopyScanned {
+        volume_id: VolumeId,
+        is_usable: bool,
     },
     OperatorsProbed {
         reachable_ids: BTreeSet<OperatorId>,

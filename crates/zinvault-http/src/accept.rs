@@ -15,6 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::io::Errno;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -27,6 +28,7 @@ use zinvault_wire::{ErrorCode, SEGMENT_LENGTH, WireError};
 use crate::connections::{Connection, ConnectionTable, TOLERATED_IDLE_TIME};
 use crate::memory::ConnectionPeak;
 use crate::metering::{MeteredSocket, RequestBody, ResponseBody};
+use crate::shortage_log::ShortageLog;
 
 const LISTEN_BACKLOG: u32 = 8192;
 /// Closes a connection that sends no complete request head, or accepts no response bytes, for this long. It exceeds
@@ -89,7 +91,7 @@ impl HttpServer {
         F: Future<Output = io::Result<S>> + Send + 'static,
     {
         let (mut tasks, mut accepts_since_pause) = (JoinSet::new(), 0);
-        let mut peak = ConnectionPeak::default();
+        let (mut peak, mut shortage) = (ConnectionPeak::default(), ShortageLog::new(self.table.max_connection_count));
         loop {
             let result = tokio::select! {
                 biased;
@@ -97,12 +99,17 @@ impl HttpServer {
                     peak.record_close(tasks.len());
                     continue;
                 }
+                () = shortage.report_periodically() => continue,
                 result = listener.accept() => result,
             };
             let (socket, source) = match result {
                 Ok((socket, address)) => (socket, to_source(address.ip())),
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    // Other parts of the process may have taken the descriptors that idle connections can give back.
+                    if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
+                        self.table.close_lagging_connections();
+                    }
+                    shortage.record_accept_error(error);
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
@@ -116,6 +123,7 @@ impl HttpServer {
                 sleep(TOLERATED_IDLE_TIME).await;
                 connection = self.table.admit_connection(source);
             }
+            shortage.record_admission(connection.is_some(), self.table.take_eviction_count());
             let Some(connection) = connection else {
                 if let Ok(permit) = self.refusal_permits.clone().try_acquire_owned()
                     && let Some(connection) = ConnectionTable::new(1, MAX_BUFFERED_BYTES).admit_connection(source)

@@ -74,6 +74,8 @@ struct Entries {
     buffered_bytes: usize,
     reserved_bytes: usize,
     next_id: u64,
+    /// The connections that were closed to make room for others, since this was last taken.
+    eviction_count: u64,
     /// When a ranking last found too few lagging connections.
     failed_eviction_time: Option<Instant>,
 }
@@ -118,10 +120,17 @@ impl Entries {
         let new_source_count = self.source_counts.get(&new_source).map_or(1, |count| count + 1);
         let is_below_average = new_source_count * self.source_counts.len() < max_count;
         if is_below_average || self.may_have_lagging_connections() {
-            let candidates = self.rank_connections(|_| 1).into_iter();
-            let evicted = candidates.filter(|it| it.is_stalled || it.source_usage > new_source_count);
-            evicted.take(max_count.div_ceil(EVICTION_BATCH_DIVISOR)).for_each(|it| self.remove_entry(it.id));
+            self.evict_connections(max_count.div_ceil(EVICTION_BATCH_DIVISOR), new_source_count);
             self.failed_eviction_time = (self.by_id.len() >= max_count).then(Instant::now);
+        }
+    }
+
+    /// Closes up to `max_count` connections that are stalled, or whose source holds more than `max_source_count`.
+    fn evict_connections(&mut self, max_count: usize, max_source_count: usize) {
+        let candidates = self.rank_connections(|_| 1).into_iter();
+        for candidate in candidates.filter(|it| it.is_stalled || it.source_usage > max_source_count).take(max_count) {
+            self.remove_entry(candidate.id);
+            self.eviction_count += 1;
         }
     }
 
@@ -166,6 +175,18 @@ pub(crate) struct ConnectionTable {
 impl ConnectionTable {
     pub fn new(max_connection_count: usize, max_buffered_bytes: usize) -> Arc<Self> {
         Arc::new(Self { max_connection_count, max_buffered_bytes, entries: Mutex::default() })
+    }
+
+    /// Closes lagging connections, up to a quarter of all, to free their descriptors.
+    pub fn close_lagging_connections(&self) {
+        let mut entries = self.entries.lock();
+        let max_count = entries.by_id.len().div_ceil(4);
+        entries.evict_connections(max_count, usize::MAX);
+    }
+
+    /// Returns how many connections have been closed for a lack of descriptors since the previous call.
+    pub fn take_eviction_count(&self) -> u64 {
+        std::mem::take(&mut self.entries.lock().eviction_count)
     }
 
     /// Adds a connection from `source`, evicting others if necessary. Returns `None` if none may be evicted.

@@ -8,6 +8,7 @@ mod integrity;
 mod memory;
 mod metering;
 pub mod quota;
+mod shortage_log;
 
 use axum::Router;
 use axum::body::Body;

@@ -40,6 +40,8 @@ pub struct NodeContext {
     pub metrics: Metrics,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,
+    pub(crate) disk_health: tokio::sync::watch::Sender<crate::disk_health::DiskHealth>,
+    pub(crate) scan_requests: crate::audit::ScanRequests,
     pub(crate) missed_orders: crate::withholding::MissedOrders,
     pub(crate) stall_probe: crate::withholding::StallProbe,
     pub(crate) old_chain: crate::chain::OldChainCache,
@@ -60,10 +62,17 @@ impl NodeContext {
     /// Returns the current view, or the 503 error of a node that is catching up.
     pub fn require_synced(&self) -> Result<Arc<ChainView>, WireError> {
         let view = self.chain.get_view();
-        match view.unsynced_reason {
+        let is_stalled = self.disk_health.borrow().is_chain_stalled();
+        let stall_reason = is_stalled.then(|| "its disk does not complete syncs".to_owned());
+        match stall_reason.or_else(|| view.unsynced_reason.map(|reason| reason.to_string())) {
             Some(reason) => Err(WireError::new(ErrorCode::Syncing, format!("the node is not synced: {reason}"))),
             None => Ok(view),
         }
+    }
+
+    /// Returns whether the node is synced at `view` and has no fault of its own.
+    pub(crate) fn is_healthy(&self, view: &ChainView) -> bool {
+        view.is_synced() && view.fault.is_none() && self.disk_health.borrow().fault.is_none()
     }
 
     /// Spawns `service`, which is dropped at shutdown. Its error or panic stops the node.

@@ -106,6 +106,7 @@ impl Driver {
                 self.spawn_job(auditor.build_answer(volume_id, obligation));
             }
             Action::FindVersions(versions) => self.spawn_job(auditor.find_versions(versions)),
+            Action::ScanCopy { volume_id } => self.context.scan_requests.request_scan(volume_id),
             Action::ProbeOperators => {
                 self.spawn_job(std::future::ready(Event::OperatorsProbed { reachable_ids: self.probe_operators() }));
             }

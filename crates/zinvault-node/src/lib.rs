@@ -9,6 +9,7 @@ mod chain_handle;
 pub mod config;
 mod context;
 mod data_directory;
+mod disk_health;
 mod holder_driver;
 mod holder_handle;
 mod http;

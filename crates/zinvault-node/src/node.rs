@@ -75,6 +75,8 @@ impl Node {
             catalog,
             metrics: Metrics::default(),
             shutdown: shutdown.clone(),
+            disk_health: Default::default(),
+            scan_requests: Default::default(),
             missed_orders: Default::default(),
             stall_probe: Default::default(),
             old_chain: Default::default(),

@@ -10,6 +10,7 @@ use crate::NodeContext;
 pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Router> {
     let router = crate::http::build_router(context);
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
+    context.spawn_service("disk health", crate::disk_health::monitor_disks(context.clone()));
     crate::query::spawn(context);
     crate::withholding::spawn_services(context);
     let router = router.merge(crate::query::build_router(context));

@@ -1,26 +1,45 @@
 //! Process-wide setup that commands share: logging, limits, the async runtime and signals.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::IsTerminal;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use crate::log_queue::LogQueue;
 
 /// Sends logs to stderr, filtered by the `ZINVAULT_LOG` environment variable.
-pub fn initialize_logging(is_json: bool) {
+///
+/// With a `queue`, no thread waits for the reader of stderr, not even to report a panic.
+pub fn initialize_logging(is_json: bool, queue: Option<LogQueue>) {
     // Gossipsub warns about each repeated publication, which is routine.
     // `s3s` logs every refusal as an error, even that of a missing key.
     let parse_filter = |directives| EnvFilter::try_new(format!("s3s=off,{directives}")).ok();
     let filter = std::env::var("ZINVAULT_LOG").ok().and_then(parse_filter);
     let filter = filter.unwrap_or_else(|| EnvFilter::new("info,libp2p=error,s3s=off"));
+    let writer = match queue {
+        Some(queue) => {
+            let panic_queue = queue.clone();
+            std::panic::set_hook(Box::new(move |info| panic_queue.push_line(format_panic(info).as_bytes())));
+            BoxMakeWriter::new(move || queue.clone())
+        }
+        None => BoxMakeWriter::new(std::io::stderr),
+    };
     // The report of a failed write would go to stderr too, and panic.
-    let subscriber =
-        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
+    let subscriber = tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(writer);
     if is_json {
         subscriber.json().init();
     } else {
         subscriber.with_ansi(std::io::stderr().is_terminal()).init();
     }
+}
+
+fn format_panic(info: &std::panic::PanicHookInfo<'_>) -> String {
+    let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+    let frames = if backtrace.status() == BacktraceStatus::Captured { backtrace.to_string() } else { String::new() };
+    format!("thread '{}' {info}\n{frames}", thread.name().unwrap_or("<unnamed>"))
 }
 
 /// Raises the soft limit on open files to the hard limit. The usual 1,024 is too low for a node or a gateway.

@@ -181,7 +181,8 @@ impl SealRecords {
         version: &SealedVersion,
         progress_due_ms: u64,
     ) -> Option<SealRecord> {
-        let volume = context.tip().get_volume(version.volume_id)?;
+        let volume =
+            context.tip().get_volume(version.volume_id).filter(|it| !context.unrecordable_ids.contains(&it.id))?;
         let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
         let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
         let is_standby = volume.find_replica(&context.operator_id).is_none();

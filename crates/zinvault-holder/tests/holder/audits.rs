@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_holder::audit::{CheckFailure, SpotCheck};
+use zinvault_holder::sealing::SealedVersion;
 use zinvault_holder::{Action, Event};
-use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::obligation::Demander;
 use zinvault_ledger::outcome::Outcome;
@@ -321,4 +322,37 @@ fn a_lost_replica_is_reported_and_an_unchanged_one_is_searched_only_once() {
     let replica = viewed.chain.state.get_volume(versions[0].0).unwrap().find_replica(&operator_id).unwrap();
     assert_eq!(replica.version.sealed_chunk_count, 0);
     assert_eq!(list_searched(holder.give_view(viewed.build_view())), []);
+}
+
+#[test]
+fn unusable_copy_is_reported_and_recorded_again_only_after_a_passed_scan() {
+    let mut viewed = ViewedChain::start(Parameters::dev(), 7);
+    let (volume_id, [operator_id, ..]) = viewed.record_upload(4_000);
+    (0..4).for_each(|_| viewed.run_block(Vec::new()));
+    let find_replica =
+        |viewed: &ViewedChain| viewed.chain.state.get_volume(volume_id).unwrap().find_replica(&operator_id).cloned();
+    let recorded = find_replica(&viewed).unwrap().version;
+    let mut holder = viewed.start_holders().remove(&operator_id).unwrap();
+    holder.take_actions();
+    viewed.produce_block(list_batches(&holder.give_events([Event::CopyScanned { volume_id, is_usable: false }])));
+    assert!(!find_replica(&viewed).unwrap().is_in_good_standing());
+
+    // The sealing task finds the damaged version in the store.
+    let count_records = |holder: &mut TestHolder| {
+        let (replica_root, chunk_count) = (recorded.replica_root, recorded.sealed_chunk_count);
+        let has_deals = std::sync::Arc::new(|_: &_| true);
+        let version = SealedVersion { volume_id, replica_root, chunk_count, has_deals, ticket: None };
+        let actions = [holder.give_events([Event::VersionSealed(version)]), holder.advance_time(1_000)].concat();
+        list_batches(&actions).iter().filter(|batch| matches!(batch.batch(), Batch::Seals(_))).count()
+    };
+    holder.give_view(viewed.build_view());
+    assert_eq!(count_records(&mut holder), 0);
+
+    let mut restarted = viewed.start_holders().remove(&operator_id).unwrap();
+    assert!(
+        restarted.take_actions().iter().any(|it| matches!(it, Action::ScanCopy { volume_id: id } if *id == volume_id))
+    );
+    assert_eq!(count_records(&mut restarted), 0);
+    restarted.give_events([Event::CopyScanned { volume_id, is_usable: true }]);
+    assert_eq!(count_records(&mut restarted), 1);
 }

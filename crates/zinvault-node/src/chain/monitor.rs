@@ -36,7 +36,7 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     let mut previous = views.borrow_and_update().clone();
     loop {
         let view = views.borrow_and_update().clone();
-        synced.set((view.is_synced() && view.fault.is_none()).into());
+        synced.set(context.is_healthy(&view).into());
         tip_height.set(view.tip.block.height as i64);
         finalized_height.set(view.finalized.block.height as i64);
         finality_lag.set(tip_height.get() - finalized_height.get());

@@ -16,6 +16,7 @@ use zinvault_seal::Hash;
 
 use crate::NodeContext;
 use crate::chain::{ChainView, list_restart_child_heights};
+use crate::disk_health::DiskHealth;
 use crate::metrics::{Counter, Gauge, Metrics};
 
 #[derive(Serialize)]
@@ -39,6 +40,8 @@ pub(super) struct NodeStatus {
     restart_set_hashes: Vec<Option<Hash>>,
     peer_count: usize,
     unsynced_reason: Option<String>,
+    /// How long the slower of the node's disks has recently taken to sync one byte.
+    disk_sync_ms: u64,
     /// Why no new receipt can be issued.
     pause_reason: Option<String>,
     /// The node neither votes nor witnesses, because its signing mark is missing or stale.
@@ -70,8 +73,10 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         true => "the nodes that answer are in another network; check the genesis file".into(),
         false => reason.to_string(),
     });
+    let DiskHealth { fault: disk_fault, sync_duration } = context.disk_health.borrow().clone();
+    let fault = disk_fault.map(|fault| fault.to_string()).or(view.fault.map(|fault| fault.to_string()));
     Json(NodeStatus {
-        synced: view.is_synced() && view.fault.is_none(),
+        synced: context.is_healthy(&view),
         tip_height: view.tip.block.height,
         tip_hash: view.tip.block.hash,
         tip_tick: view.tip.state.tick(),
@@ -84,7 +89,8 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         uncertified_precommit: view.pause_reason.and(view.uncertified_precommit),
         restart_set_hashes: list_restart_set_hashes(&context, &view),
         peer_count: context.network.list_peers().len(),
-        unsynced_reason: view.fault.map(|fault| fault.to_string()).or(unsynced_reason),
+        unsynced_reason: fault.or(unsynced_reason),
+        disk_sync_ms: sync_duration.as_millis() as u64,
         // A node with a fault of its own cannot judge the network, but a slow network can look like a clock that is ahead.
         pause_reason: view
             .pause_reason

@@ -8,7 +8,7 @@ use zinvault_client::wire::{HeaderProofRequest, Request};
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 
 use crate::harness::{Devnet, generate_content, list_files, wait_until};
-use crate::repair::{REPAIR_DEADLINE_INTERVALS, SavedFile, save_files};
+use crate::repair::{REPAIR_DEADLINE_INTERVALS, SavedFile, assert_repaired, save_files};
 
 /// Skips the files that a running node removes meanwhile.
 fn copy_directory(source: &Path, target: &Path) {
@@ -116,4 +116,36 @@ fn a_rolled_back_disk_and_an_emptied_disk_are_refilled() {
         devnet.restart_nodes(&[index]);
         assert_mended(&devnet, &files, fault, true);
     }
+}
+
+fn is_reported_faulty(devnet: &Devnet, index: usize, cause: &str) -> bool {
+    let status = devnet.get_node_json(index, "/v1/status").unwrap();
+    let metrics = devnet.http.get(format!("{}/metrics", devnet.cluster.nodes[index].process.url)).send().unwrap();
+    let (metrics, log) = (metrics.text().unwrap(), fs::read_to_string(&devnet.cluster.nodes[index].process.log));
+    status["synced"] == false
+        && status["unsynced_reason"].as_str().is_some_and(|reason| reason.contains(cause))
+        && ["zinvault_disk_fault 1", "zinvault_synced 0"].iter().all(|line| metrics.contains(line))
+        && log.unwrap().contains(cause)
+}
+
+/// File modes do not restrain root, so a file of the wrong type makes reads and writes fail.
+#[test]
+fn unwritable_pack_and_failed_replica_disk_are_replaced() {
+    let devnet = Devnet::start("--operators 7");
+    let files = save_files(&devnet, 8, 100_000);
+    let [first_index, second_index, ..] = files[0].holders[..] else { unreachable!() };
+    let failure_time = std::time::Instant::now();
+    for path in list_files(&devnet.cluster.nodes[first_index].replica_dir) {
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    }
+    let replica_dir = &devnet.cluster.nodes[second_index].replica_dir;
+    fs::rename(replica_dir, devnet.get_path("detached")).and_then(|()| fs::write(replica_dir, "")).unwrap();
+    assert_repaired(&devnet, &files, &[first_index, second_index], failure_time);
+    assert!(is_reported_faulty(&devnet, second_index, "the replica directory cannot be written"));
+    assert_eq!(devnet.get_node_json(first_index, "/v1/status").unwrap()["synced"], true);
+    assert!(save_files(&devnet, 8, 1_000).iter().all(|file| !file.holders.contains(&second_index)));
+
+    fs::remove_file(replica_dir).and_then(|()| fs::rename(devnet.get_path("detached"), replica_dir)).unwrap();
+    let is_synced = || devnet.get_node_json(second_index, "/v1/status").unwrap()["synced"] == true;
+    wait_until("the node notices the recovery", devnet.get_intervals(30), is_synced);
 }

@@ -1,17 +1,20 @@
 //! Processes in the environments that hosts give them: few file descriptors, a full log disk, a proxy, other files.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::{Resource, Signal, getrlimit};
 use serde_json::Value;
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{Availability, Client};
 use zinvault_devnet::cluster::ProcessInfo;
 use zinvault_devnet::processes::ProcessSet;
 
-use crate::harness::{Devnet, build_command, generate_content, parse_success, run_failing_command, wait_until};
+use crate::harness::{
+    Devnet, build_command, generate_content, parse_success, poll_until, run_failing_command, wait_until,
+};
 
 /// Runs its arguments with 256 file descriptors, and with a stderr on which every write fails.
 const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@" 2>/dev/full"#, "bash"];
@@ -20,6 +23,8 @@ const RESTRICTED_SHELL: [&str; 4] = ["bash", "-c", r#"ulimit -n 256 && exec "$@"
 fn processes_work_within_their_environment() {
     let mut devnet = Devnet::start("--operators 7");
     check_restricted_processes(&mut devnet);
+    check_stalled_log_reader(&mut devnet);
+    check_gateway_without_descriptors(&mut devnet);
     check_proxy(&devnet);
     check_documented_node(&devnet);
     check_status_without_holders(&devnet);
@@ -44,6 +49,43 @@ fn check_restricted_processes(devnet: &mut Devnet) {
     parse_success(command.arg(&devnet.cluster.clients[0].config).current_dir(devnet.get_path("")).output().unwrap());
     let height = devnet.get_tip_height(1);
     wait_until("node 0 follows the chain", Duration::from_secs(30), || devnet.get_tip_height(0) >= height);
+}
+
+fn check_stalled_log_reader(devnet: &mut Devnet) {
+    devnet.kill_nodes(&[1]);
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let (mut command, node_command) = (Command::new(env!("CARGO_BIN_EXE_zinvault")), &devnet.cluster.nodes[1].process);
+    let mut child = command.args(&node_command.command[1..]).stderr(writer.try_clone().unwrap()).spawn().unwrap();
+    drop(command);
+    let filling = std::thread::spawn(move || writer.write_all(&vec![b'\n'; 2 << 20]));
+    devnet.save_file(b"a filing that makes blocks");
+    let height = devnet.get_tip_height(2) + 1;
+    let get_height = || devnet.get_node_json(1, "/v1/status").and_then(|status| status["tip_height"].as_u64());
+    let result = poll_until(Duration::from_secs(60), || get_height().filter(|it| *it >= height));
+
+    rustix::process::kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
+    let mut log = String::new();
+    reader.read_to_string(&mut log).unwrap();
+    assert!(child.wait().unwrap().success() && filling.join().unwrap().is_ok());
+    assert!(result.is_some() && log.contains("node started") && log.contains("node stopped"), "{}", log.trim());
+    devnet.restart_nodes(&[1]);
+}
+
+fn check_gateway_without_descriptors(devnet: &mut Devnet) {
+    let gateway = devnet.cluster.gateways[0].clone();
+    let set_file_limit = |limit| {
+        let limits = rustix::process::Rlimit { current: limit, ..getrlimit(Resource::Nofile) };
+        rustix::process::prlimit(rustix::process::Pid::from_raw(gateway.pid as i32), Resource::Nofile, limits).unwrap()
+    };
+    let open_count = std::fs::read_dir(format!("/proc/{}/fd", gateway.pid)).unwrap().count() as u64;
+    let original_limit = set_file_limit(Some(open_count + 100)).current;
+    let address = gateway.url.replace("http://", "");
+    let _idle_connections = Vec::from_iter((0..200).map(|_| TcpStream::connect(&address).unwrap()));
+    let is_logged = || std::fs::read_to_string(&gateway.log).unwrap().contains("Too many open files");
+    wait_until("the gateway logs the shortage", Duration::from_secs(30), is_logged);
+    let new_client = reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
+    assert!(new_client.get(format!("{}/v1/status", gateway.url)).send().unwrap().status().is_success());
+    set_file_limit(original_limit);
 }
 
 fn check_proxy(devnet: &Devnet) {

@@ -11,12 +11,15 @@ fn start_uploads(devnet: &Devnet, first_seed: u64) -> Vec<(Vec<u8>, String)> {
 
 #[test]
 fn even_partition_issues_no_receipt_until_it_heals() {
-    let devnet = Devnet::start("--operators 10");
+    // The gateway's routine survey comes after two idle intervals, which is too late here.
+    let devnet = Devnet::start("--operators 10 --set idle_delay_ms=15000");
     let earlier_content = generate_content(0, 5_000);
     devnet.save_file(&earlier_content);
     devnet.partition_nodes(&[0, 1, 2, 3, 4], &[5, 6, 7, 8, 9]);
     let uploads = start_uploads(&devnet, 1);
     std::thread::sleep(devnet.get_intervals(25));
+    let fetch_gateway_status = || devnet.build_get("/v1/status").send().unwrap().json::<serde_json::Value>().unwrap();
+    assert!(fetch_gateway_status()["pause_reason"].is_string());
     for (_, file_id) in &uploads {
         assert_eq!(devnet.poll_receipt(file_id, Duration::ZERO), None);
     }
@@ -27,6 +30,8 @@ fn even_partition_issues_no_receipt_until_it_heals() {
         devnet.wait_for_receipt(file_id);
         devnet.assert_readable(content);
     }
+    let is_resumed = || fetch_gateway_status()["pause_reason"].is_null();
+    crate::harness::wait_until("the gateway reports no pause", devnet.get_intervals(30), is_resumed);
 }
 
 #[test]

@@ -162,6 +162,9 @@ impl World {
                 versions.retain(|(_, version)| !self.nodes[index].disk.files.has_version(version));
                 self.deliver_holder_event(index, HolderEvent::VersionsSearched { missing_versions: versions });
             }
+            Action::ScanCopy { volume_id } => {
+                self.deliver_holder_event(index, HolderEvent::CopyScanned { volume_id, is_usable: true });
+            }
             Action::ProbeOperators => {
                 let peers = (0..self.nodes.len()).filter(|&peer| peer != index && self.can_exchange(index, peer));
                 let reachable_ids = peers.filter_map(|peer| self.nodes[peer].operator_id).collect();
