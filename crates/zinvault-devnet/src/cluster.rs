@@ -162,6 +162,11 @@ impl Cluster {
         nodes.map(|node| &mut node.process).chain(gateways.map(|gateway| &mut gateway.process))
     }
 
+    /// Counts the gateways on this host.
+    pub fn count_local_gateways(&self) -> usize {
+        self.gateways.iter().filter(|gateway| gateway.is_local()).count()
+    }
+
     /// Lists the nodes' processes, then the gateways'.
     pub fn list_processes(&self) -> impl Iterator<Item = &ProcessInfo> {
         self.nodes.iter().map(|node| &node.process).chain(self.gateways.iter().map(|gateway| &gateway.process))

@@ -2,6 +2,7 @@
 
 mod chain;
 mod failure;
+mod host_usage;
 mod node_report;
 mod phases;
 mod read;
@@ -9,19 +10,22 @@ mod receipts;
 mod record;
 mod report;
 pub mod resources;
+mod samples;
 mod scrape;
 mod stages;
 mod statistics;
+mod time_table;
 mod upload;
 mod workload;
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
@@ -34,8 +38,10 @@ use zinvault_ledger::Hash;
 use self::phases::Schedule;
 use self::receipts::ReceiptFetcher;
 use self::report::Report;
+use self::samples::HostSamples;
 use self::scrape::NodeHistory;
 use self::statistics::Statistics;
+use self::time_table::TimeTable;
 use self::upload::{AcceptedUpload, UploadClass};
 use self::workload::PlannedUpload;
 use crate::cluster::Cluster;
@@ -48,10 +54,10 @@ const READ_THREAD_COUNT: usize = 2;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The cluster.json of a running devnet.
-    #[arg(long)]
-    cluster: PathBuf,
-    /// Uploads a minute.
-    #[arg(long, requires = "duration", required_unless_present_any = ["phases", "check_record"])]
+    #[arg(long, required_unless_present = "merge")]
+    cluster: Option<PathBuf>,
+    /// Uploads a minute in the whole network. This host sends those of its own gateways.
+    #[arg(long, requires = "duration", required_unless_present_any = ["phases", "check_record", "merge"])]
     rate: Option<u32>,
     /// Seconds of sending. The run continues until every upload has its receipt.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -95,6 +101,25 @@ pub struct Arguments {
     /// Sends no load, but checks that the uploads of a --record file are saved and readable, with unchanged blocks.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "duration", "phases", "record"])]
     check_record: Option<PathBuf>,
+    /// Starts at this time, in seconds since 1970, so that all hosts of a network start together.
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u32>,
+    /// Writes what this host measured to this file, for --merge.
+    #[arg(long, value_name = "FILE")]
+    samples: Option<PathBuf>,
+    /// Sends no load, but prints where the time went from the --samples files of all hosts.
+    #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with_all = ["cluster", "rate", "duration", "phases"])]
+    merge: Vec<PathBuf>,
+    /// Limits the table of where the time went to the uploads and blocks of these seconds of the run.
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_period_ms)]
+    period: Option<Range<u64>>,
+}
+
+fn parse_period_ms(text: &str) -> Result<Range<u64>> {
+    let (first, last) = text.split_once('-').context("expected FIRST-LAST in seconds")?;
+    let (first_s, last_s): (u32, u32) = (first.parse()?, last.parse()?);
+    ensure!(first_s < last_s, "FIRST {first_s} is not below LAST {last_s}");
+    Ok(u64::from(first_s) * 1000..u64::from(last_s) * 1000)
 }
 
 /// What the tasks of one run share.
@@ -126,14 +151,14 @@ struct Run {
 impl Run {
     /// Starts the clock, and the tasks that follow the network until the runtime stops.
     fn start(arguments: Arguments) -> Result<Arc<Self>> {
-        let cluster = Cluster::read_file(&arguments.cluster)?;
+        let cluster = Cluster::read_file(arguments.cluster.as_ref().context("--cluster is required")?)?;
         ensure!(
             !cluster.gateways.is_empty() && !cluster.clients.is_empty(),
             "the cluster needs a gateway and a client"
         );
         let connection_count = usize::from(arguments.connections);
         let fetchers = cluster.gateways.iter().map(|gateway| {
-            let connection_count = connection_count.div_ceil(cluster.gateways.len());
+            let connection_count = connection_count.div_ceil(cluster.count_local_gateways().max(1));
             ReceiptFetcher::new(&gateway.url, cluster.block_interval(), cluster.confirmation_depth, connection_count)
         });
         let record_file = arguments.record.as_ref().map(|path| {
@@ -141,6 +166,12 @@ impl Run {
             file.with_context(|| format!("cannot open record file {}", path.display()))
         });
         let verification_thread_count = std::thread::available_parallelism()?.get().div_ceil(4);
+        if let Some(start_s) = arguments.start_at {
+            let wait_ms = (u64::from(start_s) * 1000).checked_sub(get_current_time_ms());
+            std::thread::sleep(Duration::from_millis(
+                wait_ms.with_context(|| format!("--start-at {start_s} has passed"))?,
+            ));
+        }
         let run = Arc::new(Self {
             schedule: match arguments.rate.zip(arguments.duration) {
                 Some((rate, seconds)) => Schedule::default().add_phase(rate, seconds),
@@ -169,7 +200,17 @@ impl Run {
 
     async fn follow_network(self: Arc<Self>) {
         let sweeps = join_all(self.fetchers.iter().map(ReceiptFetcher::schedule_sweeps));
-        tokio::join!(sweeps, scrape::scrape_nodes(&self), log_progress(&self));
+        let scrapes = OptionFuture::from(self.is_on_first_host().then(|| scrape::scrape_nodes(&self)));
+        tokio::join!(sweeps, scrapes, log_progress(&self));
+    }
+
+    /// Returns whether this run also follows and compares all nodes, which one host of a network does.
+    fn is_on_first_host(&self) -> bool {
+        self.cluster.gateways[0].is_local()
+    }
+
+    fn get_gateway_share(&self) -> f64 {
+        self.cluster.count_local_gateways() as f64 / self.cluster.gateways.len() as f64
     }
 
     fn timeout(&self) -> Duration {
@@ -199,14 +240,26 @@ fn build_http_client() -> reqwest::Result<reqwest::Client> {
 #[serde(untagged)]
 pub enum Outcome {
     Load(Box<Report>),
+    /// The result of `--merge`, and of a load on any host but the first.
+    Table(Box<TimeTable>),
     RecordCheck(record::CheckReport),
 }
 
 impl Outcome {
+    /// Formats the table of where the time went, which the outcome of `--check-record` lacks.
+    pub fn format_time_table(&self) -> String {
+        match self {
+            Self::Load(report) => format!("{}\n", report.time_table),
+            Self::Table(table) => format!("{table}\n"),
+            Self::RecordCheck(_) => String::new(),
+        }
+    }
+
     /// Fails if a promise was violated, or if a load got no receipt.
     pub fn require_success(&self) -> Result<()> {
         match self {
             Self::RecordCheck(report) => report.violations.require_none(),
+            Self::Table(table) => table.violations.require_none(),
             Self::Load(report) => {
                 report.violations.require_none()?;
                 ensure!(report.receipts > 0, "no upload got a receipt");
@@ -218,6 +271,13 @@ impl Outcome {
 
 /// Runs the command.
 pub fn run(arguments: Arguments) -> Result<Outcome> {
+    if !arguments.merge.is_empty() {
+        let hosts = arguments.merge.iter().map(|path| HostSamples::read_file(path)).collect::<Result<Vec<_>>>()?;
+        return Ok(Outcome::Table(Box::new(TimeTable::new(
+            &hosts,
+            &arguments.period.unwrap_or_else(|| 0..hosts[0].duration_ms),
+        ))));
+    }
     let runtime = Runtime::new().context("cannot start the async runtime")?;
     if let Some(path) = arguments.check_record.clone() {
         let report = runtime.block_on(async { record::check_record(&Run::start(arguments)?, &path).await })?;
@@ -225,20 +285,31 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
     }
     let read_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(READ_THREAD_COUNT).enable_all().build()?;
-    let report = runtime.block_on(async { measure_cluster(&Run::start(arguments)?, &read_runtime).await })?;
-    Ok(Outcome::Load(Box::new(report)))
+    runtime.block_on(async { measure_cluster(&Run::start(arguments)?, &read_runtime).await })
 }
 
-async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Report> {
-    let (tips, (), (), local_usage, repair) = tokio::try_join!(
-        chain::list_tips(run),
+async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Outcome> {
+    let duration = run.schedule.get_duration();
+    let (first_height, (), (), local_usage, host_usage, repair) = tokio::try_join!(
+        async { Ok(if run.is_on_first_host() { Some(chain::list_tips(run).await?[0].1) } else { None }) },
         run_uploads(run),
         async { read_runtime.spawn(read::send_reads(run.clone())).await? },
-        async { Ok(resources::measure_local_usage(&run.cluster, run.schedule.get_duration()).await) },
+        async { Ok(resources::measure_local_usage(&run.cluster, duration).await) },
+        host_usage::measure_host(&run.cluster, duration),
         failure::kill_and_time_repair(run),
     )?;
-    let (_, first_height) = tips[0];
-    Ok(report::build_report(run, chain::check_chain(run, first_height).await?, local_usage, repair))
+    if run.cluster.count_local_gateways() == 0 {
+        // The blocks of the last receipts become final after the load.
+        tokio::time::sleep(run.cluster.block_interval()).await;
+    }
+    let chain = OptionFuture::from(first_height.map(|height| chain::check_chain(run, height))).await.transpose()?;
+    let samples = HostSamples::collect(run, host_usage).await;
+    run.arguments.samples.iter().try_for_each(|path| samples.write_file(path))?;
+    let table = TimeTable::new(&[samples], &run.arguments.period.clone().unwrap_or(0..duration.as_millis() as u64));
+    Ok(match chain {
+        Some(chain) => Outcome::Load(Box::new(report::build_report(run, chain, local_usage, repair, table))),
+        None => Outcome::Table(Box::new(table)),
+    })
 }
 
 async fn run_uploads(run: &Arc<Run>) -> Result<()> {
@@ -270,8 +341,13 @@ async fn send_batch(run: &Arc<Run>) -> Result<()> {
     Ok(())
 }
 
+/// Every host draws the whole network's uploads and keeps those of its gateways, which sums to the same distribution.
 async fn start_uploads(run: &Arc<Run>, uploads: impl Iterator<Item = PlannedUpload>, class: UploadClass) {
-    for upload in uploads {
+    for mut upload in uploads {
+        upload.gateway_index = run.cluster.clients[upload.client_index].gateway_index.unwrap_or(upload.gateway_index);
+        if !run.cluster.gateways[upload.gateway_index].is_local() {
+            continue;
+        }
         tokio::time::sleep_until(run.start_time + upload.offset).await;
         run.uploads.spawn(upload::run_upload(run.clone(), upload, class));
     }

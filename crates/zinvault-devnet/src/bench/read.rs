@@ -12,7 +12,7 @@ use super::{Run, workload};
 
 /// Reads saved files in the run's phases, shifted to start at the first receipt. The newest files are the most popular.
 pub async fn send_reads(run: Arc<Run>) -> Result<()> {
-    let arrivals = run.schedule.plan_arrivals(run.arguments.read_ratio)?;
+    let arrivals = run.schedule.plan_arrivals(run.arguments.read_ratio * run.get_gateway_share())?;
     while run.statistics.lock().saved_files.is_empty() {
         if run.are_uploads_finished() {
             return Ok(());

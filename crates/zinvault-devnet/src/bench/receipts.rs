@@ -70,12 +70,15 @@ impl ReceiptFetcher {
         })
     }
 
-    /// Follows the gateway's status and starts the sweeps. It never returns.
+    /// Follows the gateway's status while uploads queue, and starts the sweeps. It never returns.
     pub async fn schedule_sweeps(&self) {
         let mut next_sweep_time = Instant::now();
         loop {
             let previous_response_count = self.response_count.load(Relaxed);
             sleep((self.block_interval / 100).max(Duration::from_millis(50))).await;
+            if self.long_poll_permits.available_permits() > 0 {
+                continue;
+            }
             let waiting_count = self.sweeps.receiver_count();
             let Ok(status) = get_json::<GatewayStatus>(&self.http, format!("{}/v1/status", self.gateway_url)).await
             else {

@@ -12,6 +12,7 @@ use super::node_report::{NodeUsage, Reorgs};
 use super::resources::LocalUsage;
 use super::stages::StageReport;
 use super::statistics::{Latencies, SavedFile, Violations};
+use super::time_table::TimeTable;
 
 /// The result of a load test. Upload and read times run from the scheduled send.
 #[derive(Serialize)]
@@ -49,6 +50,7 @@ pub struct Report {
     repair: Option<RepairReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     phases: Vec<PhaseReport>,
+    pub time_table: TimeTable,
     #[serde(flatten)]
     pub violations: Violations,
 }
@@ -133,7 +135,13 @@ fn compute_receipts_per_minute(files: &[SavedFile], load_periods: &[Range<Durati
     (files.len() as f64 * 60.0 / span.max(load_periods.iter().map(get_length).sum()).as_secs_f64()) as u64
 }
 
-pub fn build_report(run: &Run, chain: ChainSummary, local_usage: LocalUsage, repair: Option<RepairReport>) -> Report {
+pub fn build_report(
+    run: &Run,
+    chain: ChainSummary,
+    local_usage: LocalUsage,
+    repair: Option<RepairReport>,
+    time_table: TimeTable,
+) -> Report {
     let statistics = run.statistics.lock();
     let (files, load_periods) = (&statistics.saved_files, run.schedule.list_load_periods());
     let get_last_interval =
@@ -170,7 +178,8 @@ pub fn build_report(run: &Run, chain: ChainSummary, local_usage: LocalUsage, rep
         phases: phases.collect(),
         agreement: chain.agreement,
         repair,
-        violations: statistics.violations.clone(),
+        violations: time_table.violations.clone(),
+        time_table,
     }
 }
 
@@ -182,6 +191,7 @@ mod tests {
     fn saved_rate_ignores_quiet_phases_receipt_times_and_late_acceptance() {
         let files = [(1, 80), (29, 300), (95, 170), (125, 200)].map(|(accept_s, receipt_s)| SavedFile {
             file_id: blake3::hash(b"").into(),
+            size: 0,
             send_offset: Duration::ZERO,
             accept_offset: Duration::from_secs(accept_s),
             receipt_offset: Duration::from_secs(receipt_s),

@@ -35,7 +35,7 @@ impl Usage {
 
 /// Samples the gateways and this process for `duration`.
 pub(super) async fn measure_local_usage(cluster: &Cluster, duration: Duration) -> LocalUsage {
-    let gateway_pids = cluster.gateways.iter().map(|gateway| gateway.pid);
+    let gateway_pids = cluster.gateways.iter().filter(|gateway| gateway.is_local()).map(|gateway| gateway.pid);
     let (gateways, generator) =
         tokio::join!(sample_pids(gateway_pids, duration), sample_pids([std::process::id()], duration));
     LocalUsage {

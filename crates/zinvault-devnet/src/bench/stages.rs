@@ -7,6 +7,11 @@ use zinvault_client::Stage;
 
 use super::statistics::{Latencies, SavedFile};
 
+/// Lists the stages in the order of [`SavedFile::list_stage_durations`].
+pub fn list_stage_names() -> impl Iterator<Item = &'static str> {
+    Stage::NAMES.into_iter().chain(["generator"])
+}
+
 #[derive(Serialize)]
 struct StageFigures {
     stage: &'static str,
@@ -26,14 +31,11 @@ pub struct StageReport {
 
 impl StageReport {
     pub fn new<'a>(files: impl Iterator<Item = &'a SavedFile>) -> Self {
-        let names = Stage::NAMES.into_iter().chain(["generator"]);
-        let mut stages: Vec<_> = names.map(|name| (name, Latencies::default())).collect();
+        let mut stages: Vec<_> = list_stage_names().map(|name| (name, Latencies::default())).collect();
         let mut uploads_by_seal_distance = BTreeMap::new();
         for file in files {
             *uploads_by_seal_distance.entry(file.seal_distance).or_default() += 1;
-            let Some(durations) = file.stage_durations.map(|durations| durations.to_array()) else { continue };
-            let remainder = file.get_latency().saturating_sub(durations.iter().sum());
-            for ((_, latencies), duration) in stages.iter_mut().zip(durations.into_iter().chain([remainder])) {
+            for ((_, latencies), duration) in stages.iter_mut().zip(file.list_stage_durations().into_iter().flatten()) {
                 latencies.record(duration);
             }
         }

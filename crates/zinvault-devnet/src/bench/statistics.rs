@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use zinvault_client::StageDurations;
 use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::{FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
 
+use super::samples::STAGE_COUNT;
 use super::upload::UploadClass;
 
 const MAX_REPORTED_VIOLATIONS: usize = 5;
@@ -55,6 +56,7 @@ impl Latencies {
 #[derive(Debug, Clone, Copy)]
 pub struct SavedFile {
     pub file_id: FileId,
+    pub size: usize,
     /// The scheduled send.
     pub send_offset: Duration,
     pub accept_offset: Duration,
@@ -69,6 +71,13 @@ impl SavedFile {
     pub fn get_latency(&self) -> Duration {
         self.receipt_offset - self.send_offset
     }
+
+    /// Lists the gateway's stages, and then the rest of the latency.
+    pub fn list_stage_durations(&self) -> Option<[Duration; STAGE_COUNT]> {
+        let durations = self.stage_durations?.to_array();
+        let remainder = self.get_latency().saturating_sub(durations.iter().sum());
+        Some(std::array::from_fn(|index| durations.get(index).copied().unwrap_or(remainder)))
+    }
 }
 
 /// A block that receipts name.
@@ -80,7 +89,7 @@ pub struct ReceiptBlock {
 }
 
 /// The broken promises of a run.
-#[derive(Clone, Default, Serialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Violations {
     #[serde(rename = "violations")]
     pub count: u64,
@@ -94,6 +103,13 @@ impl Violations {
             tracing::error!("{description}");
             self.first_violations.push(description);
         }
+    }
+
+    /// Adds the violations of another host.
+    pub fn merge_violations(&mut self, other: &Self) {
+        self.count += other.count;
+        self.first_violations.extend_from_slice(&other.first_violations);
+        self.first_violations.truncate(MAX_REPORTED_VIOLATIONS);
     }
 
     /// Fails if there is any violation.

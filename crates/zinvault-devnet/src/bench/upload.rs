@@ -64,6 +64,7 @@ async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadC
     run.append_record(accepted, Some(receipt.shared_proof().seal_block().hash))?;
     let file = SavedFile {
         file_id: accepted.file_id,
+        size: upload.size,
         send_offset: upload.offset,
         accept_offset,
         receipt_offset,

@@ -7,6 +7,6 @@ use crate::output::Output;
 
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let outcome = zinvault_devnet::bench::run(arguments)?;
-    output.print_result(&outcome, serde_json::to_string(&outcome)?)?;
+    output.print_result(&outcome, outcome.format_time_table() + &serde_json::to_string(&outcome)?)?;
     outcome.require_success()
 }
