@@ -1,21 +1,46 @@
 #!/usr/bin/env bash
-# Usage: scripts/upgrade-test.sh
+# Usage: scripts/upgrade-test.sh [--build-only]
 # Builds each earlier release from the git history, and runs the upgrade tests that apply to it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+releases_directory=$PWD/target/releases
 
-# Takes the commit of a release, and then options for the tests.
-test_release() {
-    local directory=$PWD/target/releases/$1
-    if [[ ! -e $directory/target/release/zinvault ]]; then
-        mkdir -p "$directory"
-        git archive "$1" | tar -x -C "$directory"
-        cargo build --locked --release --manifest-path "$directory/Cargo.toml" --target-dir "$directory/target" -p zinvault
-    fi
-    ZINVAULT_OLD_BINARY=$directory/target/release/zinvault \
-        cargo test --release --workspace --test cluster -- --ignored --nocapture upgrade:: "${@:2}"
+# Each release's commit, and the options that select its tests.
+declare -A test_options=(
+    [223d6c2]='--skip version_2 --skip one_process_at_a_time'
+    [09a35f1]='--skip version_1'
+    [0e3fdce]='--skip version_1 --skip version_2'
+    [fe01e26]='--skip version_1 --skip version_2'
+)
+
+# The releases share a target directory, so that their dependencies are built once.
+build_release() {
+    local source_directory=$releases_directory/source
+    rm -rf "$source_directory"
+    mkdir -p "$source_directory"
+    git archive "$1" | tar -xm -C "$source_directory"
+    cargo build --quiet --locked --release -p zinvault \
+        --manifest-path "$source_directory/Cargo.toml" --target-dir "$releases_directory/target"
+    cp "$releases_directory/target/release/zinvault" "$releases_directory/zinvault-$1"
 }
 
-test_release 223d6c2 --skip version_2 --skip one_process_at_a_time
-test_release 09a35f1 --skip version_1
-test_release 0e3fdce --skip version_1 --skip version_2
+for commit in "${!test_options[@]}"; do
+    [[ -e $releases_directory/zinvault-$commit ]] || build_release "$commit"
+done
+rm -rf "${releases_directory:?}"/{source,target}
+[[ ${1-} != --build-only ]] || exit 0
+
+cargo test --quiet --locked --workspace --test cluster --no-run
+pids=()
+for commit in "${!test_options[@]}"; do
+    read -ra options <<<"${test_options[$commit]}"
+    ZINVAULT_OLD_BINARY=$releases_directory/zinvault-$commit \
+        cargo test --locked --workspace --test cluster -- --ignored upgrade:: "${options[@]}" 2>&1 |
+        sed "s/^/$commit: /" &
+    pids+=($!)
+done
+exit_status=0
+for pid in "${pids[@]}"; do
+    wait "$pid" || exit_status=1
+done
+exit "$exit_status"

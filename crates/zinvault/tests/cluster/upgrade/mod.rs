@@ -55,7 +55,7 @@ fn start_new_binary(devnet: &mut Devnet, index: usize) {
 }
 
 #[test]
-#[ignore = "needs the release of version 2 or 3 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+#[ignore = "needs a release of version 2 or later in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
 fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     let (pause, max_pause) = run_rolling_upgrade();
     assert!(pause <= max_pause);
