@@ -3,10 +3,10 @@
 use zinvault_ledger::state::State;
 
 /// Every node receives and verifies every batch, so all active volumes together aim at no more than this rate.
-const NETWORK_BATCHES_PER_SECOND: u64 = 45;
+const NETWORK_BATCHES_PER_SECOND: u64 = 90;
 /// The same for a network without an upload order, in which every operator sends batches.
 const UNORDERED_BATCHES_PER_SECOND: u64 = 80;
-const MIN_BATCH_INTERVAL_MS: u64 = 100;
+const MIN_BATCH_INTERVAL_MS: u64 = 50;
 /// Bounds the latency that batching adds.
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 3;
 

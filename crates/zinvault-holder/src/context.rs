@@ -11,6 +11,9 @@ use zinvault_ledger::state::State;
 
 use crate::{Action, Signer};
 
+/// A record that is not in a block after this many block intervals has probably been lost.
+const RESUBMIT_INTERVAL_COUNT: u64 = 6;
+
 pub(crate) struct Context {
     pub operator_id: OperatorId,
     pub signer: Box<dyn Signer>,
@@ -44,6 +47,11 @@ impl Context {
 
     pub fn time_unit_ms(&self) -> u64 {
         self.parameters().time_unit_ms()
+    }
+
+    /// Returns the time after which a seal record or an attestation that the tip lacks is submitted again.
+    pub fn get_resubmit_delay_ms(&self) -> u64 {
+        self.tip().pace().block_interval_ms().saturating_mul(RESUBMIT_INTERVAL_COUNT).min(self.time_unit_ms() / 2)
     }
 
     /// Returns the monotonic time `delay_ms` from now. It is always in the future, so that no timer spins.

@@ -179,10 +179,11 @@ impl Holder {
             self.inventory.handle_tip(&mut self.context, &changed_ids);
             self.standby_checks.handle_tip(&self.context, &changed_ids);
             self.answers.handle_tip();
+            self.seal_batcher.handle_tip(&self.context);
         }
         let Self { context, outbox, .. } = self;
-        for (record, completes_append) in self.sealing.take_new_records() {
-            self.seal_batcher.push_record(context, record, completes_append);
+        for record in self.sealing.take_new_records() {
+            self.seal_batcher.push_record(context, record);
         }
         self.attester.advance(context, outbox, &mut self.seal_batcher);
         self.seal_batcher.advance(context, &self.sealing);

@@ -24,6 +24,9 @@ const MAX_UNPASSED_VERSIONS: usize = 16;
 /// The first delay before a failed check runs again, as a divisor of the time unit.
 const RETRY_DIVISOR: u64 = 20;
 const MAX_RETRY_DOUBLINGS: u32 = 12;
+/// A check that times out runs again unchanged, with twice the timeout, up to this many times. Treating congestion as a
+/// failure would add samples to this check and to all later ones, and so deepen it.
+const MAX_TIMEOUT_COUNT: u32 = 2;
 
 type ReplicaKey = (VolumeId, OperatorId);
 
@@ -32,7 +35,9 @@ enum CheckStatus {
     Waiting {
         start_ms: u64,
     },
-    Running,
+    Running {
+        timeout_ms: u64,
+    },
     /// The attestation is sent, or sent again, at `send_ms` unless the ledger has it.
     Passed {
         send_ms: u64,
@@ -51,7 +56,9 @@ struct Candidate {
     /// Set while the base of `plan` has not passed itself: a checked version, and the samples from there to that base.
     /// They are requested only if the base cannot be used, so overlapping checks do not repeat each other's work.
     fallback_plan: Option<(ReplicaVersion, Vec<u64>)>,
+    /// The checks that the holder has answered wrongly or refused, and those beyond [`MAX_TIMEOUT_COUNT`].
     failure_count: u32,
+    timeout_count: u32,
     /// A fraud proof, which applies once the version is recorded.
     report: Option<Box<BadChunkReport>>,
 }
@@ -144,6 +151,7 @@ impl Attester {
                 plan: None,
                 fallback_plan: None,
                 failure_count: 0,
+                timeout_count: 0,
                 report: None,
             });
         }
@@ -156,6 +164,13 @@ impl Attester {
         let Err(CheckFailure { cause, report }) = result else {
             return candidate.record_passed_request();
         };
+        if matches!(candidate.status, CheckStatus::Running { timeout_ms } if timeout_ms <= context.now_ms)
+            && candidate.timeout_count < MAX_TIMEOUT_COUNT
+        {
+            candidate.timeout_count = candidate.timeout_count.saturating_add(1);
+            candidate.status = CheckStatus::Waiting { start_ms: 0 };
+            return;
+        }
         // The usual cause of a first failure is a reorg, after which the root does not extend the checked one.
         let factor = 2u64.pow(candidate.failure_count.min(MAX_RETRY_DOUBLINGS)) / 2;
         let start_ms = context.now_ms.saturating_add((context.time_unit_ms() / RETRY_DIVISOR).saturating_mul(factor));
@@ -193,7 +208,7 @@ impl Attester {
                         if !volume.find_replica(&own_id).is_some_and(|own| own.has_attested(&version_id)) {
                             batcher.push_attestation(context, Attestation { volume_id: volume.id, version_id });
                         }
-                        let send_ms = context.schedule_after(context.time_unit_ms() / 2);
+                        let send_ms = context.schedule_after(context.get_resubmit_delay_ms());
                         candidate.status = CheckStatus::Passed { send_ms };
                     }
                     _ => {}
@@ -215,7 +230,7 @@ fn resolve_bases(candidates: &mut [Candidate], is_needed: impl Fn(&Candidate) ->
             Some(base)
                 if base.failure_count == 0
                     && (is_needed(base) || !matches!(base.status, CheckStatus::Waiting { .. })) => {}
-            _ if candidate.status == CheckStatus::Running => {}
+            _ if matches!(candidate.status, CheckStatus::Running { .. }) => {}
             _ => candidate.use_fallback_plan(),
         }
     }
@@ -264,6 +279,7 @@ fn start_check(
     let positions = positions.iter().copied().take(MAX_ATTESTATION_POSITIONS).collect();
     let (kind, version) = (SpotCheckKind::Attestation { base: *base }, candidate.version);
     let check = SpotCheck { kind, volume_id: volume.id, holder_id: replica.operator_id, version, positions };
-    context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
-    candidate.status = CheckStatus::Running;
+    let timeout_ms = check.get_timeout_ms(context.parameters()).saturating_mul(2u64.pow(candidate.timeout_count));
+    context.push_action(Action::RunSpotCheck { timeout_ms, check });
+    candidate.status = CheckStatus::Running { timeout_ms: context.add_delay(timeout_ms) };
 }

@@ -1,34 +1,45 @@
 //! Decides when an operator's seal records and attestations leave, in about one batch a block.
 //!
-//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload waits for no
-//! check. Attestations and standbys' records only have to be final when those blocks have passed. They join the next
-//! such batch, or else leave at a bounded rate.
+//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload leaves at once.
+//! Attestations and standbys' records only have to be final when those blocks have passed. They join the next such
+//! batch, or else leave as soon as a block has the previous one. See `journal/prompt-records.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zinvault_ledger::attestation::Attestation;
-use zinvault_ledger::batch::MAX_BATCH_RECORDS;
-use zinvault_ledger::ids::VolumeId;
-use zinvault_ledger::records::SealRecord;
+use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
+use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_ledger::records::{SealBatch, SealRecord};
 use zinvault_ledger::volume::Volume;
 
 use crate::Action;
 use crate::context::Context;
-use crate::sealing::{Sealing, get_sealing_window_ms, sign_seal_batch};
+use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
-/// A batch without a holder's record of an upload follows the previous batch by at least this fraction of the time unit.
-const SPACING_DIVISOR: u64 = 10;
+/// A batch that no block includes delays the next one by at most this many block intervals.
+const INCLUSION_INTERVAL_COUNT: u64 = 2;
 /// A batch that is due waits at most this fraction of the sealing window for the uploads of other volumes.
 const GROUPING_DIVISOR: u64 = 2;
+/// Beyond this many pending batches, the oldest is forgotten, and its contents may be signed again.
+const MAX_PENDING_BATCHES: usize = 64;
+
+/// A submitted batch that the best chain does not include.
+struct PendingBatch {
+    batch: VerifiedBatch,
+    /// Only a block above this height can include it.
+    final_height: Height,
+    inclusion_timeout_ms: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct SealBatcher {
     /// The last record of each volume.
     records: BTreeMap<VolumeId, SealRecord>,
     attestations: BTreeSet<Attestation>,
-    /// When the next batch is due. `None` while it would be empty.
+    /// Since when the next batch has been due.
     due_ms: Option<u64>,
-    spacing_end_ms: u64,
+    /// Oldest first.
+    pending_batches: VecDeque<PendingBatch>,
 }
 
 /// Finds the volume if the operator is one of its holders and receipts wait for it.
@@ -38,23 +49,55 @@ fn find_awaited_volume(context: &Context, volume_id: VolumeId) -> Option<&Volume
 }
 
 impl SealBatcher {
-    pub fn push_record(&mut self, context: &Context, record: SealRecord, completes_append: bool) {
-        let completes_upload = completes_append && find_awaited_volume(context, record.volume_id).is_some();
+    pub fn push_record(&mut self, context: &mut Context, new_record: NewRecord) {
+        let NewRecord { record, completes_append, is_repeat } = new_record;
+        let is_same = |it: &SealRecord| (it.volume_id, it.to_version()) == (record.volume_id, record.to_version());
+        if is_repeat && self.resubmit_batch(context, |body| body.records.iter().any(is_same)) {
+            return;
+        }
         self.records.insert(record.volume_id, record);
-        self.schedule_batch(context, if completes_upload { 0 } else { self.spacing_end_ms });
+        if completes_append && find_awaited_volume(context, record.volume_id).is_some() {
+            self.due_ms.get_or_insert(context.now_ms);
+        }
     }
 
-    pub fn push_attestation(&mut self, context: &Context, attestation: Attestation) {
-        self.attestations.insert(attestation);
-        self.schedule_batch(context, self.spacing_end_ms);
+    pub fn push_attestation(&mut self, context: &mut Context, attestation: Attestation) {
+        if !self.resubmit_batch(context, |body| body.attestations.contains(&attestation)) {
+            self.attestations.insert(attestation);
+        }
     }
 
-    fn schedule_batch(&mut self, context: &Context, time_ms: u64) {
-        self.due_ms = Some(time_ms.max(context.now_ms).min(self.due_ms.unwrap_or(u64::MAX)));
+    /// Submits a pending batch again that satisfies `predicate` and still applies. Returns whether there is one.
+    ///
+    /// That costs nothing if the engine has it, whereas every node would verify and relay a newly signed batch.
+    fn resubmit_batch(&self, context: &mut Context, predicate: impl Fn(&SealBatch) -> bool) -> bool {
+        let is_usable = |batch: &&VerifiedBatch| {
+            matches!(batch.batch(), Batch::Seals(signed) if predicate(&signed.body))
+                && context.tip().check_batch(batch).is_ok()
+        };
+        let batch = self.pending_batches.iter().map(|pending| &pending.batch).rfind(is_usable);
+        batch.map(|batch| context.push_action(Action::SubmitBatch(batch.clone()))).is_some()
+    }
+
+    /// Forgets the batches that the best chain includes. After a reorg, the engine offers them to blocks again.
+    pub fn handle_tip(&mut self, context: &Context) {
+        self.pending_batches.retain(|pending| {
+            let mut blocks =
+                context.view.recent_blocks.iter().rev().take_while(|it| it.header().height > pending.final_height);
+            !context.tip().has_challenge_expired(pending.final_height)
+                && !blocks.any(|block| block.block.batch_hashes.contains(&pending.batch.hash()))
+        });
     }
 
     pub fn advance(&mut self, context: &mut Context, sealing: &Sealing) {
-        let Some(due_ms) = self.due_ms else { return };
+        if self.records.is_empty() && self.attestations.is_empty() {
+            return;
+        }
+        let previous_end_ms = self.pending_batches.back().map_or(0, |pending| pending.inclusion_timeout_ms);
+        if self.due_ms.is_none() && !context.is_due(previous_end_ms) {
+            return;
+        }
+        let due_ms = *self.due_ms.get_or_insert(context.now_ms);
         let expects_records = sealing.list_new_upload_volumes().any(|volume_id| !self.records.contains_key(&volume_id));
         let grouping_ms = if expects_records { get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR } else { 0 };
         if context.is_due(due_ms.saturating_add(grouping_ms)) {
@@ -79,12 +122,17 @@ impl SealBatcher {
     }
 
     fn submit_batches(&mut self, context: &mut Context) {
-        (self.due_ms, self.spacing_end_ms) = (None, context.add_delay(context.time_unit_ms() / SPACING_DIVISOR));
+        self.due_ms = None;
+        let (final_height, interval_ms) =
+            (context.view.finalized.block.height, context.tip().pace().block_interval_ms());
+        let inclusion_timeout_ms = context.add_delay(interval_ms.saturating_mul(INCLUSION_INTERVAL_COUNT));
         while !(self.records.is_empty() && self.attestations.is_empty()) {
             let records = std::iter::from_fn(|| self.records.pop_first()).map(|(_, record)| record);
             let attestations = std::iter::from_fn(|| self.attestations.pop_first()).take(MAX_BATCH_RECORDS);
             let batch = sign_seal_batch(context, records.take(MAX_BATCH_RECORDS).collect(), attestations.collect());
-            context.push_action(Action::SubmitBatch(batch));
+            context.push_action(Action::SubmitBatch(batch.clone()));
+            self.pending_batches.push_back(PendingBatch { batch, final_height, inclusion_timeout_ms });
         }
+        self.pending_batches.drain(..self.pending_batches.len().saturating_sub(MAX_PENDING_BATCHES));
     }
 }

@@ -22,8 +22,11 @@ use crate::outbox::Outbox;
 
 /// The most file bytes in one request to a co-holder.
 const MAX_GROUP_BYTES: u64 = 7 << 20;
-/// A volume takes no uploads while an offer has been unanswered for this long plus two block intervals.
+/// A volume takes no uploads while an offer has been unanswered for this long plus two block intervals, or plus
+/// [`ROUND_TRIP_LINK_DELAYS`] if that is longer.
 const MAX_ANSWER_DELAY_MS: u64 = 1_000;
+/// The round trip of a slow link, as a multiple of the median one-way delay.
+const ROUND_TRIP_LINK_DELAYS: u64 = 4;
 /// A node whose inputs wait lengthens its batch interval by this multiple of their delay, so that it causes less work.
 const QUEUE_DELAY_FACTOR: u64 = 2;
 /// At this delay it takes no uploads.
@@ -69,7 +72,8 @@ impl Replications {
         }
         let oldest = self.groups.values().find(|group| group.offer.volume_id == volume_id && !group.is_streamed);
         let delay_ms = oldest.map_or(0, |group| now_ms.saturating_sub(group.start_ms));
-        if delay_ms > interval_ms.saturating_mul(2).saturating_add(MAX_ANSWER_DELAY_MS) {
+        let round_trip_ms = context.tip().pace().link_delay_ms.saturating_mul(ROUND_TRIP_LINK_DELAYS);
+        if delay_ms > interval_ms.saturating_mul(2).max(round_trip_ms).saturating_add(MAX_ANSWER_DELAY_MS) {
             let message = format!("a batch of volume {volume_id} has waited {delay_ms} ms for its acknowledgements");
             return Err(WireError::new_busy(RetryScope::Volume, interval_ms, message));
         }

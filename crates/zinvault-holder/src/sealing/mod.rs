@@ -17,14 +17,13 @@ use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
-use zinvault_ledger::records::SealRecord;
 
 pub use self::decoding::list_decoding_peers;
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
 };
 use self::records::SealRecords;
-pub(crate) use self::records::sign_seal_batch;
+pub(crate) use self::records::{NewRecord, sign_seal_batch};
 pub use self::records::{SealedVersion, TicketOffer, UploadTicket};
 use self::refresh::Refresh;
 use self::scheduler::Scheduler;
@@ -55,8 +54,8 @@ impl Sealing {
         }
     }
 
-    /// Returns the records that wait for a batch, and whether each completes the deals of a block.
-    pub fn take_new_records(&mut self) -> Vec<(SealRecord, bool)> {
+    /// Returns the records that wait for a batch.
+    pub fn take_new_records(&mut self) -> Vec<NewRecord> {
         std::mem::take(&mut self.records.unbatched_records)
     }
 

@@ -11,7 +11,7 @@ use zinvault_consensus::LocalTicket;
 use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
 use zinvault_ledger::block::{TicketKind, TicketProof};
-use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::{SealBatch, SealRecord};
@@ -104,14 +104,23 @@ pub(crate) fn sign_seal_batch(
     context.signer.trust_batch(Batch::Seals(context.sign_record(body)))
 }
 
+/// A record that waits for a batch.
+pub(crate) struct NewRecord {
+    pub record: SealRecord,
+    /// Whether it completes the deals of a block.
+    pub completes_append: bool,
+    /// Whether its version has been submitted before.
+    pub is_repeat: bool,
+}
+
 #[derive(Default)]
 pub(super) struct SealRecords {
     /// The records of this round.
     records: BTreeMap<VolumeId, SealRecord>,
-    /// The records for the batcher, which version 1 lacks, and whether each completes an append.
-    pub unbatched_records: Vec<(SealRecord, bool)>,
+    /// The records for the batcher, which version 1 lacks.
+    pub unbatched_records: Vec<NewRecord>,
     best_leaf: Option<Hash>,
-    /// The records that the engine is probably still gossiping, each with the time at which it is signed again.
+    /// The records that the engine is probably still gossiping, each with the time at which it is submitted again.
     submitted_records: BTreeMap<VolumeId, (SealRecord, u64)>,
     /// Until this time a version that is still growing is not recorded, so that its one record covers the most.
     partial_record_ms: u64,
@@ -134,9 +143,12 @@ impl SealRecords {
         let previous_tip = previous_view.tip.block;
         let is_extension =
             context.view.find_recent_block(previous_tip.height).is_some_and(|block| block.hash == previous_tip.hash);
-        self.submitted_records.retain(|&volume_id, (_, resubmit_ms)| {
+        self.submitted_records.retain(|&volume_id, (record, resubmit_ms)| {
             let is_valid = is_extension || accepts_final_challenge(previous_view, &context.operator_id, volume_id);
-            is_valid && context.now_ms < *resubmit_ms
+            let is_missing = |it: ReplicaVersion| it.sealed_chunk_count < record.sealed_chunk_count;
+            let volume = context.tip().get_volume(volume_id);
+            let recorded = volume.and_then(|volume| volume.find_recorded_version(&context.operator_id));
+            is_valid && (context.now_ms < *resubmit_ms || recorded.is_some_and(is_missing))
         });
     }
 
@@ -224,15 +236,16 @@ impl SealRecords {
     /// Hands on `new_records`. A better ticket is offered at once, with a batch of all records of the round.
     fn submit_records(&mut self, context: &mut Context, new_records: Vec<(SealRecord, Option<UploadTicket>)>) {
         let view = context.view.clone();
-        let repeat_ms = context.add_delay(context.time_unit_ms() / 2);
+        let repeat_ms = context.add_delay(context.get_resubmit_delay_ms());
         let (is_version1, mut winner) = (view.tip.state.protocol_version() == 1, None);
         for (record, ticket) in new_records {
             let Some(volume) = view.tip.state.get_volume(record.volume_id) else { continue };
             context.push_action(Action::RetainVersions { volume_id: volume.id, tip_height: view.tip.block.height });
             self.records.insert(volume.id, record);
             let completes_append = self.completes_append(volume, &context.operator_id, record.sealed_chunk_count);
-            self.unbatched_records.extend((!is_version1).then_some((record, completes_append)));
-            self.submitted_records.insert(volume.id, (record, repeat_ms));
+            let previous = self.submitted_records.insert(volume.id, (record, repeat_ms));
+            let is_repeat = previous.is_some_and(|(previous, _)| previous.to_version() == record.to_version());
+            self.unbatched_records.extend((!is_version1).then_some(NewRecord { record, completes_append, is_repeat }));
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
                 self.last_progress_ms = Some(context.now_ms);
             }

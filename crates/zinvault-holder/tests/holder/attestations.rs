@@ -1,6 +1,6 @@
 //! Three holders that seal real chunks, check each other and batch the results.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
@@ -153,7 +153,6 @@ impl Triple {
 
 #[test]
 fn steady_uploads_are_recorded_in_the_next_block_by_one_batch_of_each_holder() {
-    // No block takes a tenth of this time unit, after which attestations would leave alone.
     let Parameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, .. } = Parameters::dev();
     let scaled = Parameters::dev().scale_durations(100_000);
     let mut triple =
@@ -178,6 +177,22 @@ fn lone_upload_takes_one_batch_of_each_holder_for_its_record_and_one_for_its_att
     }
     assert_eq!(triple.count_saved_deals(), 2);
     assert_eq!(Vec::from_iter(triple.checks.iter().map(|check| check.positions.len())), [65, 65, 3, 3]);
+}
+
+#[test]
+fn attestations_leave_with_the_block_of_the_previous_batch_and_are_never_signed_twice() {
+    let mut triple = Triple::start_with(Parameters { release_blocks: 100, time_unit_ms: 10_000, ..Parameters::dev() });
+    triple.viewed.record_upload(3 << 10);
+    let record_batches = triple.run_holders();
+    triple.viewed.produce_block(record_batches);
+    let attestation_hashes = BTreeSet::from_iter(triple.run_holders().iter().map(VerifiedBatch::hash));
+    assert_eq!(attestation_hashes.len(), 3);
+    let mut repeated_hashes = BTreeSet::new();
+    for _ in 0..20 {
+        triple.viewed.produce_block(Vec::new());
+        repeated_hashes.extend(triple.run_holders().iter().map(VerifiedBatch::hash));
+    }
+    assert_eq!(repeated_hashes, attestation_hashes);
 }
 
 #[test]
@@ -215,7 +230,7 @@ fn a_holder_that_omits_a_fifth_is_asked_for_the_same_chunks_until_the_release() 
     let mut triple = Triple { cheat, ..Triple::start() };
     triple.upload_file(200 << 10);
     assert_eq!(triple.count_saved_deals(), 0);
-    let samples = std::collections::BTreeSet::from_iter(triple.checks.iter().map(|check| &check.positions));
+    let samples = BTreeSet::from_iter(triple.checks.iter().map(|check| &check.positions));
     assert!(triple.checks.len() > 4 && samples.len() == 2);
 }
 

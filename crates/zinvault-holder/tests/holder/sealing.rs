@@ -1,5 +1,6 @@
 //! When sealing tasks start, are cancelled and run again, and when their records are signed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zinvault_holder::sealing::{SealedVersion, SealingTask, get_sealing_window_ms};
@@ -74,13 +75,17 @@ fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most_in_version_
 }
 
 #[test]
-fn an_unrecorded_record_is_repeated_after_half_a_time_unit_and_not_at_every_block() {
+fn an_unrecorded_record_is_repeated_in_the_same_batch_after_six_block_intervals_and_not_at_every_block() {
     let ([_, mut viewed], mut holder, tasks) = start_two_uploads(build_parameters());
-    assert_eq!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))), [2]);
+    let (first_actions, start_ms) = (holder.give_events(tasks.iter().flat_map(finish_task)), holder.now_ms);
+    assert_eq!(count_records(&first_actions), [2]);
     viewed.produce_block(Vec::new());
     let tasks = list_tasks(&holder.give_view(viewed.build_view()));
     assert!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))).is_empty());
-    assert_eq!(count_records(&holder.advance_time(5_000)), [2]);
+    let repeat_ms = start_ms + 6 * viewed.chain.state.pace().block_interval_ms();
+    assert!(count_records(&holder.advance_time(repeat_ms - holder.now_ms - 1)).is_empty());
+    let list_hashes = |actions: &[Action]| BTreeSet::from_iter(list_batches(actions).iter().map(|it| it.hash()));
+    assert_eq!(list_hashes(&holder.advance_time(1)), list_hashes(&first_actions));
 }
 
 #[test]
