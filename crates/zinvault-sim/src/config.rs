@@ -37,8 +37,12 @@ pub struct WorldConfig {
     pub mean_file_bytes: u64,
     /// Each pair of nodes gets a fixed one-way delay from this range.
     pub link_delay_ms: RangeInclusive<u64>,
+    /// The same between a client and a node. With `None`, it is `link_delay_ms`.
+    pub client_delay_ms: Option<RangeInclusive<u64>>,
     /// The bandwidth of each node, in each direction.
     pub link_mbit_s: u64,
+    /// The first receive window of a stream between holders. With `None`, no window limits a transfer.
+    pub initial_window_bytes: Option<u64>,
     /// The CPU with which each node follows the ledger, in thousandths of a core. Sealing has its own.
     pub millicores: u64,
     /// Final blocks between state snapshots.
@@ -73,7 +77,9 @@ impl WorldConfig {
             peak_uploads_per_minute: None,
             mean_file_bytes: 280_000,
             link_delay_ms: 0..=2_000,
+            client_delay_ms: None,
             link_mbit_s: 1_000,
+            initial_window_bytes: None,
             millicores: 1_000,
             has_catalog_traffic: false,
             snapshot_interval: 16,

@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
-use zinvault_consensus::ChainBlock;
+use zinvault_consensus::{Action, ChainBlock, Message};
 
 use crate::simulation::Actor;
-use crate::world::{Usage, World};
+use crate::world::{NodeIndex, Usage, World};
 
 const WINDOW_MS: u64 = 20_000;
+const RATE_COUNT: usize = 5;
 
 /// The figures of each rate: for the mean node and the busiest node in the median window, and the mean node's peak.
-const FIGURE_NAMES: [[&str; 3]; 3] = [
+const FIGURE_NAMES: [[&str; 3]; RATE_COUNT] = [
     ["node_cores", "max_node_cores", "peak_node_cores"],
     ["node_received_mbit_s", "max_node_received_mbit_s", "peak_node_received_mbit_s"],
     ["node_sent_mbit_s", "max_node_sent_mbit_s", "peak_node_sent_mbit_s"],
+    ["node_messages_per_second", "max_node_messages_per_second", "peak_node_messages_per_second"],
+    ["node_signatures_per_second", "max_node_signatures_per_second", "peak_node_signatures_per_second"],
 ];
 
 /// The usage of every node at one time.
@@ -29,11 +32,16 @@ impl UsageSample {
         Self { time_ms: world.now_ms(), usages: world.nodes.iter().map(|node| node.machine.usage).collect() }
     }
 
-    /// Computes the cores, and the Mbit/s received and sent, until `later`. Each is the nodes' mean and maximum.
-    pub fn compute_rates(&self, later: &Self) -> [(f64, f64); 3] {
+    /// Computes the rates of [`FIGURE_NAMES`] until `later`. Each is the nodes' mean and maximum.
+    pub fn compute_rates(&self, later: &Self) -> [(f64, f64); RATE_COUNT] {
         let duration_ns = (later.time_ms - self.time_ms).max(1) as f64 * 1e6;
-        let readers: [fn(&Usage) -> u64; 3] =
-            [|it| it.cpu_ns, |it| it.received_bytes * 8_000, |it| it.sent_bytes * 8_000];
+        let readers: [fn(&Usage) -> u64; RATE_COUNT] = [
+            |it| it.cpu_ns,
+            |it| it.received_bytes * 8_000,
+            |it| it.sent_bytes * 8_000,
+            |it| it.message_count * 1_000_000_000,
+            |it| it.signature_count * 1_000_000_000,
+        ];
         readers.map(|read| {
             let rates =
                 self.usages.iter().zip(&later.usages).map(|(old, new)| (read(new) - read(old)) as f64 / duration_ns);
@@ -47,11 +55,12 @@ impl UsageSample {
 pub(super) struct UsageMeter {
     last_sample: UsageSample,
     last_upload_count: usize,
-    windows: Vec<[(f64, f64); 3]>,
+    windows: Vec<[(f64, f64); RATE_COUNT]>,
     chain_bytes: usize,
     /// The batches in the blocks that have become final in the current window.
     batch_count: usize,
     max_window_batch_count: usize,
+    pull_count: usize,
 }
 
 impl Actor for UsageMeter {
@@ -62,7 +71,11 @@ impl Actor for UsageMeter {
         let upload_count = world.metrics.started_upload_count;
         if std::mem::replace(&mut self.last_upload_count, upload_count) < upload_count {
             self.windows.push(previous.compute_rates(&self.last_sample));
-            tracing::info!("{} cores, Mbit/s in and out: {:.2?}", world.format_time(), self.windows.last());
+            tracing::info!(
+                "{} cores, Mbit/s in and out, messages and signatures a second: {:.2?}",
+                world.format_time(),
+                self.windows.last()
+            );
         }
     }
 
@@ -71,7 +84,14 @@ impl Actor for UsageMeter {
         self.batch_count += block.batches.len();
     }
 
+    fn filter_action(&mut self, _: &mut World, _: NodeIndex, action: Action) -> Option<Action> {
+        self.pull_count += usize::from(matches!(action, Action::Send { message: Message::GetBatches { .. }, .. }));
+        Some(action)
+    }
+
     fn finish_run(&mut self, world: &mut World) {
+        let import_count = world.nodes.len() as u64 * world.final_state.height().max(1);
+        world.metrics.set_figure("batch_pulls_per_import", self.pull_count as f64 / import_count as f64);
         world.metrics.set_figure("chain_mb", self.chain_bytes as f64 / 1e6);
         let batch_rate = self.max_window_batch_count as f64 * 1e3 / WINDOW_MS as f64;
         world.metrics.set_figure("peak_batches_per_second", batch_rate);

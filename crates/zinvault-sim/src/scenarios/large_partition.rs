@@ -27,7 +27,7 @@ fn measure_period(simulation: &mut Simulation, duration_ms: u64) -> Period {
     let (start_heights, start_usage) = (sum_heights(&simulation.world), UsageSample::new(&simulation.world));
     simulation.run_for(duration_ms);
     let world = &simulation.world;
-    let [_, (received_mbit_s, _), _] = start_usage.compute_rates(&UsageSample::new(world));
+    let [_, (received_mbit_s, _), ..] = start_usage.compute_rates(&UsageSample::new(world));
     let block_count = sum_heights(world).saturating_sub(start_heights).max(1) as f64 / world.nodes.len() as f64;
     Period { block_interval_ms: duration_ms as f64 / block_count, received_mbit_s }
 }
@@ -53,7 +53,7 @@ pub(super) fn run_large_partition(seed: u64, options: &ScenarioOptions) -> Metri
         "traffic_ratio_after_heal",
         settling.received_mbit_s.max(settled.received_mbit_s) / normal.received_mbit_s,
     );
-    let [(cores, _), (received_mbit_s, _), _] = heal_usage.compute_rates(&UsageSample::new(&simulation.world));
+    let [(cores, _), (received_mbit_s, _), ..] = heal_usage.compute_rates(&UsageSample::new(&simulation.world));
     simulation.world.metrics.set_figure("node_cores_after_heal", cores);
     simulation.world.metrics.set_figure("node_received_mbit_s_after_heal", received_mbit_s);
     simulation.run_for(remaining_ms - measured_ms);

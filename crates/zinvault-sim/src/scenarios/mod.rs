@@ -89,9 +89,15 @@ pub struct ScenarioOptions {
     /// Least one-way link delay
     #[arg(long, default_value_t = 0)]
     pub min_delay_ms: u16,
+    /// Greatest one-way delay between a client and a node [default: as between nodes]
+    #[arg(long)]
+    pub client_delay_ms: Option<u16>,
     /// Bandwidth of each node in each direction [default: 1000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mbit_s: Option<u32>,
+    /// First receive window of a stream between holders, which doubles in each round trip [default: no limit]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub initial_window_kib: Option<u32>,
     /// CPU with which each node follows the ledger, in thousandths of a core [default: 1000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub millicores: Option<u32>,
@@ -153,6 +159,8 @@ impl ScenarioOptions {
         let nodes = self.nodes.map_or(operators * node_count / operator_count, usize::from).max(operators);
         let mut config = WorldConfig::new(seed, nodes, operators);
         config.link_mbit_s = self.link_mbit_s.map_or(config.link_mbit_s, u64::from);
+        config.initial_window_bytes = self.initial_window_kib.map(|kib| u64::from(kib) << 10);
+        config.client_delay_ms = self.client_delay_ms.map(|max_ms| 0..=max_ms.into());
         config.millicores = self.millicores.map_or(config.millicores, u64::from);
         config.peak_uploads_per_minute = self.uploads_per_minute.map(u64::from);
         config.mean_file_bytes = self.file_bytes.map_or(config.mean_file_bytes, u64::from);

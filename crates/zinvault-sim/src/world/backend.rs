@@ -128,16 +128,26 @@ pub struct SimBackend {
     memos: Arc<Memos>,
     /// The CPU time that a real node would have spent in the calls so far.
     cpu_ns: Arc<AtomicU64>,
+    signature_count: Arc<AtomicU64>,
 }
 
 impl SimBackend {
     /// Returns a clone that counts its CPU time apart.
     pub(super) fn clone_for_node(&self) -> Self {
-        Self { memos: self.memos.clone(), cpu_ns: Arc::default() }
+        Self { memos: self.memos.clone(), ..Self::default() }
     }
 
     pub(super) fn take_cpu_ns(&self) -> u64 {
         self.cpu_ns.swap(0, Ordering::Relaxed)
+    }
+
+    pub(super) fn take_signature_count(&self) -> u64 {
+        self.signature_count.swap(0, Ordering::Relaxed)
+    }
+
+    fn charge_signatures(&self, signature_count: usize) {
+        self.signature_count.fetch_add(signature_count as u64, Ordering::Relaxed);
+        self.charge_cpu(compute_signatures_ns(signature_count));
     }
 
     fn charge_cpu(&self, cpu_ns: u64) {
@@ -167,12 +177,12 @@ impl Backend for SimBackend {
     }
 
     fn verify_votes(&self, checks: &[SignatureCheck]) -> bool {
-        self.charge_cpu(compute_signatures_ns(checks.len()));
+        self.charge_signatures(checks.len());
         are_votes_signed(checks)
     }
 
     fn verify_certificate(&self, network_id: &NetworkId, certificate: &Certificate, voters: &VoterSet) -> bool {
-        self.charge_cpu(compute_signatures_ns(certificate.groups.iter().map(|group| group.signatures.len()).sum()));
+        self.charge_signatures(certificate.groups.iter().map(|group| group.signatures.len()).sum());
         self.memos.certificates.get_or_compute(certificate.target.height, get_set_key(voters), certificate, || {
             certificate.verify_structure(network_id, &voters.into()).is_ok_and(|checks| are_votes_signed(&checks))
         })
@@ -186,7 +196,7 @@ impl Backend for SimBackend {
         block_hash: &Hash,
         witness: &WitnessProof,
     ) -> Result<(), BlockError> {
-        self.charge_cpu(compute_signatures_ns(4));
+        self.charge_signatures(4);
         let verify = || RealBackend.verify_witness(network_id, voters, height, block_hash, witness);
         self.memos.witnesses.get_or_compute(height, (*block_hash, get_set_key(voters)), witness, verify)
     }
@@ -198,7 +208,7 @@ impl Backend for SimBackend {
     fn verify_batch(&self, _: &NetworkId, batch: &Arc<Batch>) -> Result<VerifiedBatch, FormatError> {
         let signature_count =
             if let Batch::Deals(it) = &**batch { it.deals.len() + it.acknowledgements.len() } else { 1 };
-        self.charge_cpu(compute_signatures_ns(signature_count));
+        self.charge_signatures(signature_count);
         Ok(trust_batch(batch.clone()))
     }
 
@@ -209,7 +219,7 @@ impl Backend for SimBackend {
     }
 
     fn verify_candidate(&self, parent: &State, block: &Arc<Block>) -> Result<(), BlockError> {
-        self.charge_cpu(compute_signatures_ns(4));
+        self.charge_signatures(4);
         let verify = || RealBackend.verify_candidate(parent, block);
         self.memos.candidates.get_or_compute(parent.height(), block.header().timestamp_ms, block, verify)
     }

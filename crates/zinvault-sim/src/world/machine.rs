@@ -22,6 +22,9 @@ pub struct Usage {
     pub cpu_ns: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// The copies of the engines' messages, sent and received.
+    pub message_count: u64,
+    pub signature_count: u64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -85,6 +88,7 @@ impl Machine {
         byte_count: u64,
         copy_count: u64,
     ) -> u64 {
+        self.usage.message_count += copy_count;
         self.charge_cpu(now_ms, copy_count * (MESSAGE_CPU_NS + byte_count * BYTE_CPU_NS));
         let start_ns = if matches!(direction, Direction::Send) { self.cpu_free_ns } else { now_ms * NS_PER_MS };
         let duration_ns = self.count_bytes(direction, copy_count * (byte_count + MESSAGE_OVERHEAD_BYTES));

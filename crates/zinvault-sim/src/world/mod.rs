@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod node;
 mod sealing_log;
+mod streams;
 mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,8 @@ pub(crate) use self::holder::commit_to_ticket;
 pub use self::machine::{Machine, Usage};
 pub use self::network::Network;
 pub use self::node::Node;
+pub use self::streams::StreamKind;
+use self::streams::StreamWindows;
 use crate::config::{Detail, WorldConfig, convert_to_version1};
 use crate::report::{Metrics, Property, to_seconds};
 
@@ -73,6 +76,7 @@ pub struct World {
     ready_nodes: Vec<NodeIndex>,
     is_overlay_update_scheduled: bool,
     bulk_gossip: Option<BulkGossip>,
+    stream_windows: Option<StreamWindows>,
     /// With [`Detail::Bulk`], the one chain store, which takes each final block from the first node to write it.
     shared_disk: Option<Disk>,
     shared_disk_height: Height,
@@ -111,6 +115,7 @@ impl World {
             ready_nodes: Vec::new(),
             is_overlay_update_scheduled: true,
             bulk_gossip: is_bulk.then(BulkGossip::default),
+            stream_windows: config.initial_window_bytes.map(StreamWindows::new),
             shared_disk: is_bulk.then(Disk::default),
             shared_disk_height: 0,
             nodes,

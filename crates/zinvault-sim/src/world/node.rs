@@ -140,6 +140,7 @@ impl Node {
         let process = self.process.as_mut().filter(|process| process.deferred_events.is_none())?;
         let result = give_input(&mut process.engine, clock_ms);
         self.machine.charge_cpu(now_ms, process.backend.take_cpu_ns());
+        self.machine.usage.signature_count += process.backend.take_signature_count();
         Some(result)
     }
 }

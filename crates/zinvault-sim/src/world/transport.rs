@@ -11,7 +11,7 @@ use super::bulk::BulkGossip;
 use super::events::Event;
 use super::inbox::{PARALLEL_STEP_MS, Packet, Route};
 use super::machine::Direction;
-use super::{Node, NodeIndex, World};
+use super::{Node, NodeIndex, StreamKind, World};
 use crate::report::Property;
 
 /// The longest time in which nodes notice that a peer has appeared or disappeared.
@@ -29,12 +29,19 @@ impl World {
     }
 
     /// Sends bytes of a request or a response between two holders. Returns their delay, or `None` if they never arrive.
-    pub fn send_bytes(&mut self, sender: NodeIndex, receiver: NodeIndex, byte_count: u64) -> Option<u64> {
-        let now_ms = self.now_ms();
+    pub fn send_bytes(
+        &mut self,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        kind: StreamKind,
+        byte_count: u64,
+    ) -> Option<u64> {
+        let (now_ms, delay_ms) = (self.now_ms(), self.network.get_delay_ms(sender, receiver));
         self.can_exchange(sender, receiver).then(|| {
+            let credit_ms = (self.stream_windows.as_mut())
+                .map_or(now_ms, |it| it.reserve_credit(now_ms, (sender, receiver, kind), 2 * delay_ms, byte_count));
             let sent_ms = self.nodes[sender].machine.charge_file_bytes(now_ms, Direction::Send, byte_count);
-            (sent_ms - now_ms).max(self.receive_client_bytes(receiver, byte_count))
-                + self.network.get_delay_ms(sender, receiver)
+            (sent_ms.max(credit_ms) - now_ms).max(self.receive_client_bytes(receiver, byte_count)) + delay_ms
         })
     }
 

@@ -93,7 +93,7 @@ pub struct Clients {
 }
 
 fn draw_client_delay_ms(world: &mut World) -> u64 {
-    world.random.random_range(world.config.link_delay_ms.clone())
+    world.random.random_range(world.config.client_delay_ms.as_ref().unwrap_or(&world.config.link_delay_ms).clone())
 }
 
 /// Builds the deal for the file of `size` zeros, without an expiry.

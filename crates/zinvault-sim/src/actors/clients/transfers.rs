@@ -6,7 +6,7 @@ use zinvault_upload::{MAX_ORDER_AGE_MS, PassAction, Target, TransferError, Trans
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::{Clients, Phase, Task, UploadIndex, draw_client_delay_ms};
-use crate::world::{World, make_signer};
+use crate::world::{StreamKind, World, make_signer};
 
 /// One request of one pass.
 pub(super) struct Transfer {
@@ -140,8 +140,11 @@ impl Clients {
                 let target = Target { operator_id: entry_holder.id, volume_id: Some(volume_id) };
                 transfer.relay = Some(Box::new((relay, target)));
                 let receiver = world.get_operator_index(&entry_holder.id);
-                let delay_ms =
-                    if receiver == node { Some(0) } else { world.send_bytes(node, receiver, keyed.deal.size) };
+                let delay_ms = if receiver == node {
+                    Some(0)
+                } else {
+                    world.send_bytes(node, receiver, StreamKind::Relay, keyed.deal.size)
+                };
                 (delay_ms, TransferStage::AtOperator)
             }
             Some(Err(error)) => {

@@ -12,7 +12,7 @@ use zinvault_ledger::records::AuditAnswer;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_seal::{CHUNK_LENGTH, Hash, SealedChunk};
 
-use crate::world::{NodeIndex, World};
+use crate::world::{NodeIndex, StreamKind, World};
 
 /// The rate at which a disk is scanned, which is 200 MB/s.
 const SCAN_BYTES_PER_MS: u64 = 200_000;
@@ -30,9 +30,12 @@ impl World {
         version: ReplicaVersion,
     ) {
         let receiver = self.get_operator_index(receiver_id);
-        if let Some((holder_id, delay_ms)) =
-            self.nodes[index].operator_id.zip(self.send_bytes(index, receiver, ANNOUNCEMENT_BYTES))
-        {
+        if let Some((holder_id, delay_ms)) = self.nodes[index].operator_id.zip(self.send_bytes(
+            index,
+            receiver,
+            StreamKind::Attestation,
+            ANNOUNCEMENT_BYTES,
+        )) {
             self.schedule_holder_event(receiver, delay_ms, Event::VersionAnnounced { volume_id, holder_id, version });
         }
     }
@@ -45,8 +48,10 @@ impl World {
     pub(super) fn run_spot_check(&mut self, index: NodeIndex, check: SpotCheck, timeout_ms: u64) {
         let holder = self.get_operator_index(&check.holder_id);
         let proof_bytes = check.positions.len() as u64 * PROOF_BYTES;
-        let response_ms =
-            self.can_exchange(index, holder).then(|| self.send_bytes(holder, index, proof_bytes)).flatten();
+        let response_ms = self
+            .can_exchange(index, holder)
+            .then(|| self.send_bytes(holder, index, StreamKind::Attestation, proof_bytes))
+            .flatten();
         let round_trip_ms =
             response_ms.map_or(u64::MAX, |it| self.network.get_delay_ms(index, holder) + PROOF_READ_MS + it);
         let (delay_ms, cause) = if round_trip_ms > timeout_ms {

@@ -14,7 +14,7 @@ use zinvault_wire::{ErrorCode, WireError};
 
 use super::HolderInput;
 use crate::world::events::{ActorTimer, Event as WorldEvent};
-use crate::world::{NodeIndex, World};
+use crate::world::{NodeIndex, StreamKind, World};
 
 /// The time that the `fdatasync` of staged files takes.
 const STAGING_DURATION_MS: u64 = 3;
@@ -136,7 +136,7 @@ impl World {
         let OfferRequest { sender, offer_id, .. } = request;
         let byte_count = request.offer.deals.iter().map(|keyed| keyed.deal.size + RECORD_BYTES).sum();
         let mut timeout_ms = get_request_timeout_ms(&self.config.parameters);
-        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, byte_count) {
+        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, StreamKind::Ingest, byte_count) {
             // The receiver fetches a large file, which takes another round trip and times out only without progress.
             if request.offer.deals[0].deal.size > get_max_inline_size(&self.final_state) {
                 delay_ms += 2 * self.network.get_delay_ms(sender, receiver);
@@ -163,7 +163,7 @@ impl World {
             let accepted = offer.deals.iter().enumerate().filter(|(index, _)| acknowledgement.is_accepted(*index));
             self.nodes[index].disk.files.staged_deals.extend(accepted.map(|(_, keyed)| keyed.deal.sequence));
         }
-        if let Some(delay_ms) = self.send_bytes(index, sender, RECORD_BYTES) {
+        if let Some(delay_ms) = self.send_bytes(index, sender, StreamKind::Ingest, RECORD_BYTES) {
             let input = HolderInput::Event(Box::new(Event::Ingest(IngestEvent::OfferAnswered { offer_id, result })));
             let answer = WorldEvent::Holder { index: sender, process_id: sender_process_id, input };
             self.events.schedule(STAGING_DURATION_MS + delay_ms, answer);

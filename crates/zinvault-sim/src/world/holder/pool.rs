@@ -6,7 +6,7 @@ use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 
 use super::HolderInput;
 use super::sealing::{SYNC_DURATION_MS, VersionTemplate};
-use crate::world::{NodeIndex, World};
+use crate::world::{NodeIndex, StreamKind, World};
 
 /// The bytes per millisecond at which an operator serves repairs, which is 1 Gbit/s.
 const UPLINK_BYTES_PER_MS: u64 = 125_000;
@@ -94,10 +94,13 @@ impl World {
         let sources = fetch_plan.as_ref().map_or(&[][..], |plan| &plan.peers);
         let link_delay_ms = sources.iter().map(|&source| self.network.get_delay_ms(index, source)).min();
         // A standby has the deal entries from the block, and asks its first holder for the files.
-        let response_bytes =
-            (template.target.chunk_count.saturating_sub(first_chunk) * CHUNK_BYTES).min(MAX_RESPONSE_BYTES);
+        let response_bytes = (template.target.chunk_count.saturating_sub(first_chunk) * CHUNK_BYTES)
+            .min(self.config.initial_window_bytes.map_or(MAX_RESPONSE_BYTES, |_| u64::MAX));
         let standby_delay_ms = sources.first().filter(|_| kind == TaskKind::Standby).and_then(|&source| {
-            Some(self.network.get_delay_ms(index, source) + self.send_bytes(source, index, response_bytes)?)
+            Some(
+                self.network.get_delay_ms(index, source)
+                    + self.send_bytes(source, index, StreamKind::Replica, response_bytes)?,
+            )
         });
         let rate_start_ms =
             self.now_ms() + standby_delay_ms.unwrap_or(2 * FETCH_ROUND_TRIPS * link_delay_ms.unwrap_or(0));
