@@ -51,7 +51,7 @@ pub enum Message {
     GetBlocks { hash: Hash, above_height: Height },
     /// Asks for batches of the block or candidate `block_hash`, by their index in it.
     GetBatches { block_hash: Hash, indices: Vec<u16> },
-    /// Answers [`Message::GetBatches`].
+    /// Answers [`Message::GetBatches`], in several parts if the sender is still receiving them. Empty if it has none.
     Batches { block_hash: Hash, batches: Vec<Arc<Batch>> },
     /// Asks for data from the receiver's chain store.
     Request(Request),

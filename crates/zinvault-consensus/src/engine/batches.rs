@@ -19,6 +19,8 @@ use crate::message::{Message, MessageError, Verdict};
 const RESEND_PEER_COUNT: usize = 2;
 /// The most bytes of its own batches that the node repeats after one block.
 const MAX_RESEND_BYTES: usize = 1 << 20;
+/// How long a retired batch is kept: twice as long as another node pools a batch that does not apply yet.
+const RETIREMENT_TIME_UNITS: u64 = 24;
 
 impl<B: Backend> Engine<B> {
     /// Handles a gossiped [`Message::Batch`] that the host has verified.
@@ -43,7 +45,7 @@ impl<B: Backend> Engine<B> {
             let hash = backend.hash_batch(batch);
             let find_pending = || self.pending_blocks.values().find_map(|pending| pending.find_batch(&hash));
             let restore_final = || self.pool.is_final(&hash).then(|| backend.restore_batch(batch));
-            self.pool.get(&hash).or_else(find_pending).cloned().or_else(restore_final)
+            self.pool.find_batch(&hash).or_else(find_pending).cloned().or_else(restore_final)
         };
         let known: Vec<_> = batches.iter().map(find_verified).collect();
         let new = batches.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|(batch, _)| batch.clone());
@@ -115,11 +117,12 @@ impl<B: Backend> Engine<B> {
         Ok(verdict)
     }
 
-    /// A batch that does not apply yet is forwarded too: it may have overtaken the block or batch that it follows.
+    /// A batch that does not apply is forwarded too: it may have overtaken the block or batch that it follows, or apply
+    /// to the tip of the next producer.
     fn admit_batch(&mut self, batch: &VerifiedBatch) -> Result<Verdict, MessageError> {
+        // Under overload, delays outlast gossip's duplicate cache, and a forwarded old batch would circulate forever.
+        let is_recent = self.pool.has_arrived_since(batch, self.now_ms.saturating_sub(self.timing.round_trip_ms));
         if self.pool.get(&batch.hash()).is_some() {
-            // Under overload, delays outlast gossip's duplicate cache, and a forwarded old batch would circulate forever.
-            let is_recent = self.pool.has_arrived_since(batch, self.now_ms.saturating_sub(self.timing.round_trip_ms));
             return Ok(if is_recent { Verdict::Accept } else { Verdict::Ignore });
         }
         self.offer_batch(batch);
@@ -130,9 +133,14 @@ impl<B: Backend> Engine<B> {
         if let Err(error) = result {
             match error.classify_rejection() {
                 Rejection::NeverValid => return Err(error.into()),
-                Rejection::Obsolete => return Ok(Verdict::Ignore),
                 // Gossip brings it this late to a node that lags.
-                Rejection::NotYet if self.pool.is_final(&batch.hash()) => return Ok(Verdict::Ignore),
+                _ if self.pool.is_final(&batch.hash()) => return Ok(Verdict::Ignore),
+                // A peer of an earlier version would penalize this node for it.
+                _ if matches!(error, BatchError::WrongVersion { .. }) => return Ok(Verdict::Ignore),
+                Rejection::Obsolete => {
+                    let is_kept = self.pool.retire_batch(self.now_ms, batch, quota);
+                    return Ok(if is_kept && is_recent { Verdict::Accept } else { Verdict::Ignore });
+                }
                 Rejection::NotYet => {}
             }
         }
@@ -176,6 +184,7 @@ impl<B: Backend> Engine<B> {
         for batch in list_exclusive_batches(&self.best_branch, &previous_branch) {
             self.pool.mark_included(self.now_ms, batch);
         }
+        self.pool.remove_retired_before(self.now_ms.saturating_sub(RETIREMENT_TIME_UNITS * self.timing.time_unit_ms));
         let state = self.tip_node().state().clone();
         let min_tick = state.tick().saturating_sub(2 * self.chain.parameters().confirmation_depth);
         let is_recent = |height| state.get_tick_at(height) >= min_tick;

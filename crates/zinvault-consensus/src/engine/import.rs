@@ -52,7 +52,6 @@ impl<B: Backend> Engine<B> {
         let known = self.pending_blocks.get(&key);
         let is_witness_known = known.is_some_and(|known| known.witness == Some(*witness));
         let is_block_known = known.is_some_and(|known| known.is_verified && known.block == *block);
-        let is_new = known.is_none_or(|known| known.witness.is_none());
         let voters = get_voters_at(self.chain.tree.root().state(), key.height);
         // A block that a restart has dropped names the old set. Its witness proof may be valid under another rank.
         if block.header().voter_set_hash != voters.compute_hash() {
@@ -94,13 +93,21 @@ impl<B: Backend> Engine<B> {
         }
         let is_early =
             self.pending_blocks.get(&key).is_some_and(|pending| self.compute_admission_ms(pending) > self.now_ms);
-        if !is_verified || is_early {
-            return Ok(Verdict::Ignore);
+        Ok(if is_verified && !is_early { Verdict::Accept } else { Verdict::Ignore })
+    }
+
+    /// Passes the admitted block `key` on as soon as its parent is in the tree, whichever of the two has arrived first.
+    fn relay_admitted_block(&mut self, key: &BlockRef) {
+        if let Some(pending) = self.pending_blocks.get_mut(key).filter(|pending| !pending.is_block_relayed)
+            && let Some((parent, witness)) = self.chain.tree.get(&pending.parent()).zip(pending.witness)
+        {
+            pending.is_block_relayed = true;
+            pending.is_verified =
+                pending.is_verified || self.chain.backend.verify_candidate(parent.state(), &pending.block).is_ok();
+            if pending.is_verified && self.chain.is_synced {
+                self.relay_block(key, witness);
+            }
         }
-        if is_new && self.chain.is_synced {
-            self.relay_block(&key, *witness);
-        }
-        Ok(Verdict::Accept)
     }
 
     /// Keeps `witness` if it has the lowest known rank, and returns whether it has.
@@ -130,6 +137,7 @@ impl<B: Backend> Engine<B> {
     pub(super) fn import_pending_blocks(&mut self) {
         let cap_height = self.chain.tree.cap_height();
         for key in self.poll_admitted_blocks() {
+            self.relay_admitted_block(&key);
             let pending =
                 self.pending_blocks.get(&key).filter(|pending| key.height <= cap_height && pending.is_complete());
             if let Some(&PendingBlock { witness: Some(witness), is_gossiped, arrival_ms, .. }) = pending

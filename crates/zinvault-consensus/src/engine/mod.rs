@@ -17,6 +17,7 @@ mod produce;
 mod pull;
 mod restart;
 mod restore;
+mod retired;
 mod routing;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ use self::pending::PendingBlock;
 use self::pool::Pool;
 pub use self::pool::PoolUsage;
 use self::produce::Production;
+use self::pull::BatchRequest;
 pub use self::restore::RestoreError;
 use self::timing::Timing;
 use self::tree::TreeNode;
@@ -111,6 +113,7 @@ pub struct Engine<B: Backend = RealBackend> {
     /// The latest candidates that the node has built during its abstention.
     fresh_hashes: VecDeque<Hash>,
     pool: Pool,
+    held_requests: Vec<BatchRequest>,
     readiness: ReadinessTable,
     production: Option<Production>,
     /// Oldest first.
@@ -293,6 +296,7 @@ impl<B: Backend> Engine<B> {
         self.produce_candidate();
         self.witness_candidate();
         self.pull_witnessed_blocks();
+        self.answer_held_requests();
     }
 
     fn wake_now(&mut self) {

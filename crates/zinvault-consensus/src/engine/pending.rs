@@ -30,6 +30,8 @@ pub(crate) struct PendingBlock {
     pub is_gossiped: bool,
     /// Whether this node has passed the candidate on to its first witness.
     pub is_relayed: bool,
+    /// Whether this node has passed the witnessed block on through the grid, or need not.
+    pub is_block_relayed: bool,
     pub arrival_ms: u64,
     pub last_pull_ms: Option<u64>,
     pub pull_count: u32,
@@ -52,6 +54,7 @@ impl PendingBlock {
             is_downloaded: false,
             is_gossiped: false,
             is_relayed: false,
+            is_block_relayed: false,
             arrival_ms: now_ms,
             last_pull_ms: None,
             pull_count: 0,
@@ -60,7 +63,7 @@ impl PendingBlock {
             collected_bytes: 0,
             missing: block.batch_hashes.iter().copied().collect(),
         };
-        for batch in block.batch_hashes.iter().filter_map(|hash| pool.get(hash)) {
+        for batch in block.batch_hashes.iter().filter_map(|hash| pool.find_batch(hash)) {
             pending.offer_batch(batch);
         }
         pending

@@ -13,6 +13,8 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::withholding::{Order, WithholdingRecord};
 use zinvault_seal::Hash;
 
+use super::retired::{RetiredBatch, RetiredBatches, Retirement};
+
 /// In a section that others have filled, an operator or the treasury may keep an equal share, and at least this much.
 const GUARANTEED_OPERATOR_BYTES: usize = 256 << 10;
 const MAX_RESEND_BACKOFF: u64 = 4;
@@ -147,11 +149,28 @@ pub(crate) struct Pool {
     next_sequence: u64,
     /// The newer generation first.
     final_hashes: [BTreeSet<Hash>; 2],
+    retired: RetiredBatches,
 }
 
 impl Pool {
     pub fn get(&self, hash: &Hash) -> Option<&VerifiedBatch> {
         self.entries.get(hash).map(|entry| &entry.batch)
+    }
+
+    /// Finds a batch that is pooled or retired.
+    pub fn find_batch(&self, hash: &Hash) -> Option<&VerifiedBatch> {
+        self.get(hash).or_else(|| Some(&self.retired.get(hash)?.batch))
+    }
+
+    /// Keeps a batch that is obsolete on arrival for the blocks of others, and returns whether it is kept.
+    pub fn retire_batch(&mut self, now_ms: u64, batch: &VerifiedBatch, quota: Quota) -> bool {
+        let entry = RetiredBatch { batch: batch.clone(), arrival_ms: now_ms, quota };
+        self.retired.insert_batch(now_ms, entry, Retirement::NeverPooled)
+    }
+
+    /// Drops the batches that were retired before `min_time_ms`.
+    pub fn remove_retired_before(&mut self, min_time_ms: u64) {
+        self.retired.remove_before(min_time_ms);
     }
 
     pub fn get_usage(&self) -> PoolUsage {
@@ -251,7 +270,7 @@ impl Pool {
     /// Checks the waiting batches again whose last check is as long ago as they had waited before it, within
     /// `check_intervals_ms`. Most are in a block before that.
     ///
-    /// Removes those that cannot apply any more, and those that do not apply yet and have waited since a height for
+    /// Retires those that do not apply any more, and those that do not apply yet and have waited since a height for
     /// which `is_recent` is false. Returns the node's own batches that apply.
     pub fn remove_inapplicable(
         &mut self,
@@ -271,7 +290,12 @@ impl Pool {
             match check_batch(&entry.batch).map_err(|error| error.classify_rejection()) {
                 Ok(()) => local_batches.extend(entry.last_sent_ms.map(|_| entry.batch.clone())),
                 Err(Rejection::NotYet) if is_recent(entry.waiting_since_height) => {}
-                Err(_) => removed_hashes.push(entry.batch.hash()),
+                Err(_) => {
+                    let PoolEntry { ref batch, arrival_ms, quota, .. } = *entry;
+                    let retired = RetiredBatch { batch: batch.clone(), arrival_ms, quota };
+                    self.retired.insert_batch(now_ms, retired, Retirement::Removed);
+                    removed_hashes.push(*hash);
+                }
             }
         }
         removed_hashes.iter().for_each(|hash| self.remove_batch(hash));
@@ -279,7 +303,9 @@ impl Pool {
     }
 
     pub fn has_arrived_since(&self, batch: &VerifiedBatch, since_ms: u64) -> bool {
-        self.entries.get(&batch.hash()).is_none_or(|entry| entry.arrival_ms >= since_ms)
+        let pooled_ms = self.entries.get(&batch.hash()).map(|entry| entry.arrival_ms);
+        let arrival_ms = pooled_ms.or_else(|| Some(self.retired.get(&batch.hash())?.arrival_ms));
+        arrival_ms.is_none_or(|arrival_ms| arrival_ms >= since_ms)
     }
 
     fn create_entry(&mut self, now_ms: u64, batch: &VerifiedBatch, quota: Quota) {

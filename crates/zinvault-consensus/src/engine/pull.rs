@@ -18,6 +18,19 @@ use crate::message::{Message, MessageError, TARGET_MESSAGE_LENGTH};
 /// After this many attempts a block is dropped. A peer's status or a vote brings it back if it matters.
 const MAX_PULL_COUNT: u32 = 16;
 const MAX_REQUESTED_HASH_COUNT: usize = 64;
+const MAX_HELD_REQUEST_COUNT: usize = 256;
+const MAX_HELD_REQUESTS_PER_PEER: usize = 8;
+/// A peer that lacks more batches of one block asks again after each answer.
+const MAX_HELD_INDEX_COUNT: usize = 4_096;
+
+/// A [`Message::GetBatches`], reduced to the batches that this node does not have yet.
+#[derive(Debug)]
+pub(super) struct BatchRequest {
+    peer: PeerId,
+    block_hash: Hash,
+    indices: Vec<u16>,
+    deadline_ms: u64,
+}
 
 impl<B: Backend> Engine<B> {
     pub(super) fn request_blocks(&mut self, peer: PeerId, hash: Hash) {
@@ -78,9 +91,12 @@ impl<B: Backend> Engine<B> {
         self.poll_deadline(self.now_ms + self.compute_pull_timeout_ms(pull_count + 1));
     }
 
-    /// The source relays a block before it has all of it and may then not answer, so the first retries come early.
+    /// A source answers as soon as it can, but others may be faster, so the first retry follows a typical round trip.
     fn compute_pull_timeout_ms(&self, pull_count: u32) -> u64 {
-        let backoff_ms = pull_count.checked_sub(1).map(|retry_count| self.get_witness_timeout_ms() << retry_count);
+        let pace = self.get_pace();
+        let first_ms =
+            2 * pace.link_delay_ms.max(pace.min_delay_ms) + self.get_witness_timeout_ms() - pace.witness_timeout_ms;
+        let backoff_ms = pull_count.checked_sub(1).map(|retry_count| first_ms << retry_count);
         backoff_ms.unwrap_or(u64::MAX).min(self.timing.round_trip_ms)
     }
 
@@ -91,11 +107,14 @@ impl<B: Backend> Engine<B> {
         batches: &[Arc<Batch>],
     ) -> Result<(), MessageError> {
         let Some(&key) = self.pending_blocks.keys().find(|key| key.hash == *block_hash) else { return Ok(()) };
-        if self.collect_batches(&key, batches)?
-            && let Some(pending) = self.pending_blocks.get_mut(&key)
-        {
+        let has_progress = self.collect_batches(&key, batches)?;
+        let Some(pending) = self.pending_blocks.get_mut(&key) else { return Ok(()) };
+        if has_progress {
             // The peer may have more than fit into one message.
             (pending.source, pending.last_pull_ms, pending.pull_count) = (Some(peer), None, 0);
+            self.wake_now();
+        } else if batches.is_empty() && pending.source == Some(peer) && pending.pull_count == 1 {
+            pending.last_pull_ms = None;
             self.wake_now();
         }
         Ok(())
@@ -132,17 +151,37 @@ impl<B: Backend> Engine<B> {
         }
     }
 
+    /// Sends the requested batches that this node has, and holds the request for the others until it has them.
     pub(super) fn serve_batches(&mut self, peer: PeerId, block_hash: Hash, indices: &[u16]) {
+        self.held_requests.retain(|held| (held.peer, held.block_hash) != (peer, block_hash));
+        let peer_request_count = self.held_requests.iter().filter(|held| held.peer == peer).count();
+        let has_slot =
+            self.held_requests.len() < MAX_HELD_REQUEST_COUNT && peer_request_count < MAX_HELD_REQUESTS_PER_PEER;
+        let deadline_ms = self.now_ms + if has_slot { self.timing.round_trip_ms } else { 0 };
+        let indices = indices.iter().copied().take(MAX_HELD_INDEX_COUNT).collect();
+        self.answer_batch_request(BatchRequest { peer, block_hash, indices, deadline_ms });
+    }
+
+    pub(super) fn answer_held_requests(&mut self) {
+        std::mem::take(&mut self.held_requests).into_iter().for_each(|request| self.answer_batch_request(request));
+    }
+
+    /// An empty answer tells the peer to ask another.
+    fn answer_batch_request(&mut self, mut request: BatchRequest) {
+        let BatchRequest { peer, block_hash, deadline_ms, .. } = request;
         let body = self.find_witnessed_block(&block_hash);
         let pending = self.pending_blocks.iter().find(|(key, _)| key.hash == block_hash);
         let find_batch = |&index: &u16| match &body {
             Some((body, _)) => body.batches.get(usize::from(index)),
             None => pending?.1.get_batch(index.into()),
         };
-        let batches = take_message_batches(indices.iter().filter_map(find_batch));
-        if !batches.is_empty() {
+        let batches = take_message_batches(request.indices.iter().filter_map(find_batch));
+        request.indices.retain(|index| body.is_none() && find_batch(index).is_none());
+        let is_held = !request.indices.is_empty() && !self.poll_deadline(deadline_ms);
+        if !batches.is_empty() || !is_held {
             self.send_message(peer, Message::Batches { block_hash, batches });
         }
+        self.held_requests.extend(is_held.then_some(request));
     }
 }
 

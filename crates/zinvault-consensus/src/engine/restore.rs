@@ -182,6 +182,7 @@ impl<B: Backend> Engine<B> {
             requested_hashes: VecDeque::new(),
             fresh_hashes: VecDeque::new(),
             pool: Pool::default(),
+            held_requests: Vec::new(),
             production: None,
             early_candidates: VecDeque::new(),
             witness_latency: Default::default(),

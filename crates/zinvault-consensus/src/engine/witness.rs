@@ -138,7 +138,7 @@ impl<B: Backend> Engine<B> {
         if let (Some(pending), Some(parent)) =
             (self.pending_blocks.get_mut(&body.to_ref()), self.chain.tree.get_mut(&self.tip))
         {
-            pending.witness = Some(witness);
+            (pending.witness, pending.is_block_relayed) = (Some(witness), true);
             parent.has_signed_child = true;
         }
         self.import_pending_blocks();

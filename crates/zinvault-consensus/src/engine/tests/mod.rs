@@ -16,6 +16,7 @@ mod probe;
 mod quorum_limits;
 mod restart_marks;
 mod snapshots;
+mod stale_batches;
 mod upgrade;
 mod witnessing;
 
