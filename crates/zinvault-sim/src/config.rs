@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use zinvault_ledger::parameters::{PARTS_PER_MILLION, Parameters};
 use zinvault_ledger::version1;
+use zinvault_links::{Endpoint, LinkDelays, LinkModel};
 
 /// Networks with more nodes than this use [`Detail::Bulk`].
 const MAX_EXACT_NODE_COUNT: usize = 100;
@@ -37,7 +38,8 @@ pub struct WorldConfig {
     pub mean_file_bytes: u64,
     /// Each pair of nodes gets a fixed one-way delay from this range.
     pub link_delay_ms: RangeInclusive<u64>,
-    /// The same between a client and a node. With `None`, it is `link_delay_ms`.
+    pub link_model: LinkModel,
+    /// The range between a client and a node. With `None`, it is `link_delay_ms`.
     pub client_delay_ms: Option<RangeInclusive<u64>>,
     /// The bandwidth of each node, in each direction.
     pub link_mbit_s: u64,
@@ -77,6 +79,7 @@ impl WorldConfig {
             peak_uploads_per_minute: None,
             mean_file_bytes: 280_000,
             link_delay_ms: 0..=2_000,
+            link_model: LinkModel::Independent,
             client_delay_ms: None,
             link_mbit_s: 1_000,
             initial_window_bytes: None,
@@ -97,6 +100,13 @@ impl WorldConfig {
         self.node_count += joiner_count;
         self.account_count = self.account_count.max(self.node_count);
         self.parameters.capacity_growth_ppm = 10 * PARTS_PER_MILLION;
+    }
+
+    /// Computes the one-way delay between the nodes `first` and `second`.
+    pub fn compute_link_delay_ms(&self, first: usize, second: usize) -> u64 {
+        let (min_ms, max_ms) = self.link_delay_ms.clone().into_inner();
+        let delays = LinkDelays { model: self.link_model, seed: self.seed, min_ms, max_ms };
+        delays.compute_delay_ms(Endpoint::Node(first as u32), Endpoint::Node(second as u32))
     }
 
     /// Lists the nodes that can register as operators.

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use clap::ValueEnum;
-use rand::Rng;
 use zinvault_ledger::pace::Pace;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
@@ -75,7 +74,7 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
         Condition::Overload => overload_nodes(&mut simulation, duration_ms / 2),
         Condition::Distant => {
             let is_distant = |first: usize, second| tenth.has_node(first.min(second));
-            simulation.world.set_link_delays(|_, first, second| is_distant(first, second).then_some(DISTANT_DELAY_MS));
+            simulation.world.set_link_delays(|first, second| is_distant(first, second).then_some(DISTANT_DELAY_MS));
             let meter = ShareMeter::new(&mut simulation.world, tenth);
             simulation.add_actor(meter);
         }
@@ -115,13 +114,14 @@ fn overload_nodes(simulation: &mut Simulation, duration_ms: u64) {
     metrics.block_intervals_ms.clear();
 }
 
-/// Draws new link delays, and reports as `figure` how long the pace takes to get within a factor of 1.5 of its target.
+/// Scales the link delays to `delays_ms`, and reports as `figure` how long the pace takes to get within a factor of 1.5 of its target.
 fn change_links(simulation: &mut Simulation, delays_ms: RangeInclusive<u64>, figure: &'static str) {
     let world = &mut simulation.world;
     let start_ms = world.now_ms();
     let expected_ms = Pace::new(&world.config.parameters, delays_ms.start().midpoint(*delays_ms.end())).lottery_mean_ms;
-    world.set_link_delays(|random, _, _| Some(random.random_range(delays_ms.clone())));
     world.config.link_delay_ms = delays_ms;
+    let config = world.config.clone();
+    world.set_link_delays(|first, second| Some(config.compute_link_delay_ms(first, second)));
     let is_settled =
         |world: &World| (expected_ms * 2 / 3..=expected_ms * 3 / 2).contains(&world.final_state.pace().lottery_mean_ms);
     simulation.run_until(MAX_SETTLING_MS, is_settled);

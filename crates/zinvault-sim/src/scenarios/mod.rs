@@ -12,6 +12,7 @@ mod old_keys;
 
 use clap::{Args, ValueEnum};
 use zinvault_ledger::parameters::Parameters;
+use zinvault_links::LinkModel;
 
 pub use self::latency::Condition;
 use self::mass_failure::Hindrance;
@@ -89,6 +90,9 @@ pub struct ScenarioOptions {
     /// Least one-way link delay
     #[arg(long, default_value_t = 0)]
     pub min_delay_ms: u16,
+    /// `independent` draws each link's delay by itself; `sphere` scales the distances between random points
+    #[arg(long, default_value_t)]
+    pub link_model: LinkModel,
     /// Greatest one-way delay between a client and a node [default: as between nodes]
     #[arg(long)]
     pub client_delay_ms: Option<u16>,
@@ -174,7 +178,7 @@ impl ScenarioOptions {
         }
         let (min_ms, max_ms) =
             (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));
-        WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), ..config }
+        WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), link_model: self.link_model, ..config }
     }
 
     /// Returns the duration of `--blocks`, or else of `default_block_count` time units.

@@ -46,9 +46,8 @@ fn add_edge(neighbors: &mut [Vec<NodeIndex>], first: NodeIndex, second: NodeInde
 impl Network {
     pub(crate) fn new(config: &WorldConfig, random: &mut impl Rng) -> Self {
         let node_count = config.node_count;
-        let mut draw_row =
-            |length| (0..length).map(|_| random.random_range(config.link_delay_ms.clone()) as u16).collect();
-        let delays_ms = (0..node_count).map(&mut draw_row).collect();
+        let build_row = |first| (0..first).map(|second| config.compute_link_delay_ms(first, second) as u16).collect();
+        let delays_ms = (0..node_count).map(build_row).collect();
         let mut peers = vec![Vec::new(); node_count];
         for index in 0..node_count {
             for peer in sample(random, node_count, node_count.min(DIALED_PEER_COUNT + 1)) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rand::{Rng, RngCore};
+use rand::Rng;
 use zinvault_consensus::{Message, Verdict};
 use zinvault_ledger::block::Block;
 
@@ -119,10 +119,10 @@ impl World {
     }
 
     /// Changes the delay of each link between two nodes for which `choose_delay_ms` returns one.
-    pub fn set_link_delays(&mut self, choose_delay_ms: impl Fn(&mut dyn RngCore, NodeIndex, NodeIndex) -> Option<u64>) {
+    pub fn set_link_delays(&mut self, choose_delay_ms: impl Fn(NodeIndex, NodeIndex) -> Option<u64>) {
         for (first, row) in self.network.delays_ms.iter_mut().enumerate() {
             for (second, delay_ms) in row.iter_mut().enumerate() {
-                *delay_ms = choose_delay_ms(&mut self.random, first, second).map_or(*delay_ms, |new_ms| new_ms as u16);
+                *delay_ms = choose_delay_ms(first, second).map_or(*delay_ms, |new_ms| new_ms as u16);
             }
         }
         if let Some(bulk_gossip) = &mut self.bulk_gossip {
