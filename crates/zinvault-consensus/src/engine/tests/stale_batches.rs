@@ -11,7 +11,7 @@ use crate::{Action, Delivery, Message, Verdict};
 
 /// Signs a withdrawal with the account's next nonce, so that any other one makes it obsolete.
 fn sign_withdrawal(chain: &TestChain, amount: u64) -> VerifiedBatch {
-    let action = AccountAction::Withdraw { amount: amount.into(), reference: "x".repeat(256) };
+    let action = AccountAction::Withdraw { amount, reference: "x".repeat(256) };
     chain.sign_account_action(derive_account_id(0), action)
 }
 
