@@ -14,7 +14,7 @@ use crate::config::ClientConfig;
 use crate::log_reader::LogSources;
 use crate::lookup::Lookup;
 use crate::transport::HedgeDelay;
-use crate::upload::{Sender, Tracker};
+use crate::upload::{Sender, Subscriber, Tracker};
 use crate::withholding::refresh_known_orders;
 use crate::{ClientError, DealHistory, Network, SetupError};
 
@@ -24,9 +24,10 @@ const DELAY_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Client {
     pub(crate) light_client: Arc<LightClient>,
     pub(crate) state: Arc<StateReader>,
-    pub(crate) proofs: ProofCache,
+    pub(crate) proofs: Arc<ProofCache>,
     pub(crate) lookup: Lookup,
     pub(crate) sender: Sender,
+    pub(crate) subscriber: Arc<Subscriber>,
     pub(crate) tracker: Arc<Tracker>,
     pub(crate) segment_delay: HedgeDelay,
     pub(crate) log_sources: LogSources,
@@ -48,8 +49,11 @@ impl Client {
         data_directory: Option<PathBuf>,
     ) -> Result<Arc<Self>, SetupError> {
         let light_client = Arc::new(LightClient::new(network, node_urls, data_directory.clone())?);
-        let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone())), JoinSet::new());
+        let proofs = Arc::new(ProofCache::new(light_client.clone()));
+        let subscriber = Arc::new(Subscriber::new(light_client.clone(), proofs.clone()));
+        let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone(), subscriber.clone())), JoinSet::new());
         light_client.spawn_tasks(&mut tasks);
+        tasks.spawn(subscriber.clone().run_subscriptions());
         tasks.spawn(tracker.clone().follow_events());
         let state = Arc::new(StateReader::spawn(&light_client));
         Ok(Arc::new_cyclic(|client| {
@@ -60,9 +64,10 @@ impl Client {
                 handle: client.clone(),
                 data_directory,
                 state: state.clone(),
-                proofs: ProofCache::new(light_client.clone()),
+                proofs,
                 lookup: Lookup::spawn(&light_client, state),
                 sender: Sender::new(light_client.clone()),
+                subscriber,
                 tracker,
                 segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
                 next_warning_time: Mutex::new(Instant::now()),

@@ -176,11 +176,21 @@ pub struct ChainProof {
 impl ChainProof {
     /// Verifies every part of the proof.
     pub fn verify(&self, trusted: &TrustedVoters, confirmation_depth: u64) -> Result<VerifiedChain, ChainProofError> {
+        self.verify_with(trusted, confirmation_depth, verify_signatures)
+    }
+
+    /// Does [`ChainProof::verify`] with `verify_votes` as the check of each certificate's signatures.
+    pub fn verify_with(
+        &self,
+        trusted: &TrustedVoters,
+        confirmation_depth: u64,
+        verify_votes: impl Fn(&[SignatureCheck]) -> bool,
+    ) -> Result<VerifiedChain, ChainProofError> {
         let depth = self.headers.len().saturating_sub(1) as u64;
         let (Some(first), true) = (self.headers.first(), depth == confirmation_depth) else {
             return Err(ChainProofError::WrongDepth { found: depth, expected: confirmation_depth });
         };
-        self.verify_anchor(trusted)?;
+        self.verify_anchor(trusted, verify_votes)?;
         self.verify_links(&trusted.network_id)?;
 
         let anchor = &self.anchor.header;
@@ -195,16 +205,21 @@ impl ChainProof {
         Ok(VerifiedChain { seal_block: BlockRef::from(&first.header), final_headers })
     }
 
-    fn verify_anchor(&self, trusted: &TrustedVoters) -> Result<(), ChainProofError> {
+    fn verify_anchor(
+        &self,
+        trusted: &TrustedVoters,
+        verify_votes: impl Fn(&[SignatureCheck]) -> bool,
+    ) -> Result<(), ChainProofError> {
         let mut trusted = trusted.clone();
         for step in &self.trust_steps {
             if step.header.height > trusted.block.height {
-                trusted.advance_to(step)?;
+                trusted.verify_finality_with(step, &verify_votes)?;
+                trusted.trust_verified(step);
             } else {
-                step.verify_consistency(&trusted.network_id, verify_signatures)?;
+                step.verify_consistency(&trusted.network_id, &verify_votes)?;
             }
         }
-        trusted.verify_finality(&self.anchor)
+        trusted.verify_finality_with(&self.anchor, verify_votes)
     }
 
     fn verify_links(&self, network_id: &NetworkId) -> Result<(), ChainProofError> {

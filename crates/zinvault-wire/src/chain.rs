@@ -5,7 +5,7 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::{AccountId, DealId, Height, OperatorId, VolumeId};
 use zinvault_ledger::light::{FinalityProof, HeaderProof};
-use zinvault_ledger::saved::Saved;
+use zinvault_ledger::saved::{Saved, SavedProof};
 
 /// The longest time that a node holds a [`TipRequest`].
 pub const MAX_TIP_WAIT_MS: u32 = 60_000;
@@ -127,4 +127,10 @@ pub struct ChainProofRequest {
     pub seal_height: Height,
     /// The block that emitted the `Saved` outcome.
     pub outcome_height: Height,
+}
+
+impl From<&SavedProof> for ChainProofRequest {
+    fn from(proof: &SavedProof) -> Self {
+        Self { seal_height: proof.saved.seal_height(), outcome_height: proof.outcome_height }
+    }
 }

@@ -17,6 +17,7 @@ mod history;
 mod state;
 mod status;
 mod submit;
+mod subscription;
 pub mod time;
 mod upload;
 mod withholding;
@@ -31,6 +32,7 @@ pub use history::*;
 pub use state::*;
 pub use status::*;
 pub use submit::*;
+pub use subscription::*;
 pub use upload::*;
 pub use withholding::*;
 
@@ -63,6 +65,8 @@ macro_rules! define_routes {
 define_routes! {
     "/rpc/v1/tip": TipRequest => TipResponse, 1;
     "/rpc/v1/events": EventsRequest => Vec<BlockEvents>, 32;
+    "/rpc/v1/next-events": NextEventsRequest => Vec<BlockEvents>, 32;
+    "/rpc/v1/receipts": ReceiptsRequest => ReceiptsResponse, 40;
     "/rpc/v1/activity": ActivityRequest => Vec<BlockActivity>, 1;
     "/rpc/v1/finality": FinalityRequest => zinvault_ledger::light::FinalityProof, 2;
     "/rpc/v1/header-proof": HeaderProofRequest => HeaderProofResponse, 8;

@@ -26,6 +26,8 @@ pub fn list_cases() -> Vec<Case> {
     let routes = [
         build_route_cases::<wire::TipRequest>(None),
         build_route_cases::<wire::EventsRequest>(Some(vec![Default::default()])),
+        build_route_cases::<wire::NextEventsRequest>(None),
+        build_route_cases::<wire::ReceiptsRequest>(Some(Default::default())),
         build_route_cases::<wire::ActivityRequest>(None),
         build_route_cases::<wire::FinalityRequest>(Some(anchor.clone())),
         build_route_cases::<wire::HeaderProofRequest>(Some(wire::HeaderProofResponse {

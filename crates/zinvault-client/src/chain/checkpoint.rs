@@ -72,7 +72,9 @@ impl LightClient {
         let mut trusted = TrustedVoters::clone(&self.get_checkpoint());
         let mut intermediate_proofs = Vec::new();
         for _ in 0..MAX_BISECTION_STEPS {
-            let set_id = match trusted.advance_to(intermediate_proofs.last().unwrap_or(anchor)) {
+            let proof = intermediate_proofs.last().unwrap_or(anchor);
+            let result = trusted.verify_finality_with(proof, |checks| self.verified_votes.verify_votes(checks));
+            let set_id = match result.inspect(|()| trusted.trust_verified(proof)) {
                 Ok(()) if intermediate_proofs.pop().is_some() => continue,
                 Ok(()) => return Ok(trusted),
                 // For adjacent sets this selects the trusted set, whose handover block announces its successor.

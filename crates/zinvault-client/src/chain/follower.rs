@@ -14,7 +14,7 @@ use zinvault_ledger::ids::{Height, Tick};
 use super::LightClient;
 use crate::ClientError;
 use crate::transport::{CallError, Node};
-use crate::wire::{ErrorCode, MAX_TIP_WAIT_MS, TipRequest, TipResponse, WireError};
+use crate::wire::{ChainProofRequest, ErrorCode, MAX_TIP_WAIT_MS, TipRequest, TipResponse, WireError};
 
 const POLLER_COUNT: usize = 3;
 /// A poller changes its node after this many responses, which bounds how long a false tip is followed.
@@ -32,7 +32,7 @@ const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct ChainStatus {
     /// A hint, but at most k above `reported_final_height`.
     pub tip_height: Height,
-    /// A hint on which two nodes agree, or else `finalized_height`.
+    /// A hint on which two nodes agree, the certified block of a receipt's outcome, or else `finalized_height`.
     pub reported_final_height: Height,
     /// Verified, but up to one time unit old. [`LightClient::get_recent_final_block`] updates it.
     pub finalized_height: Height,
@@ -157,13 +157,16 @@ impl LightClient {
             return ChainStatus { tip_height: self.get_finalized_height(), ..ChainStatus::default() };
         };
         responses.sort_by_key(|(_, response)| std::cmp::Reverse(response.finalized_height));
+        let (proven_tip_height, proven_final_height) = *self.proven_heights.lock();
         let reported_final_height = (responses.get(1).map_or(0, |(_, response)| response.finalized_height))
-            .clamp(finalized_height, finalized_height + self.get_max_unverified_count());
+            .clamp(finalized_height, finalized_height + self.get_max_unverified_count())
+            .max(proven_final_height);
         self.status.send_if_modified(|status| {
             // Of the nodes with the best tip, the first to report it stays the source.
             let is_source = |node| status.source.as_ref().is_some_and(|source| Arc::ptr_eq(source, node));
             let best = responses.iter().max_by_key(|(node, response)| (response.tip.height, is_source(node)));
             let tip_height = (best.map_or(status.tip_height, |(_, response)| response.tip.height))
+                .max(proven_tip_height)
                 .clamp(reported_final_height, reported_final_height + self.network.confirmation_depth());
             let source = best.map(|(node, _)| Arc::clone(node)).or(status.source.clone());
             let current = ChainStatus { tip_height, reported_final_height, finalized_height, finalized_tick, source };
@@ -172,6 +175,17 @@ impl LightClient {
             previous.source.is_none() || get_heights(&previous) != get_heights(status)
         });
         self.status.borrow().clone()
+    }
+
+    /// Takes the verified answer to `request` from a near node, which may be ahead of the followed ones. Reads that
+    /// follow a receipt must see its blocks.
+    pub fn record_burial(&self, request: ChainProofRequest) {
+        {
+            let (tip_height, final_height) = &mut *self.proven_heights.lock();
+            *tip_height = (request.seal_height + self.network.confirmation_depth()).max(*tip_height);
+            *final_height = request.outcome_height.max(*final_height);
+        }
+        self.publish_status();
     }
 
     /// Lists the nodes that the pollers follow, the source of the tip first. They are current, and connected.

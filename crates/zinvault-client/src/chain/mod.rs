@@ -6,6 +6,7 @@ mod parameters;
 mod proof_cache;
 mod quorum;
 mod state;
+mod verified_votes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use zinvault_ledger::ids::Tick;
+use zinvault_ledger::ids::{Height, Tick};
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::version::UnsupportedVersion;
 
@@ -44,6 +45,9 @@ pub(crate) struct LightClient {
     /// When the checkpoint last advanced in this process.
     checkpoint_time: Mutex<Option<Instant>>,
     reports: follower::Reports,
+    /// The highest tip and final height that pushed receipts have proven.
+    proven_heights: Mutex<(Height, Height)>,
+    verified_votes: verified_votes::VerifiedVotes,
     /// `None` until a header of at least the height of the stored checkpoint has been verified.
     final_tick: Mutex<Option<Tick>>,
     /// When a quorum of operators last knew no later final block. Held while they are asked.
@@ -71,6 +75,8 @@ impl LightClient {
             checkpoint: Mutex::new(Arc::new(network.founders().clone())),
             checkpoint_time: Mutex::default(),
             reports: Mutex::default(),
+            proven_heights: Mutex::default(),
+            verified_votes: Default::default(),
             final_tick: Mutex::default(),
             confirmation_time: Default::default(),
             allows_unconfirmed_accounts: Default::default(),

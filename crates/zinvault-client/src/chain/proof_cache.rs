@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use zinvault_ledger::light::ChainProof;
 
 use super::LightClient;
 use crate::ClientError;
@@ -50,6 +51,9 @@ impl ProofCache {
 
     /// Returns the verified proof. Concurrent callers share one request, and a failure is not cached.
     pub async fn get_proof(&self, request: ChainProofRequest) -> ProofResult {
+        if let Some(proof) = self.find_proof(request) {
+            return Ok(proof);
+        }
         // The seal records of one block have their outcomes in several, and one proof has the headers of them all.
         let ChainProofRequest { seal_height, outcome_height } = request;
         if outcome_height <= seal_height.saturating_add(self.light_client.network.confirmation_depth()) {
@@ -59,6 +63,30 @@ impl ProofCache {
             }
         }
         self.get_shared_proof(request).await
+    }
+
+    /// Returns a proof for `request` that has been verified already.
+    pub fn find_proof(&self, request: ChainProofRequest) -> Option<Arc<SharedProof>> {
+        let entries = self.entries.lock();
+        let mut proofs = entries.iter().filter_map(|(_, proof)| proof.peek()?.as_ref().ok());
+        proofs.find(|proof| proof.matches_request(&request)).cloned()
+    }
+
+    /// Verifies the answer to `request` that `node` has pushed, and caches it.
+    pub async fn add_proof(
+        &self,
+        node: &Node,
+        request: ChainProofRequest,
+        proof: &ChainProof,
+    ) -> Result<Arc<SharedProof>, CallError> {
+        let proof = verify_proof(&self.light_client, node, request, proof).await?;
+        let entry = std::future::ready(Ok(proof.clone())).boxed().shared();
+        // `peek` sees a result only after a poll.
+        drop(entry.clone().now_or_never());
+        let mut entries = self.entries.lock();
+        entries.push_front((request, entry));
+        entries.truncate(CACHE_CAPACITY);
+        Ok(proof)
     }
 
     /// Waits until the block at `seal_height` has k others on top, and starts the request for its proof.
@@ -95,22 +123,32 @@ async fn fetch_proof(
     let call_node = |node: Arc<Node>| async move {
         let proof =
             node.send_long_poll(&request, CHAIN_PROOF_WAIT_TIME_UNITS * light_client.network.time_unit()).await?;
-        // The founders convince anyone who verifies the receipt later, and the checkpoint convinces this client.
-        let network = &light_client.network;
-        let verified = SharedProof::verify(&proof, network.founders(), network.confirmation_depth())
-            .map_err(CallError::from_invalid)?;
-        // The first check has verified the anchor's signatures.
-        if light_client.get_checkpoint().verify_finality_with(&proof.anchor, |_| true).is_err() {
-            light_client.verify_certified(&node, &proof.anchor).await?;
-        }
-        if !verified.matches_request(&request) {
-            return Err(CallError::Invalid(format!("the chain proof does not answer {request:?}")));
-        }
-        Ok(Arc::new(verified))
+        verify_proof(light_client, &node, request, &proof).await
     };
     let mut hedge =
         Hedge::new(light_client.directory.list_nodes(), &hedge_delay, call_node).with_max_concurrency(MAX_CALL_COUNT);
     hedge.prioritize_nodes(light_client.list_followed_nodes());
     hedge.start_calls(FIRST_CALL_COUNT);
     hedge.get_first_response("the chain proof of a receipt").await
+}
+
+async fn verify_proof(
+    light_client: &LightClient,
+    node: &Node,
+    request: ChainProofRequest,
+    proof: &ChainProof,
+) -> Result<Arc<SharedProof>, CallError> {
+    // The founders convince anyone who verifies the receipt later, and the checkpoint convinces this client.
+    let network = &light_client.network;
+    let verify_votes = |checks: &[_]| light_client.verified_votes.verify_votes(checks);
+    let verified = SharedProof::verify_with(proof, network.founders(), network.confirmation_depth(), verify_votes)
+        .map_err(CallError::from_invalid)?;
+    // The first check has verified the anchor's signatures.
+    if light_client.get_checkpoint().verify_finality_with(&proof.anchor, |_| true).is_err() {
+        light_client.verify_certified(node, &proof.anchor).await?;
+    }
+    if !verified.matches_request(&request) {
+        return Err(CallError::Invalid(format!("the chain proof does not answer {request:?}")));
+    }
+    Ok(Arc::new(verified))
 }

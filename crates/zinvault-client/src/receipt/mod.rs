@@ -10,6 +10,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::crypto::{SignatureCheck, verify_signatures};
 use zinvault_ledger::deal::{DealEntry, DealProof};
 use zinvault_ledger::ids::NetworkId;
 use zinvault_ledger::light::{ChainProof, ChainProofError, TrustedVoters, VerifiedChain};
@@ -64,7 +65,17 @@ pub struct SharedProof {
 impl SharedProof {
     /// Verifies `proof` against `trusted`.
     pub fn verify(proof: &ChainProof, trusted: &TrustedVoters, confirmation_depth: u64) -> Result<Self, ReceiptError> {
-        let chain = proof.verify(trusted, confirmation_depth)?;
+        Self::verify_with(proof, trusted, confirmation_depth, verify_signatures)
+    }
+
+    /// Does [`SharedProof::verify`] with `verify_votes` as the check of each certificate's signatures.
+    pub(crate) fn verify_with(
+        proof: &ChainProof,
+        trusted: &TrustedVoters,
+        confirmation_depth: u64,
+        verify_votes: impl Fn(&[SignatureCheck]) -> bool,
+    ) -> Result<Self, ReceiptError> {
+        let chain = proof.verify_with(trusted, confirmation_depth, verify_votes)?;
         let seal_time_ms = proof.headers.first().map_or(0, |signed| signed.header.timestamp_ms);
         let base64 = BASE64.encode(codec::encode(proof));
         let hash = blake3::hash(base64.as_bytes()).into();

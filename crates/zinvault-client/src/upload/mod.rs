@@ -2,9 +2,11 @@
 
 mod content;
 mod funds;
+mod near_nodes;
 mod progress;
 mod sender;
 pub(crate) mod stages;
+mod subscriber;
 mod table;
 mod tracker;
 mod transfer;
@@ -12,19 +14,23 @@ mod transfer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::SetOnce;
 use zinvault_ledger::catalog_log::{AttachedEntry, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::DealId;
-use zinvault_upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
+use zinvault_ledger::ids::{DealId, Height};
+use zinvault_upload::{DealStatus, KnownDeal, LookupResult, MAX_LAG_BLOCKS, Step, Upload, UploadError};
 
 pub use content::{Content, FileDigest, FileHasher, FileVersion};
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
 use sender::WindowPermit;
+pub(crate) use subscriber::Subscriber;
+use subscriber::Subscription;
 use table::{DealPosition, SavedEvent, TrackedDeal, Wakeup};
 use tracker::Registration;
 pub(crate) use tracker::Tracker;
 
+use crate::chain::ChainStatus;
 use crate::lookup::{DealState, FoundDeal};
 use crate::receipt::Receipt;
 use crate::term::has_most_of_term_left;
@@ -32,6 +38,11 @@ use crate::time::get_current_time_ms;
 use crate::transport::clock;
 use crate::wire::VolumeLocation;
 use crate::{AccountKey, Client, ClientError};
+
+/// The longest wait for the near nodes after a final block has saved the deal.
+const MAX_PUSH_WAIT_TIME_UNITS: u32 = 2;
+/// The near nodes may lag behind the followed ones by this fraction of the time unit.
+const PUSH_TOLERANCE_DIVISOR: u32 = 25;
 
 /// A file to store, and the account that pays.
 #[derive(Clone)]
@@ -99,6 +110,7 @@ impl Client {
         let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
         let (upload, registration) = (Upload::new(deal, request.is_resumed), self.tracker.register_deal(tracked));
+        let pushed_receipt = Arc::new(SetOnce::new());
         let mut driver = Driver {
             client: self,
             request,
@@ -108,30 +120,20 @@ impl Client {
             has_checked_funds: false,
             min_reusable_sequence: 0,
             permit: None,
+            first_lookup_height: None,
+            subscription: None,
+            pushed_receipt: pushed_receipt.clone(),
+            has_missed_push: false,
         };
-        // The steps are boxed so that an upload occupies little memory while it waits for blocks.
-        let mut step = Step::LookUp;
-        loop {
-            step = match step {
-                Step::LookUp => Box::pin(driver.look_up_deals()).await,
-                Step::Send { deal_id } => driver.send_deal(deal_id).await,
-                Step::Wait { deal_index } => driver.wait_for_blocks(deal_index).await,
-                Step::Verify { deal_index, timeout_ms } => {
-                    match Box::pin(driver.verify_receipt(deal_index, Duration::from_millis(timeout_ms))).await {
-                        Ok(receipt) => return Ok(receipt),
-                        Err(error) => driver.upload.back_off(&mut self.sender.lock_context(), error.to_string()),
-                    }
-                }
-                Step::BackOff { delay_ms, lasting_cause } => {
-                    lasting_cause.into_iter().for_each(|cause| self.report_delay(&ClientError::Unavailable(cause)));
-                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-                    Step::LookUp
-                }
-                Step::Fail(UploadError::Unavailable(cause)) => return Err(ClientError::Unavailable(cause)),
-                Step::Fail(UploadError::Refused(refusal)) => return Err(ClientError::Refused(refusal)),
-                Step::Fail(UploadError::Content(cause)) => return Err(ClientError::Content(cause)),
-            };
-        }
+        let receipt = tokio::select! {
+            biased;
+            receipt = pushed_receipt.wait() => receipt.clone(),
+            result = driver.run_steps() => return result,
+        };
+        let confirmation_depth = self.network().confirmation_depth() as u16;
+        let progress = Progress::Buried { depth: confirmation_depth, confirmation_depth };
+        driver.registration.update_deal(|deal| deal.set_progress(progress));
+        Ok(receipt)
     }
 }
 
@@ -147,12 +149,46 @@ struct Driver<'a> {
     min_reusable_sequence: u32,
     /// Kept during a look-up that is repeated after a long wait for it.
     permit: Option<WindowPermit<'a>>,
+    /// The final height when the first look-up began. That look-up has covered the deals that lie far below it.
+    first_lookup_height: Option<Height>,
+    /// For the deal that was sent last. It sets `pushed_receipt`.
+    subscription: Option<Subscription<'a>>,
+    pushed_receipt: Arc<SetOnce<Receipt>>,
+    /// Set once the near nodes are late with the receipt.
+    has_missed_push: bool,
 }
 
 impl Driver<'_> {
+    async fn run_steps(&mut self) -> Result<Receipt, ClientError> {
+        // The steps are boxed so that an upload occupies little memory while it waits for blocks.
+        let (client, mut step) = (self.client, Step::LookUp);
+        loop {
+            step = match step {
+                Step::LookUp => Box::pin(self.look_up_deals()).await,
+                Step::Send { deal_id } => self.send_deal(deal_id).await,
+                Step::Wait { deal_index } => self.wait_for_blocks(deal_index).await,
+                Step::Verify { deal_index, timeout_ms } => {
+                    match Box::pin(self.verify_receipt(deal_index, Duration::from_millis(timeout_ms))).await {
+                        Ok(receipt) => return Ok(receipt),
+                        Err(error) => self.upload.back_off(&mut client.sender.lock_context(), error.to_string()),
+                    }
+                }
+                Step::BackOff { delay_ms, lasting_cause } => {
+                    lasting_cause.into_iter().for_each(|cause| client.report_delay(&ClientError::Unavailable(cause)));
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                    Step::LookUp
+                }
+                Step::Fail(UploadError::Unavailable(cause)) => return Err(ClientError::Unavailable(cause)),
+                Step::Fail(UploadError::Refused(refusal)) => return Err(ClientError::Refused(refusal)),
+                Step::Fail(UploadError::Content(cause)) => return Err(ClientError::Content(cause)),
+            };
+        }
+    }
+
     async fn look_up_deals(&mut self) -> Step {
         let (client, request) = (self.client, self.request);
-        client.light_client.wait_for_status(|_| true).await;
+        let status = client.light_client.wait_for_status(|_| true).await;
+        self.first_lookup_height.get_or_insert(status.finalized_height);
         self.upload.start_lookup(&client.sender.lock_context());
         let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id);
         let (search, ()) = tokio::join!(search, client.sender.refresh_order());
@@ -189,6 +225,12 @@ impl Driver<'_> {
                 (deal.deal_id, deal.position) = (deal_id, None);
             }
         });
+        if self.subscription.as_ref().is_none_or(|subscription| subscription.deal_id != deal_id) {
+            let min_height = self.first_lookup_height.unwrap_or(0).saturating_sub(MAX_LAG_BLOCKS);
+            let (subscriber, account_id) = (&self.client.subscriber, self.request.account.id);
+            self.subscription =
+                Some(subscriber.subscribe_to_deal(account_id, deal_id, min_height, &self.pushed_receipt));
+        }
         let funds = match std::mem::replace(&mut self.has_checked_funds, true) {
             false => {
                 Box::pin(
@@ -232,14 +274,36 @@ impl Driver<'_> {
     async fn wait_for_blocks(&mut self, deal_index: Option<usize>) -> Step {
         drop(deal_index.map(|deal_index| self.track_deal(deal_index)));
         match self.registration.wait_for_wakeup(clock::measure_until(self.upload.poll_timeout())).await {
-            Some(Wakeup::Saved(outcome)) => return Box::pin(self.fetch_deal_proof(&outcome)).await,
+            Some(Wakeup::Saved(outcome)) => {
+                Box::pin(self.wait_for_push(&outcome)).await;
+                return Box::pin(self.fetch_deal_proof(&outcome)).await;
+            }
             Some(Wakeup::RecordingChanged { is_recorded }) => {
                 self.upload.handle_recording(&self.client.sender.lock_context(), is_recorded);
             }
             Some(Wakeup::Released) => return self.upload.handle_release(&mut self.client.sender.lock_context()),
             None => {}
         }
-        self.upload.handle_timeout(&self.client.sender.lock_context())
+        let step = self.upload.handle_timeout(&self.client.sender.lock_context());
+        if step == Step::LookUp && self.subscription.is_some() {
+            // The nearest node may have hidden the deal's events.
+            self.client.subscriber.near_nodes.replace_nodes();
+        }
+        step
+    }
+
+    /// Returns once the near nodes are late: the followed ones have finalized the block whose certificate they await.
+    async fn wait_for_push(&mut self, outcome: &SavedEvent) {
+        let (subscriber, network) = (&self.client.subscriber, self.client.network());
+        if self.subscription.is_some() && subscriber.is_active() {
+            let last_height = outcome.seal_height.saturating_add(network.confirmation_depth());
+            let is_final = |status: &ChainStatus| status.reported_final_height >= last_height;
+            // The heights are a hint, so they may never be reached.
+            let finality = self.client.light_client.wait_for_status(is_final);
+            drop(tokio::time::timeout(MAX_PUSH_WAIT_TIME_UNITS * network.time_unit(), finality).await);
+            tokio::time::sleep(network.time_unit() / PUSH_TOLERANCE_DIVISOR).await;
+            self.has_missed_push = true;
+        }
     }
 
     /// Runs before the block is confirmed, so that only the shared chain proof remains to be fetched.
@@ -265,7 +329,11 @@ impl Driver<'_> {
         if tokio::time::timeout(timeout, confirmation).await.is_err() {
             return Err(ClientError::Unavailable(format!("block {} is not confirmed yet", receipt.seal_height())));
         }
-        receipt.verify(&self.client.proofs).await
+        let receipt = receipt.verify(&self.client.proofs).await?;
+        if self.has_missed_push {
+            self.client.subscriber.near_nodes.replace_nodes();
+        }
+        Ok(receipt)
     }
 
     /// Keeps `deals` for the next step, and describes them for the upload.

@@ -5,6 +5,7 @@
 mod chain;
 mod operator;
 mod sealed_copy;
+mod subscriptions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -18,6 +19,7 @@ use zinvault_ledger::parameters::Parameters;
 
 use chain::{Chain, make_keyring};
 pub use operator::Behavior;
+pub use subscriptions::{PushBehavior, PushCounts};
 
 pub const OPERATOR_COUNT: usize = 7;
 /// The operators with these indices hold every file.
@@ -34,7 +36,9 @@ pub struct MockNetwork {
     pub finality_request_count: AtomicUsize,
     /// No block is added while it is set.
     pub is_paused: AtomicBool,
+    pub push_counts: PushCounts,
     behaviors: Mutex<Vec<Behavior>>,
+    push_behaviors: Mutex<Vec<Option<PushBehavior>>>,
     block_signal: tokio::sync::Notify,
 }
 
@@ -67,11 +71,14 @@ impl MockNetwork {
             finality_request_count: AtomicUsize::new(0),
             is_paused: AtomicBool::new(false),
             behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
+            push_counts: PushCounts::default(),
+            push_behaviors: Mutex::new(vec![None; operator_count]),
             block_signal: tokio::sync::Notify::new(),
         });
         for (index, listener) in listeners.into_iter().enumerate() {
             let router = operator::build_router(network.clone(), index);
             let router = router.merge(sealed_copy::build_router(network.clone(), index));
+            let router = router.merge(subscriptions::build_router(network.clone(), index));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         tokio::spawn(network.clone().produce_blocks());
@@ -90,6 +97,10 @@ impl MockNetwork {
 
     pub fn set_behavior(&self, operator_indices: impl IntoIterator<Item = usize>, behavior: Behavior) {
         operator_indices.into_iter().for_each(|index| self.behaviors.lock()[index] = behavior);
+    }
+
+    pub fn set_push_behavior(&self, operator_indices: impl IntoIterator<Item = usize>, behavior: PushBehavior) {
+        operator_indices.into_iter().for_each(|index| self.push_behaviors.lock()[index] = Some(behavior));
     }
 
     /// Replaces the chain by one of the same voters and length, which has no deals.

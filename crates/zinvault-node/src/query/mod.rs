@@ -17,7 +17,9 @@ mod proofs;
 mod recovery;
 mod rejected_blocks;
 mod routes;
+mod saved_deals;
 mod saved_lengths;
+mod subscriptions;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -43,6 +45,7 @@ struct QueryService {
     trust_path: Mutex<TrustPath>,
     blocking_permits: Arc<Semaphore>,
     recovery: recovery::Recovery,
+    subscriptions: subscriptions::Subscriptions,
 }
 
 /// Starts the tasks that maintain the file index.
@@ -61,6 +64,7 @@ pub fn build_router(context: &Arc<NodeContext>) -> axum::Router {
         context: context.clone(),
         trust_path: Mutex::new(TrustPath::for_node(context.clone())),
         recovery: Default::default(),
+        subscriptions: subscriptions::Subscriptions::new(&context.metrics),
         blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_QUERIES)),
     }))
 }

@@ -34,6 +34,8 @@ pub(super) fn build_router() -> Router<Service> {
     Router::new()
         .route_request(handle_tip)
         .route_request(handle_events)
+        .route_request(super::subscriptions::handle_next_events)
+        .route_request(super::subscriptions::handle_receipts)
         .route_request(handle_activity)
         .route_request(handle_finality)
         .route_request(handle_header_proof)
@@ -74,7 +76,7 @@ async fn handle_tip(service: Service, request: TipRequest) -> Result<TipResponse
     Ok(TipResponse { is_synced: view.is_synced(), tip: view.tip.block, finalized_height: view.finalized.block.height })
 }
 
-async fn handle_events(service: Service, request: EventsRequest) -> Result<Vec<BlockEvents>, WireError> {
+pub(super) async fn handle_events(service: Service, request: EventsRequest) -> Result<Vec<BlockEvents>, WireError> {
     check_batch_length("account_ids", request.account_ids.as_deref().unwrap_or_default())?;
     let view = service.context.require_synced()?;
     service.run_query(move |_| Ok(events::list_events(&view, request))).await
