@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use zinvault_fs::{OWNER_ONLY_MODE, lock_directory, replace_file};
+use zinvault_node::emulated_slowness::Slowness;
 use zinvault_store::durable::{read_optional_file, remove_optional_file};
 
 use self::cluster::Cluster;
@@ -90,6 +91,9 @@ pub async fn run<F: Future<Output = ()>>(
     remove_optional_file(&layout.cluster_file())?;
     remove_optional_file(&layout.partition_file())?;
     let Definition { settings, cluster } = Definition::resume_or_create(&layout, arguments.settings)?;
+    for node in &cluster.nodes {
+        remove_optional_file(&Slowness::get_path(layout.directory(), node.index))?;
+    }
     if arguments.create_only {
         let text = format!("{} holds the network.", layout.directory().display());
         return print_result(serde_json::json!({ "data_dir": layout.directory() }), text);

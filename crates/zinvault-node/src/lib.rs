@@ -10,6 +10,7 @@ pub mod config;
 mod context;
 mod data_directory;
 mod disk_health;
+pub mod emulated_slowness;
 mod holder_driver;
 mod holder_handle;
 mod http;

@@ -11,6 +11,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     let router = crate::http::build_router(context);
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
     context.spawn_service("disk health", crate::disk_health::monitor_disks(context.clone()));
+    crate::emulated_slowness::start(context);
     crate::query::spawn(context);
     crate::withholding::spawn_services(context);
     let router = router.merge(crate::query::build_router(context));

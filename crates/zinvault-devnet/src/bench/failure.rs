@@ -1,140 +1,205 @@
-//! Kills operators during a load test, and times the repair of the volumes of operators that stop answering.
+//! Applies a fault during a load test, and reports the uploads around it and the repair after it.
 
-use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter};
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
-use futures::{StreamExt, stream};
-use rand::seq::IteratorRandom;
-use rustix::process::Signal;
+use anyhow::{Result, ensure};
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, sleep_until};
-use zinvault_ledger::ids::{FileId, OperatorId, REPLICA_COUNT};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Run;
-use crate::probe::get_json;
-use crate::processes::signal_if_running;
+use super::samples::HostSamples;
+use super::statistics::Latencies;
+use crate::faults::injection::{ActiveFault, FaultKind, Impact, Victims};
+use crate::faults::repair::{Failures, RepairReport, RepairTimer, Repairs};
 
-/// Fifteen minutes at production timing.
-const REPAIR_DEADLINE_INTERVALS: u32 = 90;
-const MAX_CONCURRENT_STATUS_REQUESTS: usize = 256;
+/// Uploads from this long before a fault may still be under way at its start.
+const LEAD_MS: u64 = 10_000;
+/// The uploads of this long after a fault's start, or its end, count as affected.
+const TAIL_MS: u64 = 20_000;
+/// The time after a fault's end from which uploads should be unaffected.
+const RECOVERY_MS: u64 = 30_000;
 
-/// The outcome of the failure, judged by one saved file of each volume.
+/// The options for a fault. With several hosts, give the same ones to each.
+#[derive(clap::Args)]
+pub struct FaultArguments {
+    /// A fault to apply to the nodes of this host during the run.
+    #[arg(long, value_enum, conflicts_with_all = ["kill_operators", "measure_repair"])]
+    fault: Option<FaultKind>,
+    /// The fraction of all operators that the fault hits, and at least that of the holders of active volumes.
+    #[arg(long, default_value_t = 0.1, requires = "fault", value_parser = parse_fraction)]
+    fault_fraction: f64,
+    /// Seconds from the start to the fault [default: half of the duration].
+    #[arg(long, visible_alias = "kill-after", value_name = "SECONDS")]
+    fault_after: Option<u32>,
+    /// Seconds after which the fault, and the wait for its repair, end [default: with the sending; for kill and
+    /// freeze, with the repair].
+    #[arg(long, value_name = "SECONDS")]
+    fault_duration: Option<u32>,
+    /// Selects the operators.
+    #[arg(long, default_value_t = 0)]
+    fault_seed: u64,
+    /// Like --fault kill, for this many operators of this host.
+    #[arg(long, default_value_t = 0)]
+    kill_operators: usize,
+    /// Reports the repair time for operators that something else stops, such as `zinvault devnet kill`.
+    #[arg(long)]
+    measure_repair: bool,
+}
+
+fn parse_fraction(text: &str) -> Result<f64> {
+    let fraction: f64 = text.parse()?;
+    ensure!(fraction > 0.0 && fraction <= 1.0, "the fraction must be above 0 and at most 1");
+    Ok(fraction)
+}
+
+/// What one host has applied and measured.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FaultSamples {
+    /// The kind, and the milliseconds from the start of the run in which it was in effect.
+    fault: Option<(FaultKind, Range<u64>)>,
+    impact: Impact,
+    repairs: Option<Repairs>,
+}
+
+/// The figures of all hosts whose samples were given.
 #[derive(Serialize)]
-pub struct RepairReport {
-    /// Operators that do not answer at the end of the run.
-    killed_operators: usize,
-    /// Volumes that lost one or two holders.
-    damaged_volumes: usize,
-    /// Volumes that lost all three, and that standbys or parity must restore by the same deadline.
-    lost_volumes: usize,
-    /// The longest time from a holder's failure until its volume has three final copies on live operators.
-    repair_s: f64,
+pub struct FailureReport {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fault: Option<FaultReport>,
+    #[serde(flatten)]
+    pub repair: Option<RepairReport>,
 }
 
-#[derive(Deserialize)]
-struct FileStatus {
-    replicas: Vec<Replica>,
+#[derive(Serialize)]
+struct FaultReport {
+    kind: FaultKind,
+    start_s: f64,
+    end_s: f64,
+    node_count: usize,
+    active_volumes: usize,
+    /// The active volumes with a holder among the affected nodes.
+    hit_volumes: usize,
+    /// The uploads that were sent until 10 s before the start.
+    before: WindowReport,
+    /// From 10 s before the start to 20 s after it.
+    onset: WindowReport,
+    /// From 10 s before the start to 20 s after the end.
+    whole: WindowReport,
+    /// From 30 s after the end.
+    after: WindowReport,
 }
 
-#[derive(Deserialize)]
-struct Replica {
-    operator_id: OperatorId,
+#[derive(Serialize)]
+struct WindowReport {
+    receipts: u64,
+    p50_s: Option<f64>,
+    p90_s: Option<f64>,
+    p95_s: Option<f64>,
+    p99_s: Option<f64>,
+    max_s: Option<f64>,
 }
 
-/// The operators that do not answer, with the times of their failures from the start of the run.
-type Failures = BTreeMap<OperatorId, Duration>;
-
-/// A volume with a failed holder.
-struct DamagedVolume {
-    file_id: FileId,
-    holders: [OperatorId; REPLICA_COUNT],
-    failure_offset: Duration,
-    /// Set once the volume is repaired or its deadline has passed.
-    repair_time: Option<Duration>,
-}
-
-impl DamagedVolume {
-    fn has_lost_all_holders(&self, failures: &Failures) -> bool {
-        self.holders.iter().all(|holder| failures.contains_key(holder))
+impl WindowReport {
+    fn new(hosts: &[HostSamples], period_ms: Range<u64>) -> Self {
+        let uploads = hosts.iter().flat_map(|host| &host.uploads).filter(|upload| period_ms.contains(&upload.send_ms));
+        let latencies: Latencies = uploads.map(|upload| Duration::from_millis(upload.wait_ms)).collect();
+        let [p50_s, p90_s, p95_s, p99_s, max_s] = [0.5, 0.9, 0.95, 0.99, 1.0].map(|it| latencies.get_quantile_s(it));
+        Self { receipts: latencies.get_count(), p50_s, p90_s, p95_s, p99_s, max_s }
     }
+}
 
-    /// A holder that missed one scrape must not hide a later failure of the same volume.
-    fn was_repaired_before(&self, offset: Duration) -> bool {
-        self.repair_time.is_some_and(|repair_time| self.failure_offset + repair_time < offset)
-    }
-
-    async fn check_repair(&mut self, run: &Run, failures: &Failures) {
-        let url = format!("{}/v1/files/{}/status", run.cluster.gateways[0].url, self.file_id);
-        let replicas = get_json(&run.http, url).await.map_or(Vec::new(), |status: FileStatus| status.replicas);
-        let live_count = replicas.iter().filter(|replica| !failures.contains_key(&replica.operator_id)).count();
-        let elapsed = run.start_time.elapsed() - self.failure_offset;
-        let is_late = elapsed > run.cluster.block_interval() * REPAIR_DEADLINE_INTERVALS;
-        if is_late {
-            run.record_violation(anyhow!("file {} is not back at three copies by the repair deadline", self.file_id));
+impl FailureReport {
+    pub fn new(hosts: &[HostSamples]) -> Self {
+        let (mut impact, mut repairs) = (Impact::default(), None::<Repairs>);
+        for samples in hosts.iter().map(|host| host.failure.clone()) {
+            impact.merge(samples.impact);
+            samples.repairs.into_iter().for_each(|other| repairs.get_or_insert_default().merge(other));
         }
-        self.repair_time = (is_late || live_count >= REPLICA_COUNT).then_some(elapsed);
+        let faults = hosts.iter().filter_map(|host| host.failure.fault.clone());
+        let fault = faults.max_by_key(|(_, period_ms)| period_ms.end).map(|(kind, Range { start, end })| {
+            let first_ms = start.saturating_sub(LEAD_MS);
+            FaultReport {
+                kind,
+                start_s: start as f64 / 1e3,
+                end_s: end as f64 / 1e3,
+                node_count: impact.node_indices.len(),
+                active_volumes: impact.active_volume_ids.len(),
+                hit_volumes: impact.hit_volume_ids.len(),
+                before: WindowReport::new(hosts, 0..first_ms),
+                onset: WindowReport::new(hosts, first_ms..start + TAIL_MS),
+                whole: WindowReport::new(hosts, first_ms..end + TAIL_MS),
+                after: WindowReport::new(hosts, end + RECOVERY_MS..u64::MAX),
+            }
+        });
+        Self { fault, repair: repairs.as_ref().map(Repairs::summarize) }
     }
 }
 
-/// Returns once all uploads have ended and no damaged volume awaits its repair.
-pub async fn kill_and_time_repair(run: &Run) -> Result<Option<RepairReport>> {
-    if run.arguments.kill_operators > 0 {
-        kill_operators(run, run.arguments.kill_operators).await?;
-    } else if !run.arguments.measure_repair {
-        return Ok(None);
-    }
-    let (mut volumes, mut earlier_repair_time) = (BTreeMap::<_, DamagedVolume>::new(), None);
-    loop {
-        let (are_uploads_finished, failures) = (run.are_uploads_finished(), list_failures(run));
-        let samples = run.statistics.lock().volume_samples.clone();
-        for (volume_id, (file_id, holders)) in samples {
-            let is_new_failure =
-                |offset: &&Duration| volumes.get(&volume_id).is_none_or(|volume| volume.was_repaired_before(**offset));
-            let failure_offsets = holders.iter().filter_map(|holder| failures.get(holder));
-            if let Some(&failure_offset) = failure_offsets.filter(is_new_failure).min() {
-                let earlier =
-                    volumes.insert(volume_id, DamagedVolume { file_id, holders, failure_offset, repair_time: None });
-                earlier_repair_time = earlier_repair_time.max(earlier.and_then(|volume| volume.repair_time));
+impl Display for FailureReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> std::fmt::Result {
+        if let Some(fault) = &self.fault {
+            let FaultReport { kind, start_s, end_s, node_count, active_volumes, hit_volumes, .. } = fault;
+            write!(formatter, "\n{kind:?} from {start_s:.0} s to {end_s:.0} s: {node_count} nodes, ")?;
+            writeln!(formatter, "with holders of {hit_volumes} of the {active_volumes} active volumes.\n")?;
+            writeln!(formatter, "| uploads, in seconds | receipts | p50 | p90 | p95 | p99 | slowest |")?;
+            writeln!(formatter, "|{}", " --- |".repeat(7))?;
+            let windows = [&fault.before, &fault.onset, &fault.whole, &fault.after];
+            for (name, window) in ["before", "onset", "whole", "after"].into_iter().zip(windows) {
+                let seconds = [window.p50_s, window.p90_s, window.p95_s, window.p99_s, window.max_s];
+                let cells = seconds.map(|seconds| seconds.map_or(String::new(), |seconds| format!("{seconds:.2}")));
+                writeln!(formatter, "| {name} | {} | {} |", window.receipts, cells.join(" | "))?;
             }
         }
-        stream::iter(volumes.values_mut().filter(|volume| volume.repair_time.is_none()))
-            .for_each_concurrent(MAX_CONCURRENT_STATUS_REQUESTS, |volume| volume.check_repair(run, &failures))
-            .await;
-        if are_uploads_finished && volumes.values().all(|volume| volume.repair_time.is_some()) {
-            let lost_volumes = volumes.values().filter(|volume| volume.has_lost_all_holders(&failures)).count();
-            let repair_time = volumes
-                .values()
-                .filter_map(|volume| volume.repair_time)
-                .chain(earlier_repair_time)
-                .max()
-                .unwrap_or_default();
-            return Ok(Some(RepairReport {
-                killed_operators: failures.len(),
-                damaged_volumes: volumes.len() - lost_volumes,
-                lost_volumes,
-                repair_s: repair_time.as_millis() as f64 / 1e3,
-            }));
+        self.repair.iter().try_for_each(|repair| writeln!(formatter, "\n{repair}"))
+    }
+}
+
+/// Returns once the fault has ended, and no affected volume awaits its repair.
+pub async fn apply_fault(run: &Run) -> Result<FaultSamples> {
+    let arguments = &run.arguments.fault;
+    let (kind, victims) = match (arguments.fault, arguments.kill_operators) {
+        (Some(kind), _) => (kind, Victims::Fraction(arguments.fault_fraction)),
+        (None, count @ 1..) => (FaultKind::Kill, Victims::LocalCount(count)),
+        (None, 0) => {
+            let repairs = arguments.measure_repair.then(|| time_repairs(run, || list_silent_operators(run), None));
+            return Ok(FaultSamples { repairs: OptionFuture::from(repairs).await, ..FaultSamples::default() });
         }
-        sleep(run.cluster.block_interval() / 2).await;
+    };
+    let to_duration = |seconds: u32| Duration::from_secs(seconds.into());
+    let offset = arguments.fault_after.map_or(run.schedule.get_duration() / 2, to_duration);
+    let fault =
+        ActiveFault::start(&run.cluster, (kind, victims, arguments.fault_seed), run.start_time + offset).await?;
+    let (start_time, impact) = (Instant::now(), fault.impact.clone());
+    let end_time = arguments.fault_duration.map(|seconds| start_time + to_duration(seconds));
+    let mut repairs = None;
+    if kind.needs_repair() {
+        let failed_ids = impact.node_indices.iter().filter_map(|&index| run.cluster.nodes[index].operator_id);
+        let failures: Failures = failed_ids.map(|operator_id| (operator_id, start_time)).collect();
+        repairs = Some(time_repairs(run, || failures.clone(), end_time).await);
+    } else {
+        sleep_until(end_time.unwrap_or(run.start_time + run.schedule.get_duration())).await;
     }
+    drop(fault);
+    let to_offset_ms = |time: Instant| (time - run.start_time).as_millis() as u64;
+    Ok(FaultSamples { fault: Some((kind, to_offset_ms(start_time)..to_offset_ms(Instant::now()))), impact, repairs })
 }
 
-async fn kill_operators(run: &Run, count: usize) -> Result<()> {
-    let operators = run.cluster.nodes.iter().filter(|node| node.operator_id.is_some() && node.process.is_local());
-    let nodes = operators.choose_multiple(&mut rand::rng(), count);
-    ensure!(nodes.len() == count, "--kill-operators is {count}, but this host runs {} operators", nodes.len());
-    let offset = run.arguments.kill_after.map(|seconds| Duration::from_secs(seconds.into()));
-    sleep_until(run.start_time + offset.unwrap_or(run.schedule.get_duration() / 2)).await;
-    for node in nodes {
-        tracing::info!(index = node.index, "killing operator");
-        signal_if_running(&node.process, Signal::KILL)?;
-        run.node_histories.lock()[node.index].failure_offset = Some(run.start_time.elapsed());
-    }
-    Ok(())
+async fn time_repairs(run: &Run, list_failures: impl Fn() -> Failures, end_time: Option<Instant>) -> Repairs {
+    let mut timer = RepairTimer::default();
+    let timing = timer.run(&run.cluster, list_failures, || run.are_uploads_finished());
+    let result = match end_time {
+        Some(end_time) => timeout_at(end_time, timing).await.unwrap_or(Ok(())),
+        None => timing.await,
+    };
+    result.and(timer.repairs.require_timely()).unwrap_or_else(|error| run.record_violation(error));
+    timer.repairs
 }
 
-fn list_failures(run: &Run) -> Failures {
+fn list_silent_operators(run: &Run) -> Failures {
     let histories = run.node_histories.lock();
-    run.cluster.nodes.iter().filter_map(|node| node.operator_id.zip(histories[node.index].failure_offset)).collect()
+    let find_failure_time = |index: usize| Some(run.start_time + histories[index].failure_offset?);
+    run.cluster.nodes.iter().filter_map(|node| node.operator_id.zip(find_failure_time(node.index))).collect()
 }

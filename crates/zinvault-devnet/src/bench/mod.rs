@@ -83,15 +83,8 @@ pub struct Arguments {
     /// The size of each of those files, in bytes.
     #[arg(long, default_value_t = 72_000_000)]
     batch_file_size: usize,
-    /// Operators, drawn at random, to end with SIGKILL during the run. The report then has the repair time.
-    #[arg(long, default_value_t = 0)]
-    kill_operators: usize,
-    /// Seconds from the start to that failure [default: half of the duration].
-    #[arg(long)]
-    kill_after: Option<u32>,
-    /// Reports the repair time for operators that something else stops, such as `zinvault devnet kill`.
-    #[arg(long)]
-    measure_repair: bool,
+    #[command(flatten)]
+    fault: failure::FaultArguments,
     /// Connections for each of uploads, receipts and reads. A request that waits for one is timed from its schedule.
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(1..))]
     connections: u16,
@@ -290,24 +283,24 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
 
 async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Outcome> {
     let duration = run.schedule.get_duration();
-    let (first_height, (), (), local_usage, host_usage, repair) = tokio::try_join!(
+    let (first_height, (), (), local_usage, host_usage, failure) = tokio::try_join!(
         async { Ok(if run.is_on_first_host() { Some(chain::list_tips(run).await?[0].1) } else { None }) },
         run_uploads(run),
         async { read_runtime.spawn(read::send_reads(run.clone())).await? },
         async { Ok(resources::measure_local_usage(&run.cluster, duration).await) },
         host_usage::measure_host(&run.cluster, duration),
-        failure::kill_and_time_repair(run),
+        failure::apply_fault(run),
     )?;
     if run.cluster.count_local_gateways() == 0 {
         // The blocks of the last receipts become final after the load.
         tokio::time::sleep(run.cluster.block_interval()).await;
     }
     let chain = OptionFuture::from(first_height.map(|height| chain::check_chain(run, height))).await.transpose()?;
-    let samples = HostSamples::collect(run, host_usage).await;
+    let samples = HostSamples::collect(run, host_usage, failure).await;
     run.arguments.samples.iter().try_for_each(|path| samples.write_file(path))?;
     let table = TimeTable::new(&[samples], &run.arguments.period.clone().unwrap_or(0..duration.as_millis() as u64));
     Ok(match chain {
-        Some(chain) => Outcome::Load(Box::new(report::build_report(run, chain, local_usage, repair, table))),
+        Some(chain) => Outcome::Load(Box::new(report::build_report(run, chain, local_usage, table))),
         None => Outcome::Table(Box::new(table)),
     })
 }

@@ -7,12 +7,12 @@ use serde::Serialize;
 
 use super::Run;
 use super::chain::{Agreement, BlockContents, ChainSummary};
-use super::failure::RepairReport;
 use super::node_report::{NodeUsage, Reorgs};
 use super::resources::LocalUsage;
 use super::stages::StageReport;
 use super::statistics::{Latencies, SavedFile, Violations};
 use super::time_table::TimeTable;
+use crate::faults::repair::RepairReport;
 
 /// The result of a load test. Upload and read times run from the scheduled send.
 #[derive(Serialize)]
@@ -135,13 +135,7 @@ fn compute_receipts_per_minute(files: &[SavedFile], load_periods: &[Range<Durati
     (files.len() as f64 * 60.0 / span.max(load_periods.iter().map(get_length).sum()).as_secs_f64()) as u64
 }
 
-pub fn build_report(
-    run: &Run,
-    chain: ChainSummary,
-    local_usage: LocalUsage,
-    repair: Option<RepairReport>,
-    time_table: TimeTable,
-) -> Report {
+pub fn build_report(run: &Run, chain: ChainSummary, local_usage: LocalUsage, time_table: TimeTable) -> Report {
     let statistics = run.statistics.lock();
     let (files, load_periods) = (&statistics.saved_files, run.schedule.list_load_periods());
     let get_last_interval =
@@ -177,7 +171,7 @@ pub fn build_report(
         local_usage,
         phases: phases.collect(),
         agreement: chain.agreement,
-        repair,
+        repair: time_table.failure.repair.clone(),
         violations: time_table.violations.clone(),
         time_table,
     }

@@ -13,6 +13,7 @@ use zinvault_ledger::ids::Height;
 use zinvault_node::BlockArrival;
 
 use super::Run;
+use super::failure::FaultSamples;
 use super::host_usage::HostUsage;
 use super::statistics::{SavedFile, Violations};
 use crate::DelayRange;
@@ -65,11 +66,12 @@ pub struct HostSamples {
     pub uploads: Vec<UploadSample>,
     pub blocks: Vec<BlockSample>,
     pub usage: HostUsage,
+    pub failure: FaultSamples,
 }
 
 impl HostSamples {
     /// Collects the samples of a finished run. A local node that does not answer contributes no blocks.
-    pub(super) async fn collect(run: &Run, usage: HostUsage) -> Self {
+    pub(super) async fn collect(run: &Run, usage: HostUsage, failure: FaultSamples) -> Self {
         let nodes = run.cluster.nodes.iter().filter(|node| node.process.is_local());
         let responses = join_all(nodes.map(async |node| {
             let arrivals = get_json::<Vec<BlockArrival>>(&run.http, format!("{}/v1/arrivals", node.process.url));
@@ -100,6 +102,7 @@ impl HostSamples {
                 .map(|((height, hash), arrivals)| BlockSample { height, hash, arrivals })
                 .collect(),
             usage,
+            failure,
         }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zinvault_client::StageDurations;
 use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
-use zinvault_ledger::ids::{FileId, Height, OperatorId, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::ids::{FileId, Height};
 
 use super::samples::STAGE_COUNT;
 use super::upload::UploadClass;
@@ -137,8 +137,6 @@ pub struct Statistics {
     pub send_delay: Latencies,
     /// The filings, in the order in which their receipts were verified.
     pub saved_files: Vec<SavedFile>,
-    /// The latest saved file of each volume, with the holders that its receipt names.
-    pub volume_samples: BTreeMap<VolumeId, (FileId, [OperatorId; REPLICA_COUNT])>,
     pub receipt_blocks: BTreeMap<Height, ReceiptBlock>,
 }
 
@@ -153,8 +151,7 @@ impl Statistics {
     /// Fails if an earlier receipt names another block at the same height.
     pub fn record_receipt(&mut self, receipt: &Receipt) -> Result<()> {
         self.receipt_count += 1;
-        let (entry, saved, block) = (receipt.entry(), receipt.saved(), receipt.shared_proof().seal_block());
-        self.volume_samples.insert(saved.volume_id, (entry.file_id, saved.seals.map(|seal| seal.operator_id)));
+        let (entry, block) = (receipt.entry(), receipt.shared_proof().seal_block());
         let new_block = ReceiptBlock { hash: block.hash, first_deal_ms: entry.recorded_at_ms };
         let known_block = self.receipt_blocks.entry(block.height).or_insert(new_block);
         known_block.first_deal_ms = known_block.first_deal_ms.min(entry.recorded_at_ms);

@@ -7,7 +7,7 @@ use std::path::Path;
 use zinvault_client::wire::{HeaderProofRequest, Request};
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 
-use crate::harness::{Devnet, generate_content, list_files, wait_until};
+use crate::harness::{Devnet, generate_content, list_files, run_command, wait_until};
 use crate::repair::{REPAIR_DEADLINE_INTERVALS, SavedFile, assert_repaired, save_files};
 
 /// Skips the files that a running node removes meanwhile.
@@ -148,4 +148,21 @@ fn unwritable_pack_and_failed_replica_disk_are_replaced() {
     fs::remove_file(replica_dir).and_then(|()| fs::rename(devnet.get_path("detached"), replica_dir)).unwrap();
     let is_synced = || devnet.get_node_json(second_index, "/v1/status").unwrap()["synced"] == true;
     wait_until("the node notices the recovery", devnet.get_intervals(30), is_synced);
+}
+
+#[test]
+fn node_with_hung_syncs_says_so_and_takes_no_uploads() {
+    let devnet = Devnet::start("--operators 7");
+    let (index, directory) = (save_files(&devnet, 1, 1_000)[0].holders[0], devnet.get_path(""));
+    run_command(&[&"devnet", &"slow", &"--data-dir", &directory, &"--sync-ms", &"1000000", &index.to_string()]);
+    let is_reported = || is_reported_faulty(&devnet, index, "has not completed a sync");
+    wait_until("the node reports its disk", devnet.get_intervals(60), is_reported);
+    assert_eq!(devnet.get_node_json(index, "/v1/blocks/1"), None);
+    assert!(save_files(&devnet, 8, 2_000).iter().all(|file| !file.holders.contains(&index)));
+
+    run_command(&[&"devnet", &"resume", &"--data-dir", &directory, &index.to_string()]);
+    let height = devnet.get_tip_height((index + 1) % 7);
+    wait_until("the node follows the chain again", devnet.get_intervals(60), || {
+        devnet.get_node_json(index, "/v1/status").unwrap()["synced"] == true && devnet.get_tip_height(index) >= height
+    });
 }

@@ -31,9 +31,24 @@ fn ten_operators_sustain_two_thousand_uploads_a_minute() {
 #[test]
 fn bench_fails_when_receipts_do_not_come() {
     let devnet = Devnet::start("--operators 4");
-    let bench = devnet.start_bench("--rate 1200 --duration 2 --timeout-intervals 10 --kill-operators 2 --kill-after 1");
+    let bench = devnet.start_bench(
+        "--rate 1200 --duration 2 --timeout-intervals 10 --kill-operators 2 --kill-after 1 --fault-duration 10",
+    );
     let output = bench.wait_with_output().unwrap();
     assert!(!output.status.success());
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violations"], report["uploads"]);
+}
+
+#[test]
+fn bench_freezes_an_active_holder_and_times_the_repair_of_every_volume() {
+    let devnet = Devnet::start("--operators 7");
+    let bench = devnet.start_bench("--rate 600 --duration 10 --fault freeze --fault-after 5");
+    let report = parse_success(bench.wait_with_output().unwrap()).pop().unwrap();
+    let fault = &report["time_table"]["fault"];
+    assert!(fault["node_count"] == 1 && fault["hit_volumes"] != 0, "{fault}");
+    assert_eq!(fault["onset"]["receipts"], report["uploads"]);
+    assert!(report["damaged_volumes"] != 0 && report["unrepaired_volumes"] == 0, "{report}");
+    assert!(report["repair_s"].as_f64().unwrap() > 0.0, "{report}");
+    assert!((0..7).all(|index| devnet.get_node_json(index, "/v1/status").is_some()));
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use super::failure::FailureReport;
 use super::host_usage::{CPU_STATES, ProcessUsage, ThreadLoad};
 use super::node_report::round_figure;
 use super::samples::{HostSamples, UploadSample};
@@ -42,6 +43,8 @@ pub struct TimeTable {
     max_host_written_mb_s: f64,
     nodes: ProcessGroup,
     gateways: ProcessGroup,
+    #[serde(flatten)]
+    pub failure: FailureReport,
     #[serde(flatten)]
     pub violations: Violations,
 }
@@ -165,6 +168,7 @@ impl TimeTable {
             max_host_written_mb_s: Series::from_iter(usages().map(|usage| usage.written_mb_s)).get_quantile(1.0),
             nodes: ProcessGroup::new(usages().flat_map(|usage| usage.nodes.values()).collect()),
             gateways: ProcessGroup::new(usages().flat_map(|usage| &usage.gateways).collect()),
+            failure: FailureReport::new(hosts),
             violations,
         }
     }

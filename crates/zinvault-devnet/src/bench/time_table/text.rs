@@ -36,7 +36,8 @@ impl Display for TimeTable {
             self.max_host_written_mb_s
         )?;
         write_processes(formatter, "nodes", &self.nodes)?;
-        write_processes(formatter, "gateways", &self.gateways)
+        write_processes(formatter, "gateways", &self.gateways)?;
+        self.failure.fmt(formatter)
     }
 }
 
