@@ -5,17 +5,21 @@
 //!
 //! Every stream lasts as long as its connection, so a dropped stream closes the connection, and the service dials
 //! again. Gossipsub reports no failed stream: its sender blocks forever, or it disables itself at the fifth attempt.
+//!
+//! Yamux runs in a task of its own. In libp2p's task, every frame would also poll the gossip and link handlers several
+//! times. See journal/message-cost.md.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use futures::{AsyncRead, AsyncWrite, future};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::coalescing_stream::CoalescingStream;
 use crate::gossip_meter::GossipMeter;
@@ -37,18 +41,24 @@ pub(crate) struct MuxerUpgrade {
 }
 
 impl MuxerUpgrade {
-    fn build_muxer<S: AsyncRead + AsyncWrite + Unpin>(self, socket: S, mode: yamux::Mode) -> Muxer<S> {
+    fn build_muxer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(self, socket: S, mode: yamux::Mode) -> Muxer<S> {
         let mut config = yamux::Config::default();
         config.set_max_num_streams(MAX_STREAM_COUNT).set_max_connection_receive_window(Some(MAX_RECEIVE_WINDOW_BYTES));
         let backlog =
             GossipBacklog { is_writable: false, settled_bytes: self.offered_gossip_bytes.load(Ordering::Relaxed) };
-        Muxer {
+        let driver = Arc::new(Mutex::new(Driver {
             connection: yamux::Connection::new(CoalescingStream::new(socket), config, mode),
             inbound_streams: Vec::new(),
             has_dropped_stream: Arc::default(),
             backlog: Arc::new(Mutex::new(backlog)),
             offered_gossip_bytes: self.offered_gossip_bytes,
-        }
+            error: None,
+            own_waker: Waker::noop().clone(),
+            swarm_waker: Waker::noop().clone(),
+        }));
+        let task_driver = driver.clone();
+        let task = tokio::spawn(future::poll_fn(move |context| task_driver.lock().poll_connection(context)));
+        Muxer { driver, _task: AbortOnDropHandle::new(task) }
     }
 }
 
@@ -61,7 +71,7 @@ impl UpgradeInfo for MuxerUpgrade {
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> InboundConnectionUpgrade<S> for MuxerUpgrade {
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> InboundConnectionUpgrade<S> for MuxerUpgrade {
     type Output = Muxer<S>;
     type Error = io::Error;
     type Future = future::Ready<io::Result<Muxer<S>>>;
@@ -71,7 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> InboundConnectionUpgrade<S> for MuxerUpg
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> OutboundConnectionUpgrade<S> for MuxerUpgrade {
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> OutboundConnectionUpgrade<S> for MuxerUpgrade {
     type Output = Muxer<S>;
     type Error = io::Error;
     type Future = future::Ready<io::Result<Muxer<S>>>;
@@ -88,13 +98,53 @@ struct GossipBacklog {
     settled_bytes: u64,
 }
 
-pub(crate) struct Muxer<S> {
+/// Performs all I/O of the connection.
+struct Driver<S> {
     connection: yamux::Connection<CoalescingStream<S>>,
     /// The streams that the swarm has not taken yet, oldest first. Yamux bounds them by [`MAX_STREAM_COUNT`].
     inbound_streams: Vec<yamux::Stream>,
     has_dropped_stream: Arc<AtomicBool>,
     backlog: Arc<Mutex<GossipBacklog>>,
     offered_gossip_bytes: Arc<AtomicU64>,
+    /// Why the task has ended, until the swarm takes it.
+    error: Option<io::Error>,
+    own_waker: Waker,
+    swarm_waker: Waker,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Driver<S> {
+    fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.own_waker.clone_from(context.waker());
+        let Err(error) = self.exchange_frames(context) else { return Poll::Pending };
+        self.error = Some(error);
+        self.swarm_waker.wake_by_ref();
+        Poll::Ready(())
+    }
+
+    fn exchange_frames(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        while let Poll::Ready(stream) = self.connection.poll_next_inbound(context) {
+            self.inbound_streams.push(stream.ok_or(io::ErrorKind::ConnectionAborted)?.map_err(io::Error::other)?);
+            self.swarm_waker.wake_by_ref();
+        }
+        // Yamux wakes this task when a stream is dropped.
+        if self.has_dropped_stream.load(Ordering::Relaxed) {
+            return Err(io::Error::other("a stream of the connection has failed or ended"));
+        }
+        let (mut backlog, offered_bytes) = (self.backlog.lock(), self.offered_gossip_bytes.load(Ordering::Relaxed));
+        if backlog.is_writable {
+            backlog.settled_bytes = offered_bytes;
+        } else if offered_bytes > backlog.settled_bytes + MAX_GOSSIP_BACKLOG_BYTES {
+            let message = format!("the peer is more than {MAX_GOSSIP_BACKLOG_BYTES} bytes behind the gossip");
+            return Err(io::Error::other(message));
+        }
+        Ok(())
+    }
+}
+
+/// The swarm's handle to a [`Driver`]. Dropping it closes the socket.
+pub(crate) struct Muxer<S> {
+    driver: Arc<Mutex<Driver<S>>>,
+    _task: AbortOnDropHandle<()>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
@@ -102,53 +152,45 @@ impl<S: AsyncRead + AsyncWrite + Unpin> StreamMuxer for Muxer<S> {
     type Error = io::Error;
 
     /// The swarm calls this after `poll`, which has registered the waker.
-    fn poll_inbound(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
-        if self.inbound_streams.is_empty() {
+    fn poll_inbound(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
+        let mut driver = self.driver.lock();
+        if driver.inbound_streams.is_empty() {
             return Poll::Pending;
         }
         Poll::Ready(Ok(MuxedStream {
-            stream: self.inbound_streams.remove(0),
+            stream: driver.inbound_streams.remove(0),
             backlog: None,
             is_identified: true,
             meter: Some(GossipMeter::new()),
             pause: None,
-            has_dropped_stream: self.has_dropped_stream.clone(),
+            has_dropped_stream: driver.has_dropped_stream.clone(),
         }))
     }
 
-    fn poll_outbound(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
-        let stream = self.connection.poll_new_outbound(context).map_err(io::Error::other);
-        stream.map_ok(|stream| MuxedStream {
+    fn poll_outbound(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<MuxedStream>> {
+        let mut driver = self.driver.lock();
+        let stream = ready!(driver.connection.poll_new_outbound(context)).map_err(io::Error::other)?;
+        // Only a poll of the connection registers for the new stream's frames.
+        driver.own_waker.wake_by_ref();
+        Poll::Ready(Ok(MuxedStream {
             stream,
-            backlog: Some(self.backlog.clone()),
+            backlog: Some(driver.backlog.clone()),
             is_identified: false,
             meter: None,
             pause: None,
-            has_dropped_stream: self.has_dropped_stream.clone(),
-        })
+            has_dropped_stream: driver.has_dropped_stream.clone(),
+        }))
     }
 
-    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.connection.poll_close(context).map_err(io::Error::other)
+    /// Nothing is flushed: the link's streams have ended, and a peer that does not read must not keep the socket open.
+    fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {
-        // This call performs all I/O of the connection.
-        while let Poll::Ready(stream) = self.connection.poll_next_inbound(context) {
-            self.inbound_streams.push(stream.ok_or(io::ErrorKind::ConnectionAborted)?.map_err(io::Error::other)?);
-        }
-        // Yamux wakes this task when a stream is dropped.
-        if self.has_dropped_stream.load(Ordering::Relaxed) {
-            return Poll::Ready(Err(io::Error::other("a stream of the connection has failed or ended")));
-        }
-        let (mut backlog, offered_bytes) = (self.backlog.lock(), self.offered_gossip_bytes.load(Ordering::Relaxed));
-        if backlog.is_writable {
-            backlog.settled_bytes = offered_bytes;
-        } else if offered_bytes > backlog.settled_bytes + MAX_GOSSIP_BACKLOG_BYTES {
-            let message = format!("the peer is more than {MAX_GOSSIP_BACKLOG_BYTES} bytes behind the gossip");
-            return Poll::Ready(Err(io::Error::other(message)));
-        }
-        Poll::Pending
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {
+        let mut driver = self.driver.lock();
+        driver.swarm_waker.clone_from(context.waker());
+        driver.error.take().map_or(Poll::Pending, |error| Poll::Ready(Err(error)))
     }
 }
 
@@ -162,7 +204,7 @@ pub(crate) struct MuxedStream {
     meter: Option<GossipMeter>,
     /// Delays the next read while the peer is over its rate.
     pause: Option<Pin<Box<tokio::time::Sleep>>>,
-    /// Shared with the [`Muxer`].
+    /// Shared with the [`Driver`].
     has_dropped_stream: Arc<AtomicBool>,
 }
 
@@ -286,12 +328,15 @@ mod tests {
                 stream.write_all(&bytes).now_or_never();
                 streams.push(stream);
             }
-            let mut offer_gossip = |byte_count| {
-                muxer.offered_gossip_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            let mut offer_gossip = async |byte_count| {
+                muxer.driver.lock().offered_gossip_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                // A heartbeat would wake the driver.
+                muxer.driver.lock().own_waker.wake_by_ref();
+                tokio::task::yield_now().await;
                 future::poll_fn(|context| muxer.poll_unpin(context)).now_or_never().is_some_and(|event| event.is_err())
             };
             assert_eq!(
-                (offer_gossip(MAX_GOSSIP_BACKLOG_BYTES), offer_gossip(1 << 20)),
+                (offer_gossip(MAX_GOSSIP_BACKLOG_BYTES).await, offer_gossip(1 << 20).await),
                 (false, is_closed),
                 "{protocol}"
             );
