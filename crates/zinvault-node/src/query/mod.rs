@@ -7,6 +7,7 @@ mod backfill;
 mod catalog_log;
 mod deal_proofs;
 mod events;
+mod first_proofs;
 mod history_sync;
 mod index_copy;
 mod indexer;
@@ -30,6 +31,7 @@ use tokio::sync::{Semaphore, watch};
 use zinvault_ledger::ids::Height;
 use zinvault_wire::{ErrorCode, WireError};
 
+pub(crate) use self::proof_recovery::recover_or_replace_proofs;
 pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
 pub(crate) use self::rejected_blocks::start_cleanup;

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use zinvault_ledger::crypto::PublicKey;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::build_saved_proofs;
+use zinvault_store::StoreResult;
 use zinvault_store::chain::ChainStore;
 
 use super::messages::PeerRequest;
@@ -22,9 +24,14 @@ const PAGE_BLOCK_COUNT: usize = 16;
 /// Bounds one attempt. Each page is stored on arrival, so the next attempt continues after it.
 const TIMEOUT_INTERVALS: u32 = 10;
 
+/// Reads the proofs of all volumes in the final block at `height`, if the store has it.
+pub(super) fn read_saved_proofs(store: &ChainStore, height: Height) -> Option<Vec<SavedProof>> {
+    Some(build_saved_proofs(height, &store.read_block(height).ok()??.outcomes))
+}
+
 /// Collects a volume's proofs from one page of blocks. Returns `None` unless the store has the first of them.
 pub(super) fn scan_blocks(store: &ChainStore, volume_id: VolumeId, first_height: Height) -> Option<Vec<SavedProof>> {
-    let read_proofs = |height| Some(build_saved_proofs(height, &store.read_block(height).ok()??.outcomes));
+    let read_proofs = |height| read_saved_proofs(store, height);
     let mut blocks = (first_height..=Height::MAX).take(PAGE_BLOCK_COUNT).map_while(read_proofs).peekable();
     blocks.peek()?;
     Some(blocks.flatten().filter(|proof| proof.saved.volume_id == volume_id).collect())
@@ -43,6 +50,38 @@ pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &Stat
     let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.time_unit(), try_peers).await;
 }
 
+/// Like [`recover_saved_proofs`]. If no block supplies the next missing proof, `replacement` takes the place of all.
+pub(crate) async fn recover_or_replace_proofs(
+    context: &Arc<NodeContext>,
+    final_state: &State,
+    volume_id: VolumeId,
+    replacement: Option<Arc<SavedProof>>,
+) -> StoreResult<()> {
+    // Without a copy's deals the blocks cannot be searched. A later call finds the copy.
+    let Some(deal) = find_unproven_deal(context, final_state, volume_id).await? else { return Ok(()) };
+    recover_saved_proofs(context, final_state, volume_id).await;
+    let has_progress = find_unproven_deal(context, final_state, volume_id).await? != Some(deal);
+    let Some(proof) = replacement.filter(|_| !has_progress) else { return Ok(()) };
+    let replicas = context.replicas.clone();
+    run_blocking(move || replicas.add_saved_proofs(volume_id, 0, &[(*proof).clone()]).and_then(|()| replicas.sync()))
+        .await
+}
+
+/// Finds the first saved deal of this node's copy that has no stored proof.
+async fn find_unproven_deal(
+    context: &NodeContext,
+    final_state: &State,
+    volume_id: VolumeId,
+) -> StoreResult<Option<DealEntry>> {
+    let saved_prefix = final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
+    let replicas = context.replicas.clone();
+    Ok(run_blocking(move || replicas.get_volume(volume_id)).await?.and_then(|stored| {
+        let (_, entry) =
+            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.proven_chunk_count())?;
+        Some(*entry).filter(|entry| entry.first_chunk < saved_prefix.chunk_count)
+    }))
+}
+
 /// Without a `peer`, it reads this node's own blocks.
 async fn copy_proofs(
     context: &Arc<NodeContext>,
@@ -51,13 +90,7 @@ async fn copy_proofs(
     volume_id: VolumeId,
 ) -> anyhow::Result<()> {
     let saved_prefix = final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
-    let replicas = context.replicas.clone();
-    let first_unproven_deal = run_blocking(move || replicas.get_volume(volume_id)).await?.and_then(|stored| {
-        let (_, entry) =
-            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.proven_chunk_count())?;
-        Some(*entry).filter(|entry| entry.first_chunk < saved_prefix.chunk_count)
-    });
-    let Some(deal) = first_unproven_deal else { return Ok(()) };
+    let Some(deal) = find_unproven_deal(context, final_state, volume_id).await? else { return Ok(()) };
 
     for first_height in (deal.height + 1..=final_state.height()).step_by(PAGE_BLOCK_COUNT) {
         let shared = context.clone();

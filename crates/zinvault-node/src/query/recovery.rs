@@ -19,6 +19,8 @@ use zinvault_wire::{
 };
 
 use super::QueryService;
+use super::first_proofs::FirstProofs;
+use super::proof_recovery::read_saved_proofs;
 use super::routes::check_batch_length;
 use crate::catalog::describe_saved_deal;
 use crate::context::report_store_error;
@@ -40,9 +42,14 @@ pub(super) struct RemoteVolume {
 }
 
 impl RemoteVolume {
-    fn build_proof(&self, deal_index: u32) -> Option<DealProof> {
+    fn has_prefix(&self, prefix: &VolumePrefix) -> bool {
+        self.build_proof(0, prefix.deal_count).is_some_and(|proof| proof.verify(prefix))
+    }
+
+    /// Proves a deal among the first `deal_count`.
+    fn build_proof(&self, deal_index: u32, deal_count: u32) -> Option<DealProof> {
         let entry = *self.entries.get(deal_index as usize)?;
-        Some(DealProof { entry, deal_index, path: self.tree.build_path(deal_index.into())? })
+        Some(DealProof { entry, deal_index, path: self.tree.build_path_at(deal_index.into(), deal_count.into())? })
     }
 }
 
@@ -187,6 +194,8 @@ pub(super) async fn handle_deals(
     };
     let queries = Arc::new(service.run_query(look_up).await?);
     let mut response = DealsResponse { saved_proofs: Vec::new(), results: vec![None; queries.len()] };
+    let is_stalled = service.context.stall_probe.get_reachable_ids(view.finalized.block.height).is_some();
+    let mut first_proofs = FirstProofs::new(volume, is_stalled);
     for (deal_indices, saved_proof) in list_saved_proofs(volume) {
         if !queries.iter().flat_map(|(_, indices)| indices).any(|index| deal_indices.contains(index)) {
             continue;
@@ -197,23 +206,33 @@ pub(super) async fn handle_deals(
             Err(_) if response.results.iter().any(Option::is_some) => break,
             result => result?,
         };
-        response.saved_proofs.push(saved_proof.clone());
-        let queries = queries.clone();
-        let prove_deals = move |_: &QueryService| {
-            let saved_proof_index = response.saved_proofs.len() as u32 - 1;
+        let (queries, ledger_proof) = (queries.clone(), saved_proof.clone());
+        let prove_deals = move |service: &QueryService| {
+            let read_proofs = |height| read_saved_proofs(&service.context.chain_store, height);
             for ((query, indices), result) in queries.iter().zip(&mut response.results) {
                 let prove_deal = |&deal_index: &u32| {
-                    let proof = remote.build_proof(deal_index).filter(|proof| query.is_match(&proof.entry))?;
-                    Some(describe_saved_deal(query, proof, saved_proof_index, |index| remote.build_proof(index)))
+                    let entry = remote.entries.get(deal_index as usize).filter(|entry| query.is_match(entry))?;
+                    let first_proof = first_proofs.select_proof(entry, &ledger_proof, read_proofs)?;
+                    // A first proof's prefix may have deals that were released later, and that no copy has.
+                    let is_usable = |proof: &SavedProof| remote.has_prefix(&proof.saved.prefix);
+                    let saved_proof =
+                        Some(first_proof).filter(is_usable).or_else(|| first_proofs.get_replacement(&ledger_proof))?;
+                    let build_proof = |index| remote.build_proof(index, saved_proof.saved.prefix.deal_count);
+                    let (proof, saved_proofs) = (build_proof(deal_index)?, &mut response.saved_proofs);
+                    let proof_index =
+                        saved_proofs.iter().position(|it| *it == saved_proof).unwrap_or(saved_proofs.len());
+                    let deals = describe_saved_deal(query, proof, proof_index as u32, build_proof);
+                    saved_proofs.extend((proof_index == saved_proofs.len()).then_some(saved_proof));
+                    Some(deals)
                 };
                 let indices = indices.iter().filter(|index| deal_indices.contains(index));
                 for deals in indices.filter_map(prove_deal).take(MAX_QUERY_DEALS) {
                     result.get_or_insert_default().extend(deals);
                 }
             }
-            Ok(response)
+            Ok((response, first_proofs))
         };
-        response = service.run_query(prove_deals).await?;
+        (response, first_proofs) = service.run_query(prove_deals).await?;
     }
     Ok(response)
 }

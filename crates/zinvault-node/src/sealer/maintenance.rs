@@ -108,13 +108,11 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
                     && is_original_holder(proof, it.operator_id)
             })
         };
-        let Some(proof) = final_volume.parity.last_saved.clone().filter(|proof| !has_original_holder(proof)) else {
-            return crate::query::recover_saved_proofs(&sealer.context, &view.finalized.state, volume_id).await;
-        };
-        let replicas = sealer.context.replicas.clone();
-        let store_proof =
-            move || replicas.add_saved_proofs(volume_id, 0, &[(*proof).clone()]).and_then(|()| replicas.sync());
-        if let Err(error) = run_blocking(store_proof).await {
+        let replacement = final_volume.parity.last_saved.clone().filter(|proof| !has_original_holder(proof));
+        let state = &view.finalized.state;
+        if let Err(error) =
+            crate::query::recover_or_replace_proofs(&sealer.context, state, volume_id, replacement).await
+        {
             tracing::warn!(%error, volume_id, "cannot store a receipt proof");
         }
     }

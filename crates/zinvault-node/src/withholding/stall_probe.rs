@@ -12,7 +12,7 @@ pub(crate) struct StallProbe {
     last_probe: Mutex<Option<(Height, Option<ReachableIds>)>>,
 }
 
-pub(super) type ReachableIds = Arc<BTreeSet<OperatorId>>;
+pub(crate) type ReachableIds = Arc<BTreeSet<OperatorId>>;
 
 impl StallProbe {
     /// Records a probe. The first at `finalized_height` only dials, so its `reachable_ids` are incomplete.
@@ -23,7 +23,7 @@ impl StallProbe {
     }
 
     /// Returns `None` unless the ledger is stalled at `finalized_height`.
-    pub(super) fn get_reachable_ids(&self, finalized_height: Height) -> Option<ReachableIds> {
+    pub(crate) fn get_reachable_ids(&self, finalized_height: Height) -> Option<ReachableIds> {
         self.last_probe.lock().clone().filter(|(height, _)| *height == finalized_height)?.1
     }
 }

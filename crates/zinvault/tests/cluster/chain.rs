@@ -47,7 +47,7 @@ fn assert_progress(devnet: &Devnet, indices: &[usize], block_count: u64) {
     assert!(indices.iter().all(|index| get_hash(index) == get_hash(&indices[0])));
 }
 
-fn call_node<R: Request>(devnet: &Devnet, index: usize, request: &R) -> R::Response {
+pub fn call_node<R: Request>(devnet: &Devnet, index: usize, request: &R) -> R::Response {
     let url = format!("{}{}", devnet.cluster.nodes[index].process.url, R::PATH);
     let send_request = || devnet.http.post(&url).body(codec::encode(request)).send().ok()?.error_for_status().ok();
     let response = poll_until(TIMEOUT, send_request).unwrap_or_else(|| panic!("{url} does not succeed"));

@@ -2,8 +2,12 @@
 
 use std::time::Instant;
 
-use crate::harness::{Devnet, list_files, poll_until, wait_until};
-use crate::repair::{assert_repaired, save_files};
+use serde_json::Value;
+use zinvault_client::wire::{DealQuery, RecoverDealsRequest};
+
+use crate::chain::call_node;
+use crate::harness::{Devnet, build_command, generate_content, list_files, poll_until, wait_until};
+use crate::repair::{REPAIR_DEADLINE_INTERVALS, assert_repaired, save_files};
 
 #[test]
 fn three_destroyed_holders_lose_no_file_and_no_receipt() {
@@ -34,7 +38,7 @@ fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     // A new client reports `saved` only after it has fetched and verified a receipt.
     let fetch_receipt = || {
         let config = &devnet.cluster.clients[1].config;
-        let mut command = crate::harness::build_command(&[&"status", &files[0].file_id, &"--config", config]);
+        let mut command = build_command(&[&"status", &files[0].file_id, &"--config", config]);
         let output = Some(command.output().unwrap()).filter(|output| output.status.success())?;
         Some(crate::harness::parse_success(output).remove(0)["state"].clone())
     };
@@ -71,4 +75,51 @@ fn shard_holders_decode_stripes_for_a_repair_that_no_holder_serves() {
         devnet.get_holders(&file.file_id).iter().filter(|index| !file.holders[1..].contains(index)).count() == 3
     });
     assert!(restart_time.elapsed() <= devnet.get_intervals(90));
+}
+
+#[test]
+fn receipt_names_the_same_block_after_its_holders_are_destroyed() {
+    let devnet =
+        Devnet::start("--operators 10 --set standby_count=0 --set volume_bytes=100000 --set parity_wait_ms=2000");
+    let strip_proofs = |mut receipt: Value| receipt.as_object_mut().unwrap().remove("proofs").map(|_| receipt).unwrap();
+    // A second file closes the volume, and replaces the first one's proof on the ledger.
+    let mut receipts: Vec<Value> = Vec::new();
+    let first_receipt = loop {
+        let receipt = strip_proofs(devnet.save_file(&generate_content(receipts.len() as u64, 60_000)));
+        match receipts.iter().find(|earlier| earlier["volume_id"] == receipt["volume_id"]) {
+            Some(earlier) => break earlier,
+            None => receipts.push(receipt),
+        }
+    };
+    let (file_id, holders) = (first_receipt["file_id"].as_str().unwrap(), devnet.list_holders(first_receipt));
+    let other_node = (0..).find(|index| !holders.contains(index)).unwrap();
+    let query = DealQuery {
+        volume_id: first_receipt["volume_id"].as_u64().unwrap() as u32,
+        file_id: file_id.parse().unwrap(),
+        account_id: None,
+    };
+    let request = RecoverDealsRequest { queries: vec![query] };
+    let proof = poll_until(devnet.get_intervals(30), || call_node(&devnet, other_node, &request).saved_proofs.pop());
+    let proof = proof.expect("the node recovers no proof");
+    assert_eq!(proof.saved.seal_height(), first_receipt["block_height"]);
+
+    wait_until("the parity is final", devnet.get_intervals(200), || {
+        devnet.get_file_status(file_id)["protection"] == "parity"
+    });
+    devnet.kill_nodes(&holders);
+    let (config, output_path) = (&devnet.cluster.clients[1].config, devnet.get_path("exported.json"));
+    let check_receipt = || {
+        let mut command = build_command(&[&"export-receipt", &file_id, &"--config", config, &"--output", &output_path]);
+        let is_exported = command.output().unwrap().status.success();
+        if is_exported {
+            let receipt = serde_json::from_slice(&std::fs::read(&output_path).unwrap()).unwrap();
+            assert_eq!(&strip_proofs(receipt), first_receipt);
+            std::fs::remove_file(&output_path).unwrap();
+        }
+        is_exported
+    };
+    wait_until("new holders supply the receipt", devnet.get_intervals(REPAIR_DEADLINE_INTERVALS), || {
+        let is_repaired = devnet.get_holders(file_id).iter().filter(|index| !holders.contains(index)).count() == 3;
+        check_receipt() && is_repaired
+    });
 }
