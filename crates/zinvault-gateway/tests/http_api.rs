@@ -423,3 +423,68 @@ async fn accepted_upload_with_an_unpaid_name_ends_without_its_name_id() {
     assert_ne!(status, 402, "known issue: an unpaid name waits for a deposit");
     assert_eq!(status, 410);
 }
+
+#[tokio::test]
+async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
+    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"secret");
+    for query in
+        ["?private=true", "?encrypt", "?wait=false&encrypt=true", "?Name=a", "?name=a&name=b", "?wait-ms=1", "?=1"]
+    {
+        expect_error(fixture.build_upload("first", query, bytes), 400, "bad_request").await;
+    }
+    for name in ["x-amz-server-side-encryption", "x-amz-acl", "x-amz-grant-read", "x-goog-encryption-key", "x-private"]
+    {
+        expect_error(fixture.build_upload("first", "", bytes).header(name, "private"), 400, "bad_request").await;
+    }
+    let document: Value =
+        expect_status(fixture.build_request(Method::GET, "/v1/openapi.json"), 200).await.json().await.unwrap();
+    let file_id = FileDigest::from_bytes(bytes).file_id.to_string();
+    for (route, operations) in document["paths"].as_object().unwrap() {
+        for method in ["get", "post"].into_iter().filter(|method| operations.get(method).is_some()) {
+            for query in ["unknown=1", "wait_ms=1&wait_ms=2", "limit=1&limit=2"] {
+                let path = format!("{}?{query}", route.replace("{file_id}", &file_id));
+                let request = fixture.build_request(method.to_uppercase().parse().unwrap(), &path);
+                expect_error(request.bearer_auth("first"), 400, "bad_request").await;
+            }
+        }
+    }
+    assert_eq!(fixture.network.count_deals(), 0);
+    assert_eq!(std::fs::read_dir(fixture.config.data_dir.join("spool")).unwrap().count(), 0);
+
+    expect_status(fixture.build_request(Method::GET, "/?utm_source=newsletter"), 200).await;
+    fixture.expect_receipt(fixture.build_upload("first", "?", bytes).header("x-private-ip", "1"), 201, bytes).await;
+}
+
+#[tokio::test]
+async fn upload_of_another_account_does_not_change_a_receipt() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"shared");
+    let first_id = fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
+    // After the restart, only the network has the receipt.
+    for is_restarted in [false, true] {
+        if is_restarted {
+            fixture.restart_gateway().await;
+        }
+        for behavior in [Behavior::RefusesUploads, Behavior::DropsUploads] {
+            fixture.network.set_behavior(0..OPERATOR_COUNT, behavior);
+            expect_status(fixture.build_upload("second", "?wait=false", bytes), 202).await;
+            for suffix in ["/receipt?wait_ms=60000", "/receipt"] {
+                assert_eq!(fixture.expect_receipt(fixture.build_read(bytes, suffix), 200, bytes).await, first_id);
+            }
+        }
+    }
+    expect_status(fixture.build_read(bytes, "/receipt").bearer_auth("second"), 202).await;
+}
+
+#[tokio::test]
+async fn unsaved_upload_of_another_account_is_unknown_to_a_token() {
+    let fixture = Fixture::start(GatewayLimits::default()).await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::RefusesUploads);
+    expect_error(fixture.build_upload("first", "", b"failed"), 402, "insufficient_balance").await;
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::DropsUploads);
+    expect_status(fixture.build_upload("first", "?wait=false", b"pending"), 202).await;
+    for (bytes, own_status) in [(&b"failed"[..], 410), (b"pending", 202)] {
+        expect_status(fixture.build_read(bytes, "/receipt").bearer_auth("first"), own_status).await;
+        expect_status(fixture.build_read(bytes, "/receipt"), own_status).await;
+        expect_error(fixture.build_read(bytes, "/receipt").bearer_auth("second"), 404, "not_found").await;
+    }
+}

@@ -21,7 +21,7 @@ const MAX_PAGE_LENGTH: usize = 1000;
 const MAX_SCANNED_ENTRIES: usize = 100_000;
 
 #[derive(Default, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 struct Parameters {
     prefix: String,
     search: String,

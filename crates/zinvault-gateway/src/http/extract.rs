@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{FromRequestParts, Path, Query};
+use axum::extract::{FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, header};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use zinvault_client::wire::{ErrorCode, WireError};
+use zinvault_http::discard_body;
 use zinvault_ledger::ids::FileId;
 
 use crate::accounts::{Account, Accounts};
@@ -30,7 +31,19 @@ impl<S: Send + Sync> FromRequestParts<S> for FileIdParameter {
     }
 }
 
-/// Parses the query string.
+/// The middleware of the API's routes without parameters. The web page takes any query, since links add tracking keys.
+pub(super) async fn check_empty_query(request: Request) -> Result<Request, WireError> {
+    let path = request.uri().path();
+    let Some(query) = request.uri().query().filter(|query| !query.is_empty() && path.starts_with("/v1/")) else {
+        return Ok(request);
+    };
+    let error = WireError::new(ErrorCode::BadRequest, format!("route {path} takes no query, but got {query:?}"));
+    let (parts, body) = request.into_parts();
+    discard_body(&parts.headers, body.into_data_stream());
+    Err(error)
+}
+
+/// Parses the query string. `T` must have `#[serde(deny_unknown_fields)]`.
 pub(super) fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, WireError> {
     // `Query` would replace such bytes, and thus give different names one value.
     if urlencoding::decode(uri.query().unwrap_or_default()).is_err() {

@@ -4,6 +4,7 @@ mod assets;
 mod body;
 mod catalog;
 mod extract;
+mod privacy;
 mod range;
 mod read;
 mod receipt;
@@ -69,18 +70,20 @@ impl Services {
 /// Builds the router of the whole API.
 pub(crate) fn build_router(services: Arc<Services>) -> Router {
     Router::new()
-        .route("/v1/files", post(upload::post_file))
         .route("/v1/files/{file_id}", get(read::get_file))
-        .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
         .route("/v1/files/{file_id}/status", get(status::get_file_status))
         .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))
-        .route("/v1/account/files", get(catalog::list_files))
         .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
         .route("/v1/network", get(status::get_network_activity))
         .route("/v1/receipts/verify", post(verify::verify_receipt))
         .merge(assets::build_router())
+        .route_layer(map_request(extract::check_empty_query))
+        // The handlers below parse their queries, and refuse unknown and repeated keys.
+        .route("/v1/files", post(upload::post_file))
+        .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
+        .route("/v1/account/files", get(catalog::list_files))
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .layer(map_request(check_body_fields))

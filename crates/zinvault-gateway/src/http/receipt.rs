@@ -1,14 +1,16 @@
 //! `GET /v1/files/{file_id}/receipt`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use futures::future::select_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{Client, ClientError, Progress, SERVER_TIMING_HEADER};
@@ -19,6 +21,7 @@ use super::extract::{FileIdParameter, authenticate_account, compute_deadline, pa
 use crate::uploads::{NameId, Upload};
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Parameters {
     #[serde(default)]
     wait_ms: u64,
@@ -49,7 +52,7 @@ fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
 }
 
 /// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
-/// Of the selected deals the earliest counts, except that a request which waits for a pending upload gets its receipt.
+/// Of the selected deals the earliest counts, except that a request which waits for their pending upload gets its receipt.
 pub(super) async fn get_receipt(
     State(services): State<Arc<Services>>,
     FileIdParameter(file_id): FileIdParameter,
@@ -60,7 +63,9 @@ pub(super) async fn get_receipt(
     let deadline = compute_deadline(parameters.wait_ms);
     if let Some(name_id) = &parameters.name_id {
         if timeout_at(deadline, services.uploads.pending_names.wait_for_name(name_id)).await.is_err() {
-            let progress = services.uploads.list_uploads(&file_id).last().map(|upload| upload.get_progress());
+            let is_selected = |upload: &&Arc<Upload>| parameters.account_id.is_none_or(|id| id == upload.account_id);
+            let progress =
+                services.uploads.list_uploads(&file_id).iter().rfind(is_selected).map(|it| it.get_progress());
             return Ok(build_pending_response(file_id, progress.unwrap_or_default()));
         }
         if let Some(failure) =
@@ -104,7 +109,8 @@ async fn wait_for_file(
                     Ok(build_receipt_response(later_receipt.as_ref().unwrap_or(receipt)))
                 }
                 Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
-                    Box::pin(prefer_earlier_receipt(&services.client, receipt, Some(account_id))).await
+                    let earlier_receipt = find_earlier_receipt(&services.client, receipt, Some(account_id)).await?;
+                    Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(receipt)))
                 }
                 // The account may have stored the file through another client since.
                 Some(Err(_)) => match Box::pin(search_network()).await {
@@ -119,33 +125,78 @@ async fn wait_for_file(
             result => return Ok(result?),
         }
     }
-    let uploads = list_uploads();
-    if let Some(upload) = uploads.iter().rfind(|upload| upload.result.get().is_none()) {
-        return wait_for_upload(upload, deadline).await;
+    let mut uploads = list_uploads();
+    if token_account_id.is_some() {
+        uploads.retain(|upload| matches!(upload.result.get(), Some(Ok(_))));
     }
-    let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
-    if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
-        return Box::pin(prefer_earlier_receipt(&services.client, receipt, None)).await;
-    }
-    match (Box::pin(wait_for_network(&services.client, file_id, None, false, deadline)).await, uploads.last()) {
-        (Err(ClientError::NotFound { .. }), Some(failed_upload)) => wait_for_upload(failed_upload, deadline).await,
-        (result, _) => Ok(result?),
+    Box::pin(wait_for_any_account(&services.client, file_id, &uploads, deadline)).await
+}
+
+/// Responds with the earliest receipt of any account. Those of `uploads` that are pending or have failed decide the
+/// response only while no other account has a receipt.
+async fn wait_for_any_account(
+    client: &Client,
+    file_id: FileId,
+    uploads: &[Arc<Upload>],
+    deadline: Instant,
+) -> Result<Response, WireError> {
+    loop {
+        let pending_uploads = Vec::from_iter(uploads.iter().filter(|upload| upload.result.get().is_none()));
+        let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
+        if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
+            let earlier_receipt = find_earlier_receipt(client, receipt, None).await?;
+            return Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(receipt)));
+        }
+        let Some(last_upload) = pending_uploads.last() else {
+            return match (wait_for_network(client, file_id, None, false, deadline).await, uploads.last()) {
+                (Err(ClientError::NotFound { .. }), Some(failed_upload)) => {
+                    wait_for_upload(failed_upload, deadline).await
+                }
+                (result, _) => Ok(result?),
+            };
+        };
+        let position = client.get_chain_position();
+        let is_search_final = match timeout(get_search_timeout(client), client.find_receipt(file_id, None)).await {
+            // An account that sends a saved file again may be replacing lost copies, so it waits for that upload.
+            Ok(Ok(Some(receipt))) if pending_uploads.iter().all(|it| it.account_id != receipt.entry().account_id) => {
+                return Ok(build_receipt_response(&receipt));
+            }
+            Ok(Ok(Some(_)) | Err(ClientError::NotFound { .. })) => true,
+            _ => false,
+        };
+        let results = select_all(pending_uploads.iter().map(|upload| Box::pin(upload.result.wait())));
+        tokio::select! {
+            biased;
+            (result, index, _) = results => if let Ok(receipt) = result {
+                if !is_search_final && let Some(earlier_receipt) = find_earlier_receipt(client, receipt, None).await? {
+                    return Ok(build_receipt_response(&earlier_receipt));
+                }
+                return Ok(build_timed_response(pending_uploads[index], receipt));
+            },
+            () = sleep_until(deadline) => return Ok(build_pending_response(file_id, last_upload.get_progress())),
+            _ = client.wait_for_chain_change(position), if !is_search_final => {}
+        }
     }
 }
 
-/// Responds with the earliest receipt. If the search fails, only an account's first deal stands in for it.
-async fn prefer_earlier_receipt(
+/// Bounds a search whose failure leaves the gateway with an answer of its own.
+fn get_search_timeout(client: &Client) -> Duration {
+    2 * client.network().time_unit()
+}
+
+/// Finds the earliest receipt, if it precedes `known_receipt`. If the search fails, only an account's first deal stands
+/// in for it.
+async fn find_earlier_receipt(
     client: &Client,
     known_receipt: &Receipt,
     account_id: Option<AccountId>,
-) -> Result<Response, WireError> {
-    let search = client.get_receipt(known_receipt.entry().file_id, account_id);
+) -> Result<Option<Receipt>, ClientError> {
+    let search = Box::pin(client.get_receipt(known_receipt.entry().file_id, account_id));
     let receipt = match known_receipt.entry().sequence {
-        0 => tokio::time::timeout(2 * client.network().time_unit(), search).await.ok().and_then(Result::ok),
+        0 => timeout(get_search_timeout(client), search).await.ok().and_then(Result::ok),
         _ => ignore_absence(search.await)?,
     };
-    let earlier_receipt = receipt.filter(|it| it.entry().height < known_receipt.entry().height);
-    Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(known_receipt)))
+    Ok(receipt.filter(|it| it.entry().height < known_receipt.entry().height))
 }
 
 /// Maps `NotFound` to `None`: the network has no deal once the term of a known receipt has ended.

@@ -19,6 +19,7 @@ use zinvault_ledger::ids::FileId;
 use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
+use super::privacy::check_privacy_headers;
 use super::receipt::{build_pending_body, build_timed_response};
 use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
@@ -32,7 +33,7 @@ const REPLACES_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLACES_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 struct Parameters {
     wait: bool,
     wait_ms: u64,
@@ -102,6 +103,7 @@ async fn accept_upload(
 ) -> Result<(Option<Instant>, Submission, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
     let parameters: Parameters = parse_query(uri)?;
+    check_privacy_headers(headers)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
         return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
     }

@@ -10,19 +10,19 @@ use s3s::dto::{CreateMultipartUploadInput, PutObjectInput, UploadPartInput};
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::object::get_header;
+use crate::http::privacy::is_privacy_header;
 
 // Each list of names is separated by spaces. A final `-` matches any rest.
 
 const SIGNATURE_KEYS: &str = "AWSAccessKeyId Expires Signature X-Amz-Algorithm X-Amz-Credential X-Amz-Date \
     X-Amz-Expires X-Amz-Signature X-Amz-SignedHeaders";
-/// The headers that can change the meaning of a request. All others are ignored.
+/// The headers that can change the meaning of a request. All others are ignored, unless they ask for privacy.
 const SIGNIFICANT_HEADERS: &str = "x-amz- if- range content-digest content-range digest repr-digest";
 /// The headers that every operation accepts.
 const COMMON_HEADERS: &str = "x-amz-api-version x-amz-checksum-mode x-amz-content-sha256 x-amz-date \
     x-amz-decoded-content-length x-amz-sdk-checksum-algorithm x-amz-te x-amz-user-agent";
-/// The headers that every operation accepts with these values. rclone sends the ACL `private` by default.
-const COMMON_VALUES: [(&str, &str); 5] = [
-    ("x-amz-acl", "private"),
+/// The headers that every operation accepts with these values.
+const COMMON_VALUES: [(&str, &str); 4] = [
     ("x-amz-acl", "bucket-owner-full-control"),
     ("x-amz-bucket-object-lock-enabled", "false"),
     ("x-amz-storage-class", "STANDARD"),
@@ -96,6 +96,13 @@ fn is_common_header(name: &str, value: &[u8]) -> bool {
     contains_name(COMMON_HEADERS, name) || COMMON_VALUES.iter().any(|it| (it.0, it.1.as_bytes()) == (name, value))
 }
 
+/// Returns whether the header is the ACL `private` of rclone, which sends it when its user has stated no ACL.
+fn is_default_acl(headers: &HeaderMap, name: &HeaderName, value: &HeaderValue) -> bool {
+    name == "x-amz-acl"
+        && value == "private"
+        && get_header(headers, "user-agent").is_some_and(|it| it.starts_with("rclone/"))
+}
+
 /// Returns the decoded keys and values of the query.
 pub(super) fn parse_query(uri: &Uri) -> Vec<(String, String)> {
     Query::try_from_uri(uri).map(|query| query.0).unwrap_or_default()
@@ -126,8 +133,14 @@ fn check_parameters(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result
             return Err(s3_error!(NotImplemented, "the query key {key:?} is not implemented for {operation}"));
         }
     }
-    for (name, value) in headers.iter().filter(|(name, _)| contains_name(SIGNIFICANT_HEADERS, name.as_str())) {
-        if !contains_name(header_names, name.as_str()) && !is_common_header(name.as_str(), value.as_bytes()) {
+    for (name, value) in headers {
+        if is_common_header(name.as_str(), value.as_bytes()) || is_default_acl(headers, name, value) {
+            continue;
+        }
+        if is_privacy_header(name) {
+            return Err(s3_error!(NotImplemented, "the header {name} is not implemented: every object is public"));
+        }
+        if contains_name(SIGNIFICANT_HEADERS, name.as_str()) && !contains_name(header_names, name.as_str()) {
             return Err(s3_error!(NotImplemented, "the header {name} is not implemented for {operation}"));
         }
     }
