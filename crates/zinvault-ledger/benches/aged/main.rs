@@ -92,7 +92,7 @@ fn measure_blocks(name: &str, workload: &mut Workload, block_count: usize) {
     println!("    {:?}", workload.counts);
 }
 
-fn measure_state(volume_count: u64, path: &Path) {
+fn measure_state(volume_count: u64, path: &Path, failed_count: usize) {
     let mut network = ModelNetwork::new(build_aged_genesis(volume_count), 0);
     let header: Header = codec::decode(&std::fs::read(path.with_extension("header")).unwrap(), usize::MAX).unwrap();
     let (mut file, initial_mib) = (File::open(path).unwrap(), read_resident_mib());
@@ -110,23 +110,22 @@ fn measure_state(volume_count: u64, path: &Path) {
     network.chain.state = state;
     let mut workload = Workload::new(network);
     measure_blocks("peak load", &mut workload, PEAK_BLOCK_COUNT);
-    for failed_count in [OPERATOR_COUNT / 10, OPERATOR_COUNT / 5] {
-        let mut workload = workload.clone();
-        workload.stop_operators(failed_count);
-        measure_blocks(&format!("{failed_count} operators fail"), &mut workload, FAILURE_BLOCK_COUNT);
-    }
+    workload.stop_operators(failed_count);
+    measure_blocks(&format!("{failed_count} operators fail"), &mut workload, FAILURE_BLOCK_COUNT);
 }
 
-fn run_step(step: &str, volume_count: &str, path: &Path) {
-    let status = Command::new(std::env::current_exe().unwrap()).args([step, volume_count]).arg(path).status().unwrap();
-    assert!(status.success(), "step {step} ended with {status}");
+fn run_step(step: &[&str], path: &Path) {
+    let status = Command::new(std::env::current_exe().unwrap()).args(step).arg(path).status().unwrap();
+    assert!(status.success(), "step {step:?} ended with {status}");
 }
 
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench"));
     let volume_counts = match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["generate", volume_count, path] => return generate_snapshot(volume_count.parse().unwrap(), path.as_ref()),
-        ["measure", volume_count, path] => return measure_state(volume_count.parse().unwrap(), path.as_ref()),
+        ["measure", volume_count, failed_count, path] => {
+            return measure_state(volume_count.parse().unwrap(), path.as_ref(), failed_count.parse().unwrap());
+        }
         [] => vec!["40000", "400000"],
         ref volume_counts => volume_counts.to_vec(),
     };
@@ -136,8 +135,10 @@ fn main() {
     for volume_count in volume_counts {
         let path = directory.join(format!("{volume_count}.snapshot"));
         if !path.with_extension("header").exists() {
-            run_step("generate", volume_count, &path);
+            run_step(&["generate", volume_count], &path);
         }
-        run_step("measure", volume_count, &path);
+        for failed_count in ["60", "120"] {
+            run_step(&["measure", volume_count, failed_count], &path);
+        }
     }
 }

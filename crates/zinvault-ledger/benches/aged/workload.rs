@@ -36,11 +36,10 @@ pub struct Counts {
     completed_repairs: usize,
 }
 
-#[derive(Clone)]
 pub struct Workload {
     pub counts: Counts,
     network: ModelNetwork,
-    /// The volumes with unsaved deals or unattested seal records.
+    /// The volumes with unsaved deals or with a seal record in the last block.
     active_ids: BTreeSet<VolumeId>,
     heartbeat_requests: Vec<VerifiedBatch>,
 }
@@ -49,14 +48,10 @@ fn omit_signature(key: PublicKey) -> KeyedSignature {
     KeyedSignature { key, signature: Signature::ZERO }
 }
 
-fn is_active(volume: &Volume) -> bool {
-    volume.has_waiting_receipts() || volume.list_attestable_replicas().any(|replica| !replica.unattested().is_empty())
-}
-
 impl Workload {
     pub fn new(mut network: ModelNetwork) -> Self {
         network.block_interval_ms = BLOCK_INTERVAL_MS;
-        let active_ids = network.state().list_busy_volumes().filter(|it| is_active(it)).map(|it| it.id).collect();
+        let active_ids = network.state().list_busy_volumes().map(|volume| volume.id).collect();
         Self { counts: Counts::default(), network, active_ids, heartbeat_requests: Vec::new() }
     }
 
@@ -82,6 +77,8 @@ impl Workload {
             chain.state = built.applied.state.clone();
             built
         });
+        let state = &built.applied.state;
+        self.active_ids.retain(|&volume_id| state.get_volume(volume_id).is_some_and(Volume::has_waiting_receipts));
         self.counts.deals += built.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>();
         for outcome in &built.applied.outcomes {
             match *outcome {
@@ -95,7 +92,6 @@ impl Workload {
                 _ => {}
             }
         }
-        self.active_ids.retain(|&volume_id| built.applied.state.get_volume(volume_id).is_some_and(is_active));
         (built.block.header().clone(), cost)
     }
 
