@@ -25,6 +25,7 @@ pub mod obligation;
 pub mod operator;
 pub mod outcome;
 pub mod pace;
+mod parallel;
 pub mod parameters;
 pub mod parity;
 pub mod proposal;

@@ -11,7 +11,7 @@ use crate::deal::{DealEntry, VolumePrefix};
 use crate::ids::{AccountId, CHUNK_BYTES, FileId, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::parameters::Parameters;
 use crate::saved::SavedProof;
-use crate::state::State;
+use crate::state::{State, VolumeSummary, get_operator_bit};
 use crate::transition::seals::compute_sealing_ms;
 use crate::volume::Volume;
 
@@ -228,11 +228,6 @@ impl Volume {
         [own_id, self.parity.coverage.map(|coverage| coverage.group_id), pending_id].into_iter().flatten()
     }
 
-    /// Returns whether the volume is a member that the group `group_id` covers or is about to cover.
-    pub(crate) fn uses_group(&self, group_id: VolumeId) -> bool {
-        !self.is_shard() && self.list_group_ids().any(|id| id == group_id)
-    }
-
     pub(crate) fn get_sorted_holder_ids(&self) -> [OperatorId; REPLICA_COUNT] {
         let mut holder_ids = self.holder_ids();
         holder_ids.sort_unstable();
@@ -285,10 +280,18 @@ impl State {
 
     /// Lists the members and then the shards of the recorded group `group_id`.
     pub fn list_group_volumes(&self, group_id: VolumeId) -> impl Iterator<Item = &Volume> {
-        let volume_ids = self.find_group_members(group_id).into_iter().flat_map(move |members| {
+        self.list_group_volume_ids(group_id).filter_map(|volume_id| self.get_volume(volume_id))
+    }
+
+    /// Does [`Self::list_group_volumes`] without decoding them.
+    pub(crate) fn list_group_summaries(&self, group_id: VolumeId) -> impl Iterator<Item = &VolumeSummary> {
+        self.list_group_volume_ids(group_id).filter_map(|volume_id| self.get_volume_summary(volume_id))
+    }
+
+    pub(crate) fn list_group_volume_ids(&self, group_id: VolumeId) -> impl Iterator<Item = VolumeId> {
+        self.find_group_members(group_id).into_iter().flat_map(move |members| {
             members.iter().map(|member| member.volume_id).chain((group_id..).take(SHARD_COUNT))
-        });
-        volume_ids.filter_map(|volume_id| self.get_volume(volume_id))
+        })
     }
 
     /// Returns whether all saved files of `volume` can be decoded from the other volumes that `is_readable` accepts.
@@ -303,7 +306,13 @@ impl State {
     /// Lists the operators that, as replacements in `volume`, could give three volumes of a group the same holders.
     pub(crate) fn list_correlated_operators(&self, volume: &Volume) -> Vec<OperatorId> {
         let mut operator_ids = Vec::new();
-        for other in volume.list_group_ids().flat_map(|group_id| self.list_group_volumes(group_id)) {
+        let may_be_correlated = |other: &&VolumeSummary| {
+            let shared =
+                volume.replicas.iter().filter(|it| other.replica_mask & get_operator_bit(&it.operator_id) != 0);
+            shared.count() >= REPLICA_COUNT - 1
+        };
+        let summaries = volume.list_group_ids().flat_map(|group_id| self.list_group_summaries(group_id));
+        for other in summaries.filter(may_be_correlated).filter_map(|other| self.get_volume(other.id)) {
             let other_ids = other.replicas.iter().map(|replica| replica.operator_id);
             if other_ids.clone().filter(|id| volume.find_replica(id).is_some()).count() >= REPLICA_COUNT - 1 {
                 operator_ids.extend(other_ids);

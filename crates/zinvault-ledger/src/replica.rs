@@ -6,6 +6,7 @@ use zinvault_seal::Hash;
 
 use crate::attestation::UnsettledVersions;
 use crate::chunk_proof::ReplicaVersion;
+use crate::deal::VolumePrefix;
 use crate::ids::{Credits, Height, OperatorId};
 use crate::obligation::Obligation;
 use crate::parameters::Parameters;
@@ -111,6 +112,11 @@ impl Replica {
     /// Returns whether the operator is one of the volume's three holders.
     pub fn is_holder(&self) -> bool {
         self.status != ReplicaStatus::Repairing
+    }
+
+    /// Returns whether `prefix` has chunks, and the operator is a holder whose recorded copy covers them.
+    pub(crate) fn holds_prefix(&self, prefix: &VolumePrefix) -> bool {
+        self.is_holder() && (1..=self.version.sealed_chunk_count).contains(&prefix.chunk_count)
     }
 
     /// Returns whether the operator is a holder and its copy is not suspended.

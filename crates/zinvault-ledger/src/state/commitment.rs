@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use super::id_window::IdWindow;
-use super::merkle_map::{MapKey, MapProof, MapValue};
+use super::merkle_map::{MapKey, MapProof, MapValue, MerkleMap};
 use super::recent_ids::RecentIds;
 use super::snapshot_length::{read_snapshot_prefix, verify_snapshot_length};
+use super::volume_entry::{VOLUME_BATCH_LENGTH, VolumeEntry};
 use super::{Constants, Globals, State};
 use crate::account::Account;
 use crate::codec::{DecodeError, hash_and_measure, hash_value};
@@ -114,18 +115,16 @@ impl State {
     }
 
     fn compute_root_parts(&self) -> RootParts {
-        let (version, globals_hash) = (self.protocol_version(), self.hash_globals());
+        let version = self.protocol_version();
+        // The globals' hash covers the volumes' length, and would hash them on one thread.
+        let volumes_root = self.volumes.compute_root_in_parallel(version);
+        let globals_hash = self.hash_globals();
         let rest_hash = if version == 1 {
             globals_hash
         } else {
             hash_rest(globals_hash, self.ledger_time_ms(), self.parameters(), self.proposals())
         };
-        [
-            self.accounts.compute_root(version),
-            self.operators.compute_root(version),
-            self.volumes.compute_root(version),
-            rest_hash,
-        ]
+        [self.accounts.compute_root(version), self.operators.compute_root(version), volumes_root, rest_hash]
     }
 
     /// Computes the tip header's `state_root`.
@@ -152,7 +151,9 @@ impl State {
     /// Proves a volume or its absence.
     pub fn prove_volume(&self, volume_id: VolumeId) -> VolumeProof {
         StateProof {
-            map_proof: self.volumes.build_proof(self.protocol_version(), volume_id),
+            map_proof: self
+                .volumes
+                .build_proof_with(self.protocol_version(), volume_id, |it| it.peek_volume().into_owned()),
             root_parts: self.compute_root_parts(),
         }
     }
@@ -205,7 +206,7 @@ impl State {
         let version = header.protocol_version;
         let mut globals = Globals::read_layout(version, reader)?;
         let (accounts, operators) = (Layout::read_layout(version, reader)?, Layout::read_layout(version, reader)?);
-        let volumes = Layout::read_layout(version, reader)?;
+        let volumes = MerkleMap::read_in_parallel(version, reader, VOLUME_BATCH_LENGTH, VolumeEntry::pack_if_idle)?;
         let recent_ids = match version {
             1 => IdWindow::deserialize_reader(reader)?.into(),
             _ => RecentIds::deserialize_reader(reader)?,
@@ -219,14 +220,6 @@ impl State {
         }
         let (constants, tip_hash) = (Constants::from_genesis(genesis), header.compute_hash());
         Ok(Self { constants, tip_hash, globals, accounts, operators, volumes, recent_ids, index: Default::default() })
-    }
-
-    /// Rebuilds the index, which depends on the parameters.
-    pub(crate) fn rebuild_index(&mut self) {
-        self.index = Default::default();
-        for volume in self.volumes.values() {
-            self.index.update(None, Some(volume), &self.globals.parameters);
-        }
     }
 
     /// Rebuilds what depends on the protocol version.

@@ -1,13 +1,14 @@
 //! Look-up structures that are functions of the state, and therefore neither hashed nor stored.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{self, Excluded, Unbounded};
+use std::ops::Bound::{self, Unbounded};
 
 use imbl::{OrdMap, OrdSet};
 
 use super::State;
 use super::operator_timers::OperatorTimers;
 use super::repair_queue::RepairRequest;
+use super::replica_set::{AssignedCopy, KeySet, ReplicaSet};
 use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::{Demander, ObligationId};
 use crate::parameters::Parameters;
@@ -19,13 +20,10 @@ use crate::volume::{Replica, ReplicaStatus, Volume};
 /// With more busy volumes than this, a block changes more of them than a typical operator has.
 const MASS_FAILURE_VOLUME_COUNT: usize = 1_024;
 
-/// A set of copies that can be listed by operator.
-pub(crate) type ReplicaSet = OrdSet<(OperatorId, VolumeId)>;
-
 #[derive(Clone, Default)]
 pub(crate) struct VolumeIndex {
     pub(super) operators: OperatorTimers,
-    pub(crate) assigned: ReplicaSet,
+    pub(crate) assigned: ReplicaSet<AssignedCopy>,
     pub(crate) unsealed: ReplicaSet,
     pub(crate) obligated: ReplicaSet,
     /// The replacements, the incomplete standbys, and all copies of open volumes.
@@ -74,7 +72,7 @@ impl VolumeIndex {
     /// Replaces the entries of `old` by those of `new`, two versions of one volume.
     pub(crate) fn update(&mut self, old: Option<&Volume>, new: Option<&Volume>, parameters: &Parameters) {
         let change = [old, new];
-        update_set(&mut self.assigned, change, |volume| list_replica_keys(volume, |_| true));
+        update_set(&mut self.assigned, change, |volume| AssignedCopy::list_for(volume, parameters));
         update_set(&mut self.unsealed, change, |volume| {
             list_replica_keys(volume, |replica| volume.needs_sealing_by(&replica.operator_id))
         });
@@ -86,9 +84,8 @@ impl VolumeIndex {
             list_standby_keys(volume, |operator_id| volume.needs_standby_copy_by(operator_id))
         });
         update_set(&mut self.growing, change, |volume| {
-            let mut keys = list_replica_keys(volume, |replica| volume.is_open() || !replica.is_holder());
-            keys.extend(list_standby_keys(volume, |id| volume.is_open() || volume.needs_standby_copy_by(id)));
-            keys
+            list_replica_keys(volume, |replica| volume.is_open() || !replica.is_holder())
+                .chain(list_standby_keys(volume, |id| volume.is_open() || volume.needs_standby_copy_by(id)))
         });
         update_set(&mut self.evictable_standbys, change, |volume| {
             let is_last = |id| volume.list_protecting_standbys().map(|standby| standby.operator_id).eq([id]);
@@ -145,6 +142,12 @@ impl State {
     /// Lists the volumes in which the operator is a standby.
     pub fn list_standby_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
         self.list_indexed_volumes(&self.index.standbys, *operator_id)
+    }
+
+    /// Lists the ids of the volumes in which the operator is a holder or a replacement, and then a standby.
+    pub fn list_copy_volume_ids(&self, operator_id: &OperatorId) -> impl Iterator<Item = VolumeId> + use<'_> {
+        let volume_ids = self.list_operator_copies(operator_id).map(|copy| copy.volume_id);
+        volume_ids.chain(self.index.standbys.list_copies(operator_id))
     }
 
     /// Lists the volumes for which [`Volume::needs_standby_copy_by`] holds.
@@ -221,10 +224,7 @@ impl State {
 
     /// Lists the operators that have such a volume.
     pub(crate) fn list_unresponsive_holder_ids(&self) -> impl Iterator<Item = OperatorId> {
-        let find_first = |start: Bound<(OperatorId, VolumeId)>| {
-            self.index.unresponsive.range((start, Unbounded)).next().map(|(operator_id, _)| *operator_id)
-        };
-        std::iter::successors(find_first(Unbounded), move |id| find_first(Excluded((*id, VolumeId::MAX))))
+        self.index.unresponsive.list_operator_ids()
     }
 
     /// Lists the operator's volumes, in this state or in `other`, that may differ between the two.
@@ -232,15 +232,10 @@ impl State {
     /// For states with a recent common ancestor, the time grows with the volumes that changed since that ancestor. In
     /// a mass failure, where thousands do, it grows with the operator's own volumes instead.
     pub fn list_changed_volumes(&self, other: &Self, operator_id: &OperatorId) -> BTreeSet<VolumeId> {
-        let list_ids = |state: &Self| {
-            let keys = state.index.assigned.range((*operator_id, 0)..=(*operator_id, VolumeId::MAX));
-            let standby_ids = state.list_standby_volumes(operator_id).map(|volume| volume.id);
-            Vec::from_iter(keys.map(|(_, volume_id)| *volume_id).chain(standby_ids))
-        };
         if self.index.busy.len() > MASS_FAILURE_VOLUME_COUNT {
-            let get_address = |state: &Self, volume_id| state.get_volume(volume_id).map(std::ptr::from_ref);
-            let mut volume_ids = BTreeSet::from_iter([list_ids(self), list_ids(other)].concat());
-            volume_ids.retain(|&volume_id| get_address(self, volume_id) != get_address(other, volume_id));
+            let volume_ids = self.list_copy_volume_ids(operator_id).chain(other.list_copy_volume_ids(operator_id));
+            let mut volume_ids = BTreeSet::from_iter(volume_ids);
+            volume_ids.retain(|&volume_id| self.volumes.may_differ_at(&other.volumes, volume_id));
             return volume_ids;
         }
         let mut volume_ids = BTreeSet::new();
@@ -251,24 +246,39 @@ impl State {
     }
 
     /// Visits the volumes of this state and of `other` that differ between the two, and possibly some equal ones.
-    pub fn visit_changed_volumes(&self, other: &Self, visit: impl FnMut(&Volume)) {
-        self.volumes.visit_changes(&other.volumes, visit);
+    pub fn visit_changed_volumes(&self, other: &Self, mut visit: impl FnMut(&Volume)) {
+        self.volumes.visit_differences(&other.volumes, |entry| visit(&entry.peek_volume()));
     }
+
+    /// Lists the ids of the volumes that [`Self::visit_changed_volumes`] visits, without decoding them.
+    pub fn list_changed_volume_ids(&self, other: &Self) -> BTreeSet<VolumeId> {
+        let mut volume_ids = Vec::new();
+        self.volumes.visit_differences(&other.volumes, |entry| volume_ids.push(entry.summary.id));
+        BTreeSet::from_iter(volume_ids)
+    }
+}
+
+/// Returns the items of the old and of the new volume, or `None` if they are equal, which most are.
+fn find_changed_items<'a, T: PartialEq, I: IntoIterator<Item = T>>(
+    change: [Option<&'a Volume>; 2],
+    list_items: impl Fn(&'a Volume) -> I,
+) -> Option<[Vec<T>; 2]> {
+    let list_both = || change.map(|volume| volume.into_iter().flat_map(&list_items));
+    let [old_items, new_items] = list_both();
+    old_items.ne(new_items).then(|| list_both().map(Vec::from_iter))
 }
 
 /// Leaves unchanged keys alone, because each write copies a node that other states share. Returns whether the
 /// volume's keys have changed.
-fn update_set<K: Ord + Copy, I: IntoIterator<Item = K>>(
-    set: &mut OrdSet<K>,
-    change: [Option<&Volume>; 2],
-    list_keys: impl Fn(&Volume) -> I,
+fn update_set<'a, K: Ord + Copy, I: IntoIterator<Item = K>>(
+    set: &mut impl KeySet<K>,
+    change: [Option<&'a Volume>; 2],
+    list_keys: impl Fn(&'a Volume) -> I,
 ) -> bool {
-    let [old_keys, new_keys] = change.map(|volume| volume.into_iter().flat_map(&list_keys).collect::<Vec<_>>());
-    for key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
-        set.remove(key);
-    }
-    set.extend(new_keys.iter().copied().filter(|key| !old_keys.contains(key)));
-    old_keys != new_keys
+    let Some([old_keys, new_keys]) = find_changed_items(change, list_keys) else { return false };
+    old_keys.iter().filter(|key| !new_keys.contains(key)).for_each(|key| set.remove_key(key));
+    new_keys.iter().filter(|key| !old_keys.contains(key)).for_each(|key| set.insert_key(*key));
+    true
 }
 
 fn update_count(count: &mut u64, change: [Option<&Volume>; 2], is_counted: impl Fn(&Volume) -> bool) {
@@ -282,7 +292,7 @@ fn update_sums(
     change: [Option<&Volume>; 2],
     list_terms: impl Fn(&Volume) -> Vec<(OperatorId, u64)>,
 ) -> bool {
-    let [old_terms, new_terms] = change.map(|volume| volume.map(&list_terms).unwrap_or_default());
+    let Some([old_terms, new_terms]) = find_changed_items(change, list_terms) else { return false };
     for (operator_id, amount) in new_terms.iter().filter(|term| !old_terms.contains(term)) {
         *sums.entry(*operator_id).or_default() += amount;
     }
@@ -290,15 +300,21 @@ fn update_sums(
         let sum = sums.remove(operator_id).unwrap_or(0) - amount;
         sums.extend((sum > 0).then_some((*operator_id, sum)));
     }
-    old_terms != new_terms
+    true
 }
 
-fn list_replica_keys(volume: &Volume, predicate: impl Fn(&&Replica) -> bool) -> Vec<(OperatorId, VolumeId)> {
-    volume.replicas.iter().filter(predicate).map(|replica| (replica.operator_id, volume.id)).collect()
+fn list_replica_keys(
+    volume: &Volume,
+    predicate: impl Fn(&&Replica) -> bool,
+) -> impl Iterator<Item = (OperatorId, VolumeId)> {
+    volume.replicas.iter().filter(predicate).map(|replica| (replica.operator_id, volume.id))
 }
 
-fn list_standby_keys(volume: &Volume, predicate: impl Fn(&OperatorId) -> bool) -> Vec<(OperatorId, VolumeId)> {
-    volume.standbys.copies.iter().map(|it| it.operator_id).filter(predicate).map(|id| (id, volume.id)).collect()
+fn list_standby_keys(
+    volume: &Volume,
+    predicate: impl Fn(&OperatorId) -> bool,
+) -> impl Iterator<Item = (OperatorId, VolumeId)> {
+    volume.standbys.copies.iter().map(|it| it.operator_id).filter(predicate).map(|id| (id, volume.id))
 }
 
 fn is_busy(volume: &Volume) -> bool {

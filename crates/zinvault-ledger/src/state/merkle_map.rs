@@ -12,7 +12,14 @@ use zinvault_seal::Hash;
 use crate::codec::{hash_and_measure, hash_value};
 use crate::ids::{AccountId, OperatorId, VolumeId};
 use crate::layout::{InVersion, Layout};
+use crate::parallel::map_in_parallel;
 use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
+
+/// The depth of the subtrees that several threads hash after many changes.
+const SPLIT_DEPTH: u32 = 10;
+/// Fewer changed subtrees than this are not worth a thread.
+const MIN_PARALLEL_SUBTREE_COUNT: usize = 384;
+const SUBTREE_BATCH_LENGTH: usize = 32;
 
 /// A key of fixed length.
 pub trait MapKey: Copy + Eq + BorshSerialize + BorshDeserialize {
@@ -65,7 +72,7 @@ fn find_first_different_bit<K: MapKey>(left: K, right: K) -> Option<u8> {
 }
 
 /// Returns the hash and the encoded length of an entry.
-fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl MapValue) -> (Hash, u64) {
+fn hash_entry(version: ProtocolVersion, key: &impl MapKey, value: &impl Layout) -> (Hash, u64) {
     hash_and_measure("map-entry", &(key, InVersion(version, value)))
 }
 
@@ -86,7 +93,7 @@ struct Node<K, V> {
     content: Content<K, V>,
 }
 
-impl<K: MapKey, V: MapValue> Node<K, V> {
+impl<K: MapKey, V: Clone + Layout> Node<K, V> {
     fn new(content: Content<K, V>) -> Arc<Self> {
         Arc::new(Self { hash: OnceLock::new(), content })
     }
@@ -121,13 +128,33 @@ impl<K: MapKey, V: MapValue> Node<K, V> {
         }
     }
 
-    /// Visits the entries of either trie that the other one does not share.
-    fn visit_unshared(tries: [Option<&Arc<Self>>; 2], visit: &mut impl FnMut(&V)) {
+    /// Returns whether two nodes are known to have the same entries, by their address or their cached hashes.
+    fn is_equivalent(first: &Arc<Self>, second: &Arc<Self>) -> bool {
+        Arc::ptr_eq(first, second) || first.hash.get().is_some_and(|hash| second.hash.get() == Some(hash))
+    }
+
+    /// Collects the nodes without a cached hash that lie `depth` levels below this one.
+    fn collect_unhashed<'a>(&'a self, depth: u32, nodes: &mut Vec<&'a Self>) {
+        match &self.content {
+            _ if self.hash.get().is_some() => {}
+            Content::Branch(_, children) if depth > 0 => {
+                children.iter().for_each(|child| child.collect_unhashed(depth - 1, nodes));
+            }
+            _ => nodes.push(self),
+        }
+    }
+
+    /// Visits the entries of either trie, except those below a pair of nodes for which `is_shared` holds.
+    fn visit_unshared(
+        tries: [Option<&Arc<Self>>; 2],
+        is_shared: fn(&Arc<Self>, &Arc<Self>) -> bool,
+        visit: &mut impl FnMut(&V),
+    ) {
         let get_bit_index = |node: &Option<&Arc<Self>>| match node.map(|node| &node.content) {
             Some(Content::Branch(bit_index, _)) => Some(*bit_index),
             _ => None,
         };
-        if matches!(tries, [Some(first), Some(second)] if Arc::ptr_eq(first, second)) {
+        if matches!(tries, [Some(first), Some(second)] if is_shared(first, second)) {
             return;
         }
         let Some(split_index) = tries.iter().filter_map(get_bit_index).min() else {
@@ -138,7 +165,7 @@ impl<K: MapKey, V: MapValue> Node<K, V> {
                 Content::Branch(bit_index, children) if *bit_index == split_index => Some(&children[side]),
                 _ => node.filter(|node| get_bit(node.find_first().0, split_index) == side),
             });
-            Self::visit_unshared(halves, visit);
+            Self::visit_unshared(halves, is_shared, visit);
         }
     }
 
@@ -185,7 +212,7 @@ impl<K, V> Default for MerkleMap<K, V> {
     }
 }
 
-impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
+impl<K: MapKey, V: Clone + Layout> MerkleMap<K, V> {
     pub(crate) fn get(&self, key: K) -> Option<&V> {
         let (closest_key, value) = self.root.as_ref()?.find_closest(key, |_, _| {});
         (closest_key == key).then_some(value)
@@ -201,7 +228,21 @@ impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
 
     /// Returns the value that `key` had.
     pub(crate) fn insert(&mut self, key: K, value: impl Into<Arc<V>>) -> Option<Arc<V>> {
-        let entry = Node::new(Content::Entry(key, value.into()));
+        self.insert_node(key, Node::new(Content::Entry(key, value.into())))
+    }
+
+    /// Replaces the value of `key`, which must exist, by one with the same encoding. The cached hashes stay.
+    pub(crate) fn replace_with_equivalent(&mut self, key: K, value: V) {
+        let Some(mut node) = self.root.as_mut() else { return };
+        loop {
+            match &mut Arc::make_mut(node).content {
+                Content::Branch(bit_index, children) => node = &mut children[get_bit(key, *bit_index)],
+                Content::Entry(_, old_value) => return *old_value = Arc::new(value),
+            }
+        }
+    }
+
+    fn insert_node(&mut self, key: K, entry: Arc<Node<K, V>>) -> Option<Arc<V>> {
         let Some(root) = &mut self.root else {
             self.root = Some(entry);
             return None;
@@ -256,7 +297,27 @@ impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
 
     /// Visits the values of both maps that are not shared with the other. Its time grows with their number.
     pub(crate) fn visit_changes(&self, other: &Self, mut visit: impl FnMut(&V)) {
-        Node::visit_unshared([self.root.as_ref(), other.root.as_ref()], &mut visit);
+        Node::visit_unshared([self.root.as_ref(), other.root.as_ref()], Arc::ptr_eq, &mut visit);
+    }
+
+    /// Like [`Self::visit_changes`], but also skips values whose cached hashes are equal. What it visits thus depends on
+    /// the node's history, and no rule may depend on it.
+    pub(crate) fn visit_differences(&self, other: &Self, mut visit: impl FnMut(&V)) {
+        Node::visit_unshared([self.root.as_ref(), other.root.as_ref()], Node::is_equivalent, &mut visit);
+    }
+
+    /// Returns false only if both maps have the same value for `key`, or both have none.
+    pub(crate) fn may_differ_at(&self, other: &Self, key: K) -> bool {
+        let mut nodes = [&self.root, &other.root].map(Option::as_ref);
+        for node in nodes.iter_mut().flatten() {
+            while let Content::Branch(bit_index, children) = &node.content {
+                *node = &children[get_bit(key, *bit_index)];
+            }
+        }
+        match nodes.map(|node| node.filter(|node| node.find_first().0 == key)) {
+            [Some(first), Some(second)] => !Node::is_equivalent(first, second),
+            [first, second] => first.is_some() || second.is_some(),
+        }
     }
 
     pub(crate) fn compute_root(&self, version: ProtocolVersion) -> Hash {
@@ -269,13 +330,49 @@ impl<K: MapKey, V: MapValue> MerkleMap<K, V> {
     }
 
     pub(crate) fn build_proof(&self, version: ProtocolVersion, key: K) -> MapProof<K, V> {
+        self.build_proof_with(version, key, V::clone)
+    }
+
+    /// Builds a proof whose value is the result of `convert`, which must keep the encoding.
+    pub(crate) fn build_proof_with<T>(&self, version: ProtocolVersion, key: K, convert: fn(&V) -> T) -> MapProof<K, T> {
         let mut siblings = Vec::new();
         let closest_entry = self.root.as_ref().map(|root| {
             let (closest_key, value) =
                 root.find_closest(key, |bit_index, sibling| siblings.push((bit_index, sibling.compute_hash(version))));
-            (closest_key, V::clone(value))
+            (closest_key, convert(value))
         });
         MapProof { version, closest_entry, siblings }
+    }
+}
+
+impl<K: MapKey + Send + Sync, V: Clone + Layout + Send + Sync> MerkleMap<K, V> {
+    /// Does [`Self::compute_root`], on several threads if many entries have changed.
+    pub(crate) fn compute_root_in_parallel(&self, version: ProtocolVersion) -> Hash {
+        let mut subtrees = Vec::new();
+        self.root.iter().for_each(|root| root.collect_unhashed(SPLIT_DEPTH, &mut subtrees));
+        if subtrees.len() >= MIN_PARALLEL_SUBTREE_COUNT {
+            map_in_parallel(subtrees.into_iter(), SUBTREE_BATCH_LENGTH, |node| node.compute_hash(version), |_| {});
+        }
+        self.compute_root(version)
+    }
+
+    /// Reads a map whose values have the encoding of `T`. Other threads convert and hash them, `batch_length` at a time.
+    pub(crate) fn read_in_parallel<T: Layout + Send>(
+        version: ProtocolVersion,
+        reader: &mut impl Read,
+        batch_length: usize,
+        convert: fn(&T) -> V,
+    ) -> std::io::Result<Self> {
+        let (entry_count, mut map, mut result) = (u32::deserialize_reader(reader)?, Self::default(), Ok(()));
+        let mut read_entry = || Ok((K::deserialize_reader(reader)?, T::read_layout(version, reader)?));
+        let entries = (0..entry_count).map_while(|_| read_entry().map_err(|error| result = Err(error)).ok()).fuse();
+        let build_node = |(key, value): &(K, T)| {
+            let node = Node::new(Content::Entry(*key, Arc::new(convert(value))));
+            node.compute_hash(version);
+            (*key, node)
+        };
+        map_in_parallel(entries, batch_length, build_node, |(key, node)| drop(map.insert_node(*key, node.clone())));
+        result.map(|()| map)
     }
 }
 
@@ -291,7 +388,7 @@ impl<K: MapKey, V: MapValue> BorshDeserialize for MerkleMap<K, V> {
     }
 }
 
-impl<K: MapKey, V: MapValue> Layout for MerkleMap<K, V> {
+impl<K: MapKey, V: Clone + Layout> Layout for MerkleMap<K, V> {
     fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> std::io::Result<()> {
         self.iter().map(|(key, value)| (key, InVersion(version, value))).collect::<Vec<_>>().serialize(writer)
     }
@@ -301,7 +398,7 @@ impl<K: MapKey, V: MapValue> Layout for MerkleMap<K, V> {
     }
 }
 
-fn read_map<K: MapKey, V: MapValue, R: Read>(
+fn read_map<K: MapKey, V: Clone + Layout, R: Read>(
     reader: &mut R,
     read_value: impl Fn(&mut R) -> std::io::Result<V>,
 ) -> std::io::Result<MerkleMap<K, V>> {
@@ -383,12 +480,16 @@ mod tests {
             map.visit_changes(&clone, |value| changed_values.push(*value));
             assert!(changed_values.iter().eq(model.get(&key).into_iter().chain(clone_model.get(&key))));
             assert_eq!(map.compute_root(PROTOCOL_VERSION) == clone_root, model == clone_model);
+            assert_eq!(map.may_differ_at(&clone, key), model != clone_model);
             assert_eq!(
                 map.build_proof(PROTOCOL_VERSION, key).evaluate(key),
                 (map.compute_root(PROTOCOL_VERSION), model.get(&key))
             );
             let rebuilt: MerkleMap<u32, u64> = borsh::from_slice(&borsh::to_vec(&map).unwrap()).unwrap();
             assert_eq!(rebuilt.compute_root(PROTOCOL_VERSION), map.compute_root(PROTOCOL_VERSION));
+            let mut different_values = Vec::new();
+            rebuilt.visit_differences(&clone, |value| different_values.push(*value));
+            assert_eq!(different_values, changed_values);
         }
     }
 

@@ -9,11 +9,13 @@ mod merkle_map;
 mod operator_timers;
 mod recent_ids;
 pub(crate) mod repair_queue;
+mod replica_set;
 mod snapshot_length;
 mod storage_factor;
 mod terms;
 mod transfers;
 mod usage;
+mod volume_entry;
 mod withholdings;
 
 use std::collections::VecDeque;
@@ -27,15 +29,19 @@ pub(crate) use self::clock::Clock;
 pub use self::commitment::{
     AccountProof, OperatorProof, ParametersProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
 };
-use self::index::{ReplicaSet, VolumeIndex};
+use self::index::VolumeIndex;
 use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
 use self::recent_ids::RecentIds;
 pub(crate) use self::recent_ids::{DISPUTED_TIME_MS, NewIds};
+pub use self::replica_set::AssignedCopy;
+use self::replica_set::ReplicaSet;
 pub use self::snapshot_length::verify_snapshot_length;
 pub(crate) use self::transfers::TransferList;
 pub use self::transfers::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind, TransferProof};
 pub(crate) use self::usage::compute_queue_distance;
+use self::volume_entry::VolumeEntry;
+pub(crate) use self::volume_entry::{VolumeSummary, get_operator_bit};
 pub use self::withholdings::OrderProof;
 pub(crate) use self::withholdings::Withholdings;
 use crate::account::Account;
@@ -113,7 +119,7 @@ pub struct State {
     pub(crate) accounts: MerkleMap<AccountId, Account>,
     pub(crate) operators: MerkleMap<OperatorId, Operator>,
     /// Written only through `put_volume` and `remove_volume`, which maintain `index` and each operator's usage.
-    volumes: MerkleMap<VolumeId, Volume>,
+    volumes: MerkleMap<VolumeId, VolumeEntry>,
     pub(crate) recent_ids: RecentIds,
     index: VolumeIndex,
 }
@@ -251,7 +257,7 @@ impl State {
 
     /// Looks up a volume.
     pub fn get_volume(&self, volume_id: VolumeId) -> Option<&Volume> {
-        self.volumes.get(volume_id)
+        self.volumes.get(volume_id).map(VolumeEntry::get_volume)
     }
 
     /// Returns the id of the next volume to open. A lower id that has no volume was removed.
@@ -265,8 +271,10 @@ impl State {
     }
 
     /// Lists all volumes. This and every other list of volumes is in order of id.
+    ///
+    /// It decodes each of them, which triples their memory until later blocks have packed them again.
     pub fn list_volumes(&self) -> impl Iterator<Item = &Volume> {
-        self.volumes.values()
+        self.volumes.values().map(VolumeEntry::get_volume)
     }
 
     /// Lists the volumes that take new uploads.
@@ -281,7 +289,12 @@ impl State {
 
     /// Lists the volumes in which the operator is a holder or a replacement.
     pub fn list_operator_volumes(&self, operator_id: &OperatorId) -> impl Iterator<Item = &Volume> + use<'_> {
-        self.list_indexed_volumes(&self.index.assigned, *operator_id)
+        self.list_operator_copies(operator_id).filter_map(|copy| self.get_volume(copy.volume_id))
+    }
+
+    /// Lists the operator's copies in those volumes, without decoding them.
+    pub fn list_operator_copies(&self, operator_id: &OperatorId) -> impl Iterator<Item = AssignedCopy> + use<'_> {
+        self.index.assigned.list_copies(operator_id)
     }
 
     /// Lists the volumes for which [`Volume::needs_sealing_by`] holds.
@@ -306,8 +319,7 @@ impl State {
         set: &'a ReplicaSet,
         operator_id: OperatorId,
     ) -> impl Iterator<Item = &'a Volume> {
-        let keys = set.range((operator_id, 0)..=(operator_id, VolumeId::MAX));
-        keys.filter_map(|&(_, volume_id)| self.get_volume(volume_id))
+        set.list_copies(&operator_id).filter_map(|volume_id| self.get_volume(volume_id))
     }
 
     /// Counts the demands that are neither answered nor overdue.

@@ -82,7 +82,7 @@ impl State {
             index.refresh_offsets.extend(job.map(|job| (get_end_offset(job), operator_id)));
         }
         let mut operator_ids = list_due_ids(&index.refresh_offsets, offset);
-        self.volumes.visit_changes(&parent.volumes, |volume| operator_ids.extend(volume.holder_ids()));
+        self.volumes.visit_changes(&parent.volumes, |entry| operator_ids.extend(entry.get_volume().holder_ids()));
         operator_ids
     }
 }

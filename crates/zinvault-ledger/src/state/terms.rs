@@ -17,7 +17,10 @@ impl State {
         let terms = expiring_volumes.filter_map(|volume| Some((volume.id, volume.find_removal_ms(self.parameters())?)));
         for (volume_id, expires_at_ms) in Vec::from_iter(terms) {
             let min_removal_ms = self.compute_min_removal_ms(expires_at_ms.saturating_sub(self.timestamp_ms()));
-            self.volumes.get_mut(volume_id).into_iter().for_each(|volume| volume.min_removal_ms = min_removal_ms);
+            self.volumes
+                .get_mut(volume_id)
+                .into_iter()
+                .for_each(|it| it.get_volume_mut().min_removal_ms = min_removal_ms);
         }
     }
 

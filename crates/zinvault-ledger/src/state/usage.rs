@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::State;
+use super::{State, VolumeEntry};
 use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::operator::Usage;
 use crate::parameters::{Parameters, multiply_divide};
@@ -49,14 +49,14 @@ impl State {
         if self.rules().counts_history_events {
             volume.history.first_height.get_or_insert(0);
         }
-        let new = Arc::new(volume);
-        let old = self.volumes.insert(new.id, new.clone());
-        self.account_for_change(old.as_deref(), Some(&new));
+        let new = Arc::new(VolumeEntry::new(volume));
+        let old = self.volumes.insert(new.summary.id, new.clone());
+        self.account_for_change(old.as_deref().map(VolumeEntry::get_volume), Some(new.get_volume()));
     }
 
     /// No index or sum depends on the count.
     pub(crate) fn get_event_count_mut(&mut self, volume_id: VolumeId) -> Option<&mut crate::history::EventCount> {
-        Some(&mut self.volumes.get_mut(volume_id)?.history)
+        Some(&mut self.volumes.get_mut(volume_id)?.get_volume_mut().history)
     }
 
     /// No index or sum depends on the proof.
@@ -64,7 +64,7 @@ impl State {
         let volume_id = proof.saved.volume_id;
         let prefixes =
             if self.rules().keeps_group_saved_proofs { self.list_group_prefixes(volume_id) } else { Vec::new() };
-        if let Some(volume) = self.volumes.get_mut(volume_id) {
+        if let Some(volume) = self.volumes.get_mut(volume_id).map(VolumeEntry::get_volume_mut) {
             let (prefix, proofs) = (proof.saved.prefix, &mut volume.group_saved_proofs);
             proofs.extend(volume.parity.last_saved.replace(proof).filter(|previous| previous.saved.prefix != prefix));
             proofs.retain(|proof| prefixes.contains(&proof.saved.prefix));
@@ -72,8 +72,8 @@ impl State {
     }
 
     pub(crate) fn remove_volume(&mut self, volume_id: VolumeId) {
-        let old = self.volumes.remove(volume_id).inspect(|old| self.remove_located_deals(old));
-        self.account_for_change(old.as_deref(), None);
+        let old = self.volumes.remove(volume_id).inspect(|old| self.remove_located_deals(old.get_volume()));
+        self.account_for_change(old.as_deref().map(VolumeEntry::get_volume), None);
     }
 
     /// Sums each operator's `sealed_bytes` anew, after a change of the rule for them.

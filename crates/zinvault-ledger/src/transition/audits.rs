@@ -40,14 +40,9 @@ impl Transition<'_> {
 
     /// Opens obligations on a random run of the operator's recorded chunks, which wraps around at the last volume.
     pub(crate) fn open_scheduled_audit(&mut self, operator_id: &OperatorId) {
-        let copies: Vec<_> = (self.state.list_operator_volumes(operator_id))
-            .filter_map(|volume| {
-                let holder = volume.holders().iter().find(|holder| holder.operator_id == *operator_id)?;
-                // A short suspension at the time of each audit must not evade it.
-                let is_audited = holder.is_in_good_standing() || !self.is_version1();
-                is_audited.then_some((volume.id, holder.version.sealed_chunk_count))
-            })
-            .collect();
+        let copies =
+            self.state.list_operator_copies(operator_id).map(|copy| (copy.volume_id, copy.audited_chunk_count));
+        let copies = Vec::from_iter(copies);
         let claimed_count: u64 = copies.iter().map(|(_, chunk_count)| chunk_count).sum();
         let mut random = self.create_audit_randomness(operator_id);
         let run_start = random.draw_below(claimed_count);

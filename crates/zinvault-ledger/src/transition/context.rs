@@ -150,6 +150,7 @@ impl<'a> Transition<'a> {
             ..header
         };
         state.tip_hash = header.compute_hash();
+        state.pack_idle_volumes();
         (header, AppliedBlock { state, outcomes, appended: appended.into_values().collect() })
     }
 
@@ -214,7 +215,6 @@ impl<'a> Transition<'a> {
     }
 
     pub(crate) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
-        let volumes = self.state.list_operator_volumes(operator_id).chain(self.state.list_standby_volumes(operator_id));
-        self.dirty_volume_ids.extend(volumes.map(|volume| volume.id));
+        self.dirty_volume_ids.extend(self.state.list_copy_volume_ids(operator_id));
     }
 }

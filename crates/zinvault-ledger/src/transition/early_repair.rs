@@ -55,6 +55,7 @@ impl Transition<'_> {
         if self.has_many_changed_volumes() {
             return;
         }
+        self.state.prefetch_volumes(self.state.list_copy_volume_ids(&operator_id));
         for volume in volumes {
             let is_match = |holder: &Replica| (holder.operator_id, holder.status) == (operator_id, old_status);
             if let Some(index) = volume.holders().iter().position(is_match) {

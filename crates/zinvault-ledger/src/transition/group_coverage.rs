@@ -7,16 +7,78 @@ use super::group_selection::has_repeated_triple;
 use super::{Transition, build_saved_proofs, to_recorded_seal};
 use crate::ids::{Credits, REPLICA_COUNT, VolumeId};
 use crate::outcome::Outcome;
+use crate::parallel::map_in_parallel;
 use crate::parameters::multiply_divide;
-use crate::parity::{Coverage, GroupMember, PendingGroup, SHARD_COUNT, get_settling_ticks, measure_members};
+use crate::parity::{Coverage, GroupMember, SHARD_COUNT, get_settling_ticks, measure_members};
 use crate::random::RandomStream;
 use crate::saved::Saved;
-use crate::volume::{Replica, Volume};
+use crate::state::{State, VolumeSummary};
+use crate::volume::Volume;
 
 /// The shards get this fraction of each member's escrow, so that all copies of 16 + 2 volumes earn the same.
 const PARITY_PAY_DIVISOR: u64 = 9;
 /// The range of a member's random delay after an abandoned group doubles up to this many times.
 const MAX_RETRY_DOUBLINGS: u8 = 6;
+const GROUP_BATCH_LENGTH: usize = 128;
+
+enum CoverageChange {
+    Start,
+    /// The group is unsound before its shards are sealed.
+    Abandon,
+    End,
+}
+
+/// The members that have left for other groups. The rest can be merged, and the shards go with the last.
+enum Departures {
+    All,
+    Partial { chunk_count: u64 },
+}
+
+fn is_group_unchanged(state: &State, group_id: VolumeId) -> bool {
+    state.find_group_members(group_id).is_none_or(|members| {
+        find_coverage_change(state, group_id, members.len()).is_none()
+            && find_departures(state, group_id, members).is_none()
+    })
+}
+
+fn find_coverage_change(state: &State, group_id: VolumeId, member_count: usize) -> Option<CoverageChange> {
+    let volumes = Vec::from_iter(state.list_group_summaries(group_id));
+    let is_pending = volumes.iter().any(|volume| volume.sealing_group_id == Some(group_id));
+    let is_sealed = volumes.iter().all(|volume| !volume.is_shard || volume.has_all_good_copies);
+    match (is_group_sound(state, &volumes, member_count), is_pending) {
+        (true, _) => (is_pending && is_sealed).then_some(CoverageChange::Start),
+        (false, true) => Some(CoverageChange::Abandon),
+        (false, false) => Some(CoverageChange::End),
+    }
+}
+
+/// Returns whether a group has all its `volumes`, a holder for each shard and no three with the same holders, and can
+/// still decode one more member.
+fn is_group_sound(state: &State, volumes: &[&VolumeSummary], member_count: usize) -> bool {
+    let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
+    // Equal holders have equal masks, so nearly no volume has to be decoded.
+    let has_repeated_mask = |volume: &&&VolumeSummary| {
+        volumes.iter().filter(|other| other.holder_mask == volume.holder_mask).count() > SHARD_COUNT
+    };
+    let suspects = volumes.iter().filter(has_repeated_mask).filter_map(|volume| state.get_volume(volume.id));
+    shards.len() == SHARD_COUNT
+        && shards.iter().all(|shard| shard.has_holder_in_good_standing)
+        && members.iter().filter(|member| member.is_lost).count() <= state.rules().max_lost_members
+        && !has_repeated_triple(&Vec::from_iter(suspects))
+}
+
+/// Returns `None` if the group's first shard already states its departures.
+fn find_departures(state: &State, group_id: VolumeId, members: &[GroupMember]) -> Option<Departures> {
+    let has_departed =
+        |member: &GroupMember| !state.get_volume_summary(member.volume_id).is_some_and(|it| it.uses_group(group_id));
+    let departed = Vec::from_iter(members.iter().copied().filter(has_departed));
+    if departed.len() == members.len() {
+        return Some(Departures::All);
+    }
+    let (chunk_count, _) = measure_members(&departed);
+    let is_new = state.rules().merges_groups && state.get_volume(group_id)?.departed_chunk_count != chunk_count;
+    is_new.then_some(Departures::Partial { chunk_count })
+}
 
 impl Transition<'_> {
     /// Changes a volume, if it exists, without reconciling it.
@@ -29,44 +91,34 @@ impl Transition<'_> {
 
     /// Brings the members' coverage in line with the groups' copies, and removes the shards that no member uses.
     pub(crate) fn reconcile_groups(&mut self, mut group_ids: BTreeSet<VolumeId>) {
+        // A mass failure touches thousands of groups in a block and changes few, so several threads find the others.
+        let (state, mut unchanged_ids) = (&self.state, BTreeSet::new());
+        let find_unchanged = |&group_id: &VolumeId| is_group_unchanged(state, group_id).then_some(group_id);
+        map_in_parallel(group_ids.iter().copied(), GROUP_BATCH_LENGTH, find_unchanged, |it| unchanged_ids.extend(*it));
+        // Reconciling a group changes only its own members and shards.
+        let mut edited_ids = BTreeSet::new();
         while let Some(group_id) = group_ids.pop_first() {
-            let Some(members) = self.state.find_group_members(group_id).map(<[_]>::to_vec) else { continue };
-            let volumes = Vec::from_iter(self.state.list_group_volumes(group_id));
-            let is_pending =
-                volumes.iter().any(|it| it.parity.pending_group == Some(PendingGroup::Sealing { group_id }));
-            let is_sealed = volumes.iter().all(|it| !it.is_shard() || it.count_good_copies() == REPLICA_COUNT);
-            match (self.is_group_sound(&volumes, members.len()), is_pending) {
-                (true, true) if is_sealed => group_ids.extend(self.start_coverage(group_id, &members)),
-                (true, _) => {}
-                (false, true) => members.iter().for_each(|member| self.requeue_member(member.volume_id)),
-                (false, false) => members.iter().for_each(|member| self.end_coverage(group_id, member.volume_id)),
+            let is_edited = |volume_id| edited_ids.contains(&volume_id);
+            if unchanged_ids.contains(&group_id)
+                && (edited_ids.is_empty() || !self.state.list_group_volume_ids(group_id).any(is_edited))
+            {
+                continue;
             }
-            self.record_departures(group_id, &members);
-        }
-    }
-
-    /// Returns whether a group has all its `volumes`, a holder for each shard and no three with the same holders, and
-    /// can still decode one more member.
-    fn is_group_sound(&self, volumes: &[&Volume], member_count: usize) -> bool {
-        let is_lost = |it: &&&Volume| it.count_good_copies() == 0 && it.list_protecting_standbys().next().is_none();
-        let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
-        shards.len() == SHARD_COUNT
-            && shards.iter().all(|shard| shard.holders().iter().any(Replica::is_in_good_standing))
-            && members.iter().filter(is_lost).count() <= self.state.rules().max_lost_members
-            && !has_repeated_triple(volumes)
-    }
-
-    /// Notes which members have left for other groups, so that the rest can be merged. The shards go with the last.
-    fn record_departures(&mut self, group_id: VolumeId, members: &[GroupMember]) {
-        let mut departed = members.to_vec();
-        departed.retain(|member| !self.state.get_volume(member.volume_id).is_some_and(|it| it.uses_group(group_id)));
-        let (chunk_count, _) = measure_members(&departed);
-        if departed.len() == members.len() {
-            self.remove_shards(group_id, members);
-        } else if self.state.rules().merges_groups
-            && self.state.get_volume(group_id).is_some_and(|shard| shard.departed_chunk_count != chunk_count)
-        {
-            self.edit_volume(group_id, |shard| shard.departed_chunk_count = chunk_count);
+            let Some(members) = self.state.find_group_members(group_id).map(<[_]>::to_vec) else { continue };
+            edited_ids.extend(self.state.list_group_volume_ids(group_id));
+            match find_coverage_change(&self.state, group_id, members.len()) {
+                None => {}
+                Some(CoverageChange::Start) => group_ids.extend(self.start_coverage(group_id, &members)),
+                Some(CoverageChange::Abandon) => members.iter().for_each(|it| self.requeue_member(it.volume_id)),
+                Some(CoverageChange::End) => members.iter().for_each(|it| self.end_coverage(group_id, it.volume_id)),
+            }
+            match find_departures(&self.state, group_id, &members) {
+                None => {}
+                Some(Departures::All) => self.remove_shards(group_id, &members),
+                Some(Departures::Partial { chunk_count }) => {
+                    self.edit_volume(group_id, |shard| shard.departed_chunk_count = chunk_count);
+                }
+            }
         }
     }
 

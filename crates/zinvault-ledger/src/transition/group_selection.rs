@@ -88,7 +88,10 @@ impl Transition<'_> {
         let byte_count = volume.prefix.chunk_count * CHUNK_BYTES;
         let (volumes, freed_bytes) = match self.parameters.standby_count {
             _ if volume.is_shard() => {
-                let is_covered = |member: &&Volume| member.is_protected_by_parity() && member.uses_group(volume.id);
+                let is_covered = |member: &&Volume| {
+                    member.is_protected_by_parity()
+                        && self.state.get_volume_summary(member.id).is_some_and(|it| it.uses_group(volume.id))
+                };
                 let members = self.state.list_group_volumes(volume.id).filter(is_covered);
                 (members.collect(), SIGNER_COUNT as u64 * byte_count / MERGE_SAVING_DIVISOR)
             }

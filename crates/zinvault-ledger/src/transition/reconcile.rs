@@ -18,6 +18,7 @@ impl Transition<'_> {
         self.suspend_silent_operators();
         (self.state.rules().update_unresponsive_holders)(self);
         self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
+        self.state.prefetch_volumes(self.dirty_volume_ids.iter().copied());
 
         // Suspending an operator marks its volumes dirty again, which happens once per operator.
         let mut short_volume_ids = BTreeSet::new();

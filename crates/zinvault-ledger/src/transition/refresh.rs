@@ -1,17 +1,11 @@
 //! Which volume each operator refreshes. One without a job draws its tickets from the founding file.
 
 use super::Transition;
-use crate::deal::VolumePrefix;
 use crate::ids::OperatorId;
 use crate::operator::{Operator, RefreshJob};
 use crate::random::RandomStream;
+use crate::state::AssignedCopy;
 use crate::volume::Volume;
-
-/// Returns whether `prefix` has chunks, and the operator is a holder whose recorded copy covers them.
-fn has_sealed(volume: &Volume, operator_id: &OperatorId, prefix: &VolumePrefix) -> bool {
-    let replica = volume.find_replica(operator_id).filter(|replica| replica.is_holder());
-    replica.is_some_and(|holder| (1..=holder.version.sealed_chunk_count).contains(&prefix.chunk_count))
-}
 
 impl Transition<'_> {
     pub(crate) fn update_refresh_jobs(&mut self) {
@@ -33,29 +27,31 @@ impl Transition<'_> {
         let Some(job) = operator.refresh else { return self.is_version1() || !self.outcomes.is_empty() };
         let is_held = |volume: &Volume| match self.is_version1() {
             true => volume.holder_ids().contains(&operator.id),
-            false => !volume.is_founding() && has_sealed(volume, &operator.id, &job.prefix),
+            false => {
+                !volume.is_founding()
+                    && volume.find_replica(&operator.id).is_some_and(|it| it.holds_prefix(&job.prefix))
+            }
         };
         job.is_finished(&self.state) || !self.state.get_volume(job.volume_id).is_some_and(is_held)
     }
 
-    /// Lists the saved prefixes of the operator's client volumes: the closed ones, or else the open ones.
-    fn list_refresh_choices(&self, operator_id: &OperatorId) -> Vec<(&Volume, VolumePrefix)> {
-        let (open, closed): (Vec<_>, Vec<_>) = (self.state.list_operator_volumes(operator_id))
-            .filter(|volume| !volume.is_founding() && !volume.is_shard())
-            .filter(|volume| has_sealed(volume, operator_id, &volume.saved_prefix))
-            .map(|volume| (volume, volume.saved_prefix))
-            .partition(|(volume, _)| volume.is_open());
+    /// Lists the operator's client volumes that it can refresh: the closed ones, or else the open ones.
+    fn list_refresh_choices(&self, operator_id: &OperatorId) -> Vec<AssignedCopy> {
+        let copies = self.state.list_operator_copies(operator_id).filter(|copy| copy.is_refreshable);
+        let (open, closed): (Vec<_>, Vec<_>) = copies.partition(|copy| copy.is_open);
         if closed.is_empty() { open } else { closed }
     }
 
     fn choose_refresh_job(&self, operator: &Operator) -> Option<RefreshJob> {
-        let choices = match self.is_version1() {
-            true => self.list_version1_refresh_choices(&operator.id),
-            false => self.list_refresh_choices(&operator.id),
-        };
         let seed = (self.state.network_id(), operator.registration_index, self.height());
         let mut random = RandomStream::new("refresh", &seed);
-        let (volume, prefix) = random.draw_item(&choices)?;
+        let (volume, prefix) = if self.is_version1() {
+            random.draw_item(&self.list_version1_refresh_choices(&operator.id))?
+        } else {
+            let volume =
+                self.state.get_volume(random.draw_item(&self.list_refresh_choices(&operator.id))?.volume_id)?;
+            (volume, volume.saved_prefix)
+        };
         let min_ticks = self.parameters.to_ticks(self.parameters.refresh_min_ms);
         // The random part keeps jobs that start together from ending together.
         let tick_count = (prefix.chunk_count.div_ceil(self.parameters.refresh_window_chunks)).max(min_ticks)

@@ -1,0 +1,94 @@
+//! A set of copies that can be listed by operator. It stores each operator's id once.
+
+use imbl::{OrdMap, OrdSet};
+
+use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
+use crate::parameters::Parameters;
+use crate::volume::Volume;
+
+/// The writes that the volume index makes to its sets.
+pub(super) trait KeySet<K> {
+    fn insert_key(&mut self, key: K);
+
+    fn remove_key(&mut self, key: &K);
+}
+
+impl<K: Ord + Clone> KeySet<K> for OrdSet<K> {
+    fn insert_key(&mut self, key: K) {
+        self.insert(key);
+    }
+
+    fn remove_key(&mut self, key: &K) {
+        self.remove(key);
+    }
+}
+
+/// Each `T` is or starts with a volume id. No operator has an empty set.
+#[derive(Clone)]
+pub(crate) struct ReplicaSet<T = VolumeId>(OrdMap<OperatorId, OrdSet<T>>);
+
+impl<T> Default for ReplicaSet<T> {
+    fn default() -> Self {
+        Self(OrdMap::default())
+    }
+}
+
+impl<T: Ord + Copy> ReplicaSet<T> {
+    /// Lists the operator's copies in ascending order.
+    pub(super) fn list_copies(&self, operator_id: &OperatorId) -> impl Iterator<Item = T> + use<'_, T> {
+        self.0.get(operator_id).into_iter().flatten().copied()
+    }
+
+    /// Lists the operators that have a copy, in ascending order.
+    pub(super) fn list_operator_ids(&self) -> impl Iterator<Item = OperatorId> {
+        self.0.keys().copied()
+    }
+}
+
+impl<T: Ord + Copy> KeySet<(OperatorId, T)> for ReplicaSet<T> {
+    fn insert_key(&mut self, (operator_id, copy): (OperatorId, T)) {
+        match self.0.get_mut(&operator_id) {
+            Some(copies) => drop(copies.insert(copy)),
+            None => drop(self.0.insert(operator_id, OrdSet::unit(copy))),
+        }
+    }
+
+    fn remove_key(&mut self, (operator_id, copy): &(OperatorId, T)) {
+        let Some(copies) = self.0.get_mut(operator_id) else { return };
+        copies.remove(copy);
+        if copies.is_empty() {
+            self.0.remove(operator_id);
+        }
+    }
+}
+
+/// What the passes over all of an operator's copies read of one, so that they need not decode its volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AssignedCopy {
+    pub volume_id: VolumeId,
+    /// The recorded chunks from which a scheduled audit draws. A replacement has none.
+    pub audited_chunk_count: u64,
+    /// Whether the copy has all saved files of a volume with clients' files.
+    pub(crate) is_refreshable: bool,
+    pub(crate) is_open: bool,
+}
+
+impl AssignedCopy {
+    /// Describes the copies of the holders and replacements of `volume`.
+    pub(super) fn list_for(volume: &Volume, parameters: &Parameters) -> impl Iterator<Item = (OperatorId, Self)> {
+        volume.replicas.iter().enumerate().map(move |(index, replica)| {
+            // A short suspension at the time of each audit must not evade it.
+            let is_audited =
+                index < REPLICA_COUNT && (replica.is_in_good_standing() || parameters.protocol_version() > 1);
+            let copy = Self {
+                volume_id: volume.id,
+                audited_chunk_count: if is_audited { replica.version.sealed_chunk_count } else { 0 },
+                is_refreshable: !volume.is_founding()
+                    && !volume.is_shard()
+                    && replica.holds_prefix(&volume.saved_prefix),
+                is_open: volume.is_open(),
+            };
+            (replica.operator_id, copy)
+        })
+    }
+}
