@@ -1,5 +1,6 @@
 //! The audit, repair and protection outcomes of a volume, in a form that stays provable after their blocks are pruned.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -100,20 +101,41 @@ impl State {
     /// Lists the operators that keep the history of `volume`: its holders, replacements and standbys, and those of its
     /// parity shards. Its files cannot be recovered without one of them, so the history lasts as long as they do.
     pub fn list_history_keepers(&self, volume: &Volume) -> BTreeSet<OperatorId> {
-        let shards = volume.list_shard_ids().filter_map(|shard_id| self.get_volume(shard_id));
-        let replica_ids = shards.chain([volume]).flat_map(|it| &it.replicas).map(|replica| replica.operator_id);
-        replica_ids.chain(volume.standbys.copies.iter().map(|standby| standby.operator_id)).collect()
+        let mut keeper_ids = BTreeSet::from_iter(volume.standbys.copies.iter().map(|standby| standby.operator_id));
+        let shards = volume.list_shard_ids().filter_map(|shard_id| self.peek_volume(shard_id));
+        for copies in shards.chain([Cow::Borrowed(volume)]) {
+            keeper_ids.extend(copies.replicas.iter().map(|replica| replica.operator_id));
+        }
+        keeper_ids
     }
 
-    /// Lists the volumes whose history the operator keeps, each with all its keepers.
-    pub fn list_kept_histories(&self, operator_id: &OperatorId) -> BTreeMap<VolumeId, BTreeSet<OperatorId>> {
-        let copies = self.list_operator_volumes(operator_id).chain(self.list_standby_volumes(operator_id));
-        let volumes = copies.flat_map(|volume| {
-            let members = volume.parity.shard.iter().flat_map(|shard| &shard.members);
-            members.filter_map(|member| self.get_volume(member.volume_id)).chain([volume])
-        });
-        let keepers = volumes.map(|volume| (volume.id, self.list_history_keepers(volume)));
-        keepers.filter(|(_, keeper_ids)| keeper_ids.contains(operator_id)).collect()
+    /// Lists the volumes whose history the operator keeps, or no longer keeps, if that or their keepers may differ from
+    /// `previous`. A volume that it no longer keeps has no keepers.
+    ///
+    /// `is_kept` tells which it kept in `previous`. The time grows with the changes, or without `previous` with its copies.
+    pub fn list_history_changes(
+        &self,
+        previous: Option<&Self>,
+        operator_id: &OperatorId,
+        is_kept: impl Fn(VolumeId) -> bool,
+    ) -> BTreeMap<VolumeId, Option<BTreeSet<OperatorId>>> {
+        let mut volume_ids = BTreeSet::new();
+        let mut collect_ids = |volume: &Volume| {
+            let has_copy = volume.find_recorded_version(operator_id).is_some();
+            let member_ids = volume.parity.shard.iter().flat_map(|shard| &shard.members).map(|it| it.volume_id);
+            volume_ids.extend(member_ids.chain([volume.id]).filter(|&volume_id| has_copy || is_kept(volume_id)));
+        };
+        match previous {
+            Some(previous) => self.visit_changed_volumes(previous, collect_ids),
+            None => self
+                .list_copy_volume_ids(operator_id)
+                .filter_map(|id| self.peek_volume(id))
+                .for_each(|it| collect_ids(&it)),
+        }
+        let find_keepers = |volume_id| {
+            Some(self.list_history_keepers(&*self.peek_volume(volume_id)?)).filter(|ids| ids.contains(operator_id))
+        };
+        volume_ids.into_iter().map(|volume_id| (volume_id, find_keepers(volume_id))).collect()
     }
 }
 
@@ -198,6 +220,32 @@ pub fn build_history_proofs(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn history_changes_follow_the_keepers_through_failures_repairs_and_new_groups() {
+        use crate::parameters::Parameters;
+        use crate::test_utils::{ModelNetwork, build_genesis, derive_operator_id};
+
+        let mut network = ModelNetwork::new(build_genesis(Parameters::production(), 16, 1), 60);
+        let (operator_id, mut kept, mut previous) = (derive_operator_id(9), BTreeMap::new(), None);
+        for step in 0..60 {
+            if step == 30 {
+                network.stop_operators(&[1, 2].map(derive_operator_id));
+            }
+            network.run_for(30_000);
+            let state = network.state().clone();
+            let changes = state.list_history_changes(previous.as_ref(), &operator_id, |id| kept.contains_key(&id));
+            for (volume_id, keeper_ids) in changes {
+                kept.remove(&volume_id);
+                kept.extend(keeper_ids.map(|keeper_ids| (volume_id, keeper_ids)));
+            }
+            let keepers = state.list_volumes().map(|volume| (volume.id, state.list_history_keepers(volume)));
+            assert_eq!(kept, keepers.filter(|(_, keeper_ids)| keeper_ids.contains(&operator_id)).collect());
+            previous = Some(state);
+        }
+        assert!(network.count_outcomes(|outcome| matches!(outcome, Outcome::ParityStarted { .. })) > 0);
+        assert!(network.count_outcomes(|outcome| matches!(outcome, Outcome::RepairCompleted { .. })) > 0);
+    }
 
     #[test]
     fn proof_holds_only_for_its_outcome_volume_and_position() {

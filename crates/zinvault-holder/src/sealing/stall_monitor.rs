@@ -8,7 +8,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use super::SealingTask;
 use crate::Action;
 use crate::context::Context;
-use crate::interim::{get_stall_timeout_ms, plan_interim_tasks};
+use crate::interim::{InterimPlanner, get_stall_timeout_ms};
 
 /// What has happened since the last final block arrived.
 pub(crate) struct StallMonitor {
@@ -17,6 +17,7 @@ pub(crate) struct StallMonitor {
     next_probe_ms: u64,
     /// The first probe of a stall only dials the other operators.
     has_dialed: bool,
+    planner: InterimPlanner,
     /// The targets of the finished tasks.
     finished_prefixes: BTreeMap<VolumeId, VolumePrefix>,
     /// The number of finished interim tasks.
@@ -30,6 +31,7 @@ impl StallMonitor {
             stall_time_ms: context.add_delay(get_stall_timeout_ms(context.parameters())),
             next_probe_ms: 0,
             has_dialed: false,
+            planner: InterimPlanner::default(),
             finished_prefixes: BTreeMap::new(),
             finished_count: 0,
         }
@@ -61,7 +63,7 @@ impl StallMonitor {
         if context.now_ms < self.stall_time_ms || !std::mem::replace(&mut self.has_dialed, true) {
             return None;
         }
-        let mut tasks = plan_interim_tasks(context.tip(), &context.operator_id, |id| reachable_ids.contains(id));
+        let mut tasks = self.planner.plan_tasks(context.tip(), &context.operator_id, |id| reachable_ids.contains(id));
         let is_finished = |task: &mut SealingTask| self.finished_prefixes.get(&task.volume_id) == Some(&task.target);
         self.finished_count = tasks.extract_if(.., is_finished).count();
         Some(tasks)

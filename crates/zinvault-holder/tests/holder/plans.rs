@@ -1,6 +1,6 @@
 //! Checks the sealing, interim and retention plans against a real ledger.
 
-use zinvault_holder::interim::{list_candidates, plan_interim_tasks};
+use zinvault_holder::interim::{InterimPlanner, list_candidates};
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
 use zinvault_holder::sealing::{TaskKind, build_seal_record, list_sources, plan_sealing_tasks};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
@@ -85,7 +85,10 @@ fn the_first_reachable_candidates_make_the_missing_interim_copies() {
     let candidate_ids: Vec<_> = list_candidates(state, state.get_volume(volume_id).unwrap()).collect();
     let list_interim_holders = |dead_ids: &[OperatorId]| -> Vec<OperatorId> {
         let has_task = |id: &OperatorId| {
-            plan_interim_tasks(state, id, |id| !dead_ids.contains(id)).iter().any(|task| task.volume_id == volume_id)
+            InterimPlanner::default()
+                .plan_tasks(state, id, |id| !dead_ids.contains(id))
+                .iter()
+                .any(|task| task.volume_id == volume_id)
         };
         candidate_ids.iter().copied().filter(|id| !dead_ids.contains(id) && has_task(id)).collect()
     };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
-use zinvault_holder::interim::plan_interim_tasks;
+use zinvault_holder::interim::InterimPlanner;
 use zinvault_holder::retention::ReplicaRetention;
 use zinvault_holder::sealing::{SealedVersion, TaskKind};
 use zinvault_holder::{Action, Event};
@@ -85,7 +85,8 @@ fn standby_keeps_its_copy_and_feeds_interim_copies() {
     assert!(!retention.must_keep_version(&Hash::ZERO, 39));
 
     let survivors = state.list_operators().filter(|operator| !holder_ids.contains(&operator.id));
-    let tasks = survivors.flat_map(|operator| plan_interim_tasks(state, &operator.id, |id| !holder_ids.contains(id)));
+    let tasks = survivors
+        .flat_map(|operator| InterimPlanner::default().plan_tasks(state, &operator.id, |id| !holder_ids.contains(id)));
     assert_eq!(tasks.filter(|task| task.volume_id == volume_id).count(), 3);
 }
 

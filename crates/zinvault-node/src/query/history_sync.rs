@@ -26,6 +26,8 @@ use crate::{NodeContext, run_blocking};
 const MAX_CONCURRENT_VOLUMES: usize = 4;
 /// The keepers that a periodic check asks. All are asked after a change.
 const PERIODIC_PEER_COUNT: usize = 2;
+/// The search for obsolete logs lists their directory so rarely that it reads this many a pass on average.
+const LISTED_LOGS_PER_PASS: usize = 128;
 
 /// The state of one volume whose history the node keeps.
 struct KeptHistory {
@@ -51,17 +53,14 @@ fn compute_digest(history: &VolumeHistory) -> Hash {
 pub(super) async fn sync_histories(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let Some(operator_id) = context.operator_id else { return std::future::pending().await };
     let (mut histories, mut last_volume_id) = (BTreeMap::<VolumeId, KeptHistory>::new(), 0);
+    let (mut previous_state, mut pass_count) = (None, 0);
     loop {
         tokio::time::sleep(context.time_unit()).await;
         let Ok(view) = context.require_synced() else { continue };
         let state = &view.finalized.state;
-        let mut previous_histories = std::mem::take(&mut histories);
-        for (volume_id, keeper_ids) in state.list_kept_histories(&operator_id) {
-            let previous = previous_histories.remove(&volume_id).filter(|previous| previous.keeper_ids == keeper_ids);
-            let (pass_count, has_gaps) = previous.map_or((1, true), |it| (it.pass_count + 1, it.has_gaps));
-            histories.insert(volume_id, KeptHistory { keeper_ids, pass_count, has_gaps });
-        }
-        let next_volume_id = histories.keys().find(|&&id| id > last_volume_id).or(histories.keys().next());
+        let (previous, current) = (previous_state.replace(state.clone()), state.clone());
+        histories = run_blocking(move || update_histories(histories, previous, &current, &operator_id)).await;
+        let next_volume_id = histories.range(last_volume_id + 1..).chain(&histories).map(|(id, _)| id).next();
         last_volume_id = next_volume_id.copied().unwrap_or_default();
         let mut syncs = Vec::new();
         for (&volume_id, history) in &mut histories {
@@ -74,11 +73,33 @@ pub(super) async fn sync_histories(context: Arc<NodeContext>) -> anyhow::Result<
         }
         futures::stream::iter(syncs).buffer_unordered(MAX_CONCURRENT_VOLUMES).count().await;
 
+        pass_count += 1;
         let shared = context.clone();
-        if let Err(error) = run_blocking(move || remove_unkept_histories(&shared)).await {
+        if pass_count % (histories.len() / LISTED_LOGS_PER_PASS + 1) == 0
+            && !context.config.storage.archive
+            && let Err(error) = run_blocking(move || remove_unkept_histories(&shared)).await
+        {
             tracing::warn!(%error, "cannot remove the histories of volumes that the node no longer keeps");
         }
     }
+}
+
+/// Brings `histories` from `previous` to `state`, and counts a pass for each.
+fn update_histories(
+    mut histories: BTreeMap<VolumeId, KeptHistory>,
+    previous: Option<State>,
+    state: &State,
+    operator_id: &OperatorId,
+) -> BTreeMap<VolumeId, KeptHistory> {
+    let changes = state.list_history_changes(previous.as_ref(), operator_id, |id| histories.contains_key(&id));
+    for (volume_id, keeper_ids) in changes {
+        let previous = histories.remove(&volume_id);
+        let Some(keeper_ids) = keeper_ids else { continue };
+        let unchanged = previous.filter(|previous| previous.keeper_ids == keeper_ids);
+        histories.insert(volume_id, unchanged.unwrap_or(KeptHistory { keeper_ids, pass_count: 0, has_gaps: true }));
+    }
+    histories.values_mut().for_each(|history| history.pass_count += 1);
+    histories
 }
 
 async fn sync_volume(
@@ -88,7 +109,7 @@ async fn sync_volume(
     kept: &mut KeptHistory,
     max_peer_count: usize,
 ) {
-    let Some(count) = state.get_volume(volume_id).map(|volume| volume.history) else { return };
+    let Some(count) = state.peek_volume(volume_id).map(|volume| volume.history) else { return };
     let is_counted = count.first_height == Some(0);
     let peers = kept.keeper_ids.iter().filter_map(|keeper_id| Some(state.get_operator(keeper_id)?.keys.transport_key));
     let mut peers = Vec::from_iter(peers.filter(|peer| *peer != context.network.local_key()));

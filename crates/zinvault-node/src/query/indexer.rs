@@ -102,7 +102,7 @@ impl<'a> KeptVolumes<'a> {
 
     /// Returns whether the node has a copy of the volume or is assigned one.
     fn is_held(&self, volume_id: VolumeId) -> bool {
-        let assignment = self.view.tip.state.get_volume(volume_id).zip(self.context.operator_id);
+        let assignment = self.view.tip.state.peek_volume(volume_id).zip(self.context.operator_id);
         assignment.is_some_and(|(volume, operator_id)| volume.find_recorded_version(&operator_id).is_some())
             || self.context.replicas.contains_volume(volume_id)
     }
@@ -119,8 +119,8 @@ impl<'a> KeptVolumes<'a> {
 
     pub(super) fn has_history(&self, volume_id: VolumeId) -> bool {
         let is_keeper = |state: &zinvault_ledger::state::State| {
-            let assignment = state.get_volume(volume_id).zip(self.context.operator_id);
-            assignment.is_some_and(|(volume, operator_id)| state.list_history_keepers(volume).contains(&operator_id))
+            let assignment = state.peek_volume(volume_id).zip(self.context.operator_id);
+            assignment.is_some_and(|(volume, operator_id)| state.list_history_keepers(&volume).contains(&operator_id))
         };
         self.context.config.storage.archive || self.is_held(volume_id) || is_keeper(&self.view.finalized.state)
     }
