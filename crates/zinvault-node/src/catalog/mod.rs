@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use imbl::OrdSet;
 use tokio::sync::watch;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::genesis::Genesis;
@@ -33,7 +34,7 @@ pub(crate) type AccessCheck<'a> = &'a dyn Fn(VolumeId, &DealEntry, std::ops::Ran
 pub(crate) struct IndexedState {
     pub state: State,
     /// The volumes of `state` with deals that the index lacks.
-    pub incomplete_volume_ids: Vec<VolumeId>,
+    pub incomplete_volume_ids: OrdSet<VolumeId>,
     /// `incomplete_volume_ids` holds while the index has this reset count.
     reset_count: u64,
 }
@@ -96,23 +97,28 @@ impl Catalog {
     pub(crate) fn publish_state(&self, state: &State) -> Arc<IndexedState> {
         let reset_count = self.index.get_reset_count();
         let previous = self.indexed.borrow().clone().filter(|previous| previous.reset_count == reset_count);
-        let mut volume_ids = BTreeSet::new();
-        // Only a reset removes entries, so a volume that was complete and has not changed is still complete.
-        if let Some(previous) = previous {
-            volume_ids.extend(&previous.incomplete_volume_ids);
-            state.visit_changed_volumes(&previous.state, |volume| volume_ids.extend([volume.id]));
-        } else {
-            volume_ids.extend(state.list_volumes().map(|volume| volume.id));
+        let extended_ids = self.index.take_extended_volumes();
+        // Only a reset removes entries, so a volume's gaps change only with the volume or by an insertion.
+        let (mut incomplete_volume_ids, volume_ids) = match previous {
+            Some(previous) => (
+                previous.incomplete_volume_ids.clone(),
+                &state.list_changed_volume_ids(&previous.state) | &extended_ids,
+            ),
+            None => (OrdSet::new(), state.list_client_deal_counts().map(|(volume_id, _)| volume_id).collect()),
+        };
+        for volume_id in volume_ids {
+            match self.has_gaps(state, volume_id) {
+                true => incomplete_volume_ids.insert(volume_id),
+                false => incomplete_volume_ids.remove(&volume_id),
+            };
         }
-        let has_gaps = |volume_id: &VolumeId| state.get_volume(*volume_id).is_some_and(|volume| self.has_gaps(volume));
-        let incomplete_volume_ids = volume_ids.into_iter().filter(has_gaps).collect();
         let indexed = Arc::new(IndexedState { state: state.clone(), incomplete_volume_ids, reset_count });
         self.indexed.send_replace(Some(indexed.clone()));
         indexed
     }
 
-    pub(crate) fn has_gaps(&self, volume: &Volume) -> bool {
-        !volume.is_shard() && !self.index.list_gaps(volume.id, volume.prefix.deal_count).is_empty()
+    pub(crate) fn has_gaps(&self, state: &State, volume_id: VolumeId) -> bool {
+        state.get_client_deal_count(volume_id).is_some_and(|count| !self.index.list_gaps(volume_id, count).is_empty())
     }
 
     /// Indexes consecutive final deals.
@@ -123,12 +129,6 @@ impl Catalog {
         entries: &[DealEntry],
     ) -> StoreResult<()> {
         self.index.insert(volume_id, first_deal_index, &list_keys(entries))
-    }
-
-    /// Indexes those of a volume's first deals, whose keys are `keys`, that the index lacks.
-    pub(crate) fn fill_gaps(&self, volume_id: VolumeId, keys: &[FileKey]) -> StoreResult<()> {
-        let mut gaps = self.index.list_gaps(volume_id, keys.len() as u32).into_iter();
-        gaps.try_for_each(|gap| self.index.insert(volume_id, gap.start, &keys[gap.start as usize..gap.end as usize]))
     }
 
     /// Finds `file_id` among those of the first `deal_count` deals of `version` that the index lacks.
@@ -148,7 +148,8 @@ impl Catalog {
     pub(crate) fn search_unindexed_deals(&self, final_state: &State, file_id: &FileId) -> StoreResult<Vec<IndexEntry>> {
         let parameters = final_state.parameters();
         let may_have_unindexed_deals = |volume: &Volume| {
-            volume.can_append(parameters.max_file_bytes, final_state.tick(), parameters) || self.has_gaps(volume)
+            volume.can_append(parameters.max_file_bytes, final_state.tick(), parameters)
+                || self.has_gaps(final_state, volume.id)
         };
         let mut entries = BTreeSet::new();
         for volume_id in self.replicas.list_volumes() {
@@ -220,7 +221,7 @@ pub(crate) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) ->
 fn locate_volumes(entries: &[IndexEntry], final_state: &State) -> impl DoubleEndedIterator<Item = VolumeLocation> {
     entries.chunk_by(|left, right| left.volume_id == right.volume_id).filter_map(|entries| {
         let IndexEntry { volume_id, deal_index, .. } = entries[0];
-        let volume = final_state.get_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;
+        let volume = final_state.peek_volume(volume_id).filter(|volume| deal_index < volume.prefix.deal_count)?;
         Some(VolumeLocation { volume_id, operator_ids: volume.list_source_ids() })
     })
 }

@@ -3,29 +3,37 @@
 //! The sources, in order: this node's own copy, a holder's deal entries verified against the
 //! volume's accumulator, and only then other operators' indexes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use rand::seq::IteratorRandom;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::Volume;
 use zinvault_seal::merkle::Accumulator;
 use zinvault_store::index::FileKey;
 
+use super::bulk_backfill::{self, insert_volumes};
 use super::{Catalog, index_copy, wait_for_state};
 use crate::catalog::{IndexedState, list_keys};
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};
 
 const MAX_CONCURRENT_VOLUMES: usize = 8;
+/// From this many volumes on, they are first fetched holder by holder.
+const MIN_BULK_VOLUME_COUNT: usize = 4 * MAX_CONCURRENT_VOLUMES;
+/// The volumes that one round fetches one by one, or copies from other indexes.
+const MAX_SINGLE_VOLUME_COUNT: usize = 4_096;
 
 pub(super) async fn fill_gaps(context: Arc<NodeContext>) -> anyhow::Result<()> {
     loop {
         let indexed =
             wait_for_state(context.catalog.subscribe(), |indexed| !indexed.incomplete_volume_ids.is_empty()).await;
-        for volume in list_incomplete_volumes(&context.catalog, &indexed) {
-            fill_from_local_data(&context, volume).await;
+        for volume_id in context.replicas.list_volumes() {
+            if context.catalog.has_gaps(&indexed.state, volume_id) {
+                fill_from_local_data(&context, &indexed.state, volume_id).await;
+            }
         }
         // A node that is catching up is about to receive blocks or a snapshot that change the gaps.
         if context.chain.get_view().is_synced() {
@@ -35,15 +43,20 @@ pub(super) async fn fill_gaps(context: Arc<NodeContext>) -> anyhow::Result<()> {
     }
 }
 
-fn list_incomplete_volumes<'a>(catalog: &Catalog, indexed: &'a IndexedState) -> Vec<&'a Volume> {
-    let volumes = indexed.incomplete_volume_ids.iter().filter_map(|&volume_id| indexed.state.get_volume(volume_id));
-    volumes.filter(|volume| catalog.has_gaps(volume)).collect()
+async fn list_incomplete_volumes(context: &Arc<NodeContext>, indexed: &Arc<IndexedState>) -> BTreeSet<VolumeId> {
+    let (context, indexed) = (context.clone(), indexed.clone());
+    run_blocking(move || {
+        let volume_ids = indexed.incomplete_volume_ids.iter().copied();
+        volume_ids.filter(|&volume_id| context.catalog.has_gaps(&indexed.state, volume_id)).collect()
+    })
+    .await
 }
 
-async fn fill_from_local_data(context: &Arc<NodeContext>, volume: &Volume) {
-    let (shared, volume_id, prefix) = (context.clone(), volume.id, volume.prefix);
+async fn fill_from_local_data(context: &Arc<NodeContext>, state: &State, volume_id: VolumeId) {
+    let Some(prefix) = state.peek_volume(volume_id).map(|volume| volume.prefix) else { return };
+    let shared = context.clone();
     if let Some(keys) = run_blocking(move || read_own_keys(&shared.catalog, volume_id, &prefix)).await {
-        insert_keys(context, volume_id, keys).await;
+        insert_volumes(context.clone(), vec![(volume_id, keys)]).await;
     }
 }
 
@@ -53,35 +66,33 @@ fn read_own_keys(catalog: &Catalog, volume_id: VolumeId, prefix: &VolumePrefix) 
     Some(list_keys(deals.map(|(_, entry)| entry)))
 }
 
-async fn fill_from_peers(context: &Arc<NodeContext>, indexed: &IndexedState) {
-    let volumes = futures::stream::iter(list_incomplete_volumes(&context.catalog, indexed));
-    volumes
-        .for_each_concurrent(MAX_CONCURRENT_VOLUMES, |volume| fill_from_holders(context, &indexed.state, volume))
-        .await;
+async fn fill_from_peers(context: &Arc<NodeContext>, indexed: &Arc<IndexedState>) {
+    let (state, mut previous_count) = (&indexed.state, usize::MAX);
+    let mut volume_ids = list_incomplete_volumes(context, indexed).await;
+    while (MIN_BULK_VOLUME_COUNT..previous_count).contains(&volume_ids.len()) {
+        previous_count = volume_ids.len();
+        bulk_backfill::fill_from_holders(context, state, volume_ids).await;
+        volume_ids = list_incomplete_volumes(context, indexed).await;
+    }
+    // A later call continues with the rest, in bulk again if the holders have come back.
+    let attempted_ids = volume_ids.into_iter().choose_multiple(&mut rand::rng(), MAX_SINGLE_VOLUME_COUNT);
+    let fill_volume = |volume_id| fill_from_any_holder(context, state, volume_id);
+    futures::stream::iter(attempted_ids.clone()).for_each_concurrent(MAX_CONCURRENT_VOLUMES, fill_volume).await;
 
-    let mut volumes = list_incomplete_volumes(&context.catalog, indexed);
-    while !volumes.is_empty() {
-        let pass = index_copy::take_pass(&mut volumes);
-        for (volume_id, keys) in index_copy::copy_volume_keys(context, &indexed.state, &pass).await {
-            insert_keys(context, volume_id, keys).await;
-        }
+    let mut volume_ids =
+        BTreeSet::from_iter(attempted_ids.into_iter().filter(|&id| context.catalog.has_gaps(state, id)));
+    while !volume_ids.is_empty() {
+        let keys = index_copy::copy_volume_keys(context, state, index_copy::take_pass(state, &mut volume_ids)).await;
+        insert_volumes(context.clone(), keys.into_iter().collect()).await;
     }
 }
 
-async fn fill_from_holders(context: &Arc<NodeContext>, state: &State, volume: &Volume) {
+async fn fill_from_any_holder(context: &Arc<NodeContext>, state: &State, volume_id: VolumeId) {
+    let Some(volume) = state.peek_volume(volume_id) else { return };
     let holder_ids: Vec<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
-    let source = VolumeSource::new(&context.network, state, volume.id, &holder_ids);
+    let source = VolumeSource::new(&context.network, state, volume_id, &holder_ids);
     match source.fetch_deal_entries(Accumulator::default(), volume.prefix).await {
-        Ok(entries) => insert_keys(context, volume.id, list_keys(&entries)).await,
-        Err(error) => {
-            tracing::debug!(%error, volume_id = volume.id, "no holder supplied deal entries for the file index")
-        }
-    }
-}
-
-async fn insert_keys(context: &Arc<NodeContext>, volume_id: VolumeId, keys: Vec<FileKey>) {
-    let shared = context.clone();
-    if let Err(error) = run_blocking(move || shared.catalog.fill_gaps(volume_id, &keys)).await {
-        tracing::warn!(%error, volume_id, "cannot backfill the file index");
+        Ok(entries) => drop(insert_volumes(context.clone(), vec![(volume_id, list_keys(&entries))]).await),
+        Err(error) => tracing::debug!(%error, volume_id, "no holder supplied deal entries for the file index"),
     }
 }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::Volume;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
 
 use super::messages::{PeerRequest, ShardRequest};
@@ -14,7 +13,7 @@ use super::peer_protocol;
 use crate::NodeContext;
 
 /// The number of entries, of all volumes, that one request is meant to make a peer scan.
-const SHARD_ENTRY_COUNT: u64 = 1 << 17;
+pub(super) const SHARD_ENTRY_COUNT: u64 = 1 << 17;
 /// A peer refuses larger shards. Its index may be larger than the state suggests, since it keeps expired deals.
 const MAX_SHARD_ENTRY_COUNT: u64 = 16 * SHARD_ENTRY_COUNT;
 /// The most volumes and, unless the first volume has more, deals that one pass over a peer's index collects.
@@ -43,25 +42,30 @@ pub(super) fn scan_shard(index: &FileIndex, request: ShardRequest) -> Option<Vec
     Some([coverage, index.scan(keys, |entry| volume_ids.contains(&entry.volume_id)).ok()?].concat())
 }
 
-/// Takes as many of `volumes` as one pass collects.
-pub(super) fn take_pass<'a>(volumes: &mut Vec<&'a Volume>) -> Vec<&'a Volume> {
-    let (mut pass, mut deal_count) = (Vec::new(), 0);
+/// Takes as many of `volume_ids` as one pass collects, with their deal counts.
+pub(super) fn take_pass(state: &State, volume_ids: &mut BTreeSet<VolumeId>) -> BTreeMap<VolumeId, u32> {
+    let (mut pass, mut total_deal_count) = (BTreeMap::new(), 0);
     while pass.len() < MAX_PASS_VOLUME_COUNT
-        && deal_count < MAX_PASS_DEAL_COUNT
-        && let Some(volume) = volumes.pop()
+        && total_deal_count < MAX_PASS_DEAL_COUNT
+        && let Some(volume_id) = volume_ids.pop_last()
     {
-        deal_count += u64::from(volume.prefix.deal_count);
-        pass.push(volume);
+        let deal_count = state.get_client_deal_count(volume_id).unwrap_or(0);
+        total_deal_count += u64::from(deal_count);
+        pass.insert(volume_id, deal_count);
     }
     pass
 }
 
-/// Returns the keys of those `volumes` on which two random connected operators agree.
-pub(super) async fn copy_volume_keys(context: &NodeContext, state: &State, volumes: &[&Volume]) -> VolumeKeys {
-    let total_deal_count: u64 = state.list_volumes().map(|volume| u64::from(volume.prefix.deal_count)).sum();
+/// Returns the keys of those volumes of `deal_counts` on which two random connected operators agree.
+pub(super) async fn copy_volume_keys(
+    context: &NodeContext,
+    state: &State,
+    deal_counts: BTreeMap<VolumeId, u32>,
+) -> VolumeKeys {
+    let total_deal_count: u64 = state.list_client_deal_counts().map(|(_, deal_count)| u64::from(deal_count)).sum();
     let shard_count = total_deal_count.div_ceil(SHARD_ENTRY_COUNT) as u32;
 
-    let mut tally = KeyTally::new(volumes.iter().map(|volume| (volume.id, volume.prefix.deal_count)).collect());
+    let mut tally = KeyTally::new(deal_counts);
     for peer in peer_protocol::draw_peers(context, state) {
         if tally.open_deal_counts.is_empty() {
             break;

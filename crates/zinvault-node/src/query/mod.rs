@@ -4,12 +4,14 @@
 //! the catalog with final blocks, and `backfill` fills what no retained block covers.
 
 mod backfill;
+mod bulk_backfill;
 mod catalog_log;
 mod deal_proofs;
 mod events;
 mod first_proofs;
 mod history_sync;
 mod index_copy;
+mod index_repair;
 mod indexer;
 mod messages;
 mod peer_protocol;
@@ -56,6 +58,7 @@ pub fn spawn(context: &Arc<NodeContext>) {
     context.spawn_service("index-flush", indexer::flush_periodically(context.clone()));
     context.spawn_service("index-compaction", indexer::compact_periodically(context.clone()));
     context.spawn_service("index-backfill", backfill::fill_gaps(context.clone()));
+    context.spawn_service("index-repair", index_repair::repair_damaged_ranges(context.clone()));
     context.spawn_service("history-sync", history_sync::sync_histories(context.clone()));
     context.spawn_service("index-server", peer_protocol::serve_requests(context.clone()));
 }

@@ -30,7 +30,7 @@ pub(crate) fn start_cleanup(context: &Arc<NodeContext>) {
     let (catalog, state) = (&context.catalog, &context.chain.get_view().finalized.state);
     let height = state.height();
     let was_index_ahead = catalog.processed_height.fetch_min(height, Ordering::SeqCst) > height;
-    catalog.index.rewind_to(height, |volume_id| state.get_volume(volume_id).map_or(0, |it| it.prefix.deal_count));
+    catalog.index.rewind_to(height, |volume_id| state.get_client_deal_count(volume_id).unwrap_or(0));
 
     let unfinished_height = open_height_file(context).ok().and_then(|(_, height)| height.flatten());
     let start_height = height.min(unfinished_height.unwrap_or(height));
@@ -168,7 +168,7 @@ mod tests {
 
         start_cleanup(&context);
         assert_eq!(context.catalog.processed_height.load(Ordering::SeqCst), 0);
-        assert!(context.catalog.has_gaps(applied.state.get_volume(volume_id).unwrap()));
+        assert!(context.catalog.has_gaps(&applied.state, volume_id));
         assert!(check_log(&context, ProofLog::Receipts(volume_id), 0).await.is_err());
         assert_eq!(count_proofs(), 1);
         assert_eq!(open_height_file(&context).unwrap().1, Some(Some(0)));

@@ -1,10 +1,11 @@
 //! The index from file id to deals: a log-structured merge tree of 16-byte entries.
 //!
-//! The index is derived data. It has no write-ahead log: a crash loses what was inserted since the last flush, and
-//! damage empties it. It records exactly which deals it contains, so its owner can always find and refill the gaps.
+//! The index is derived data. It has no write-ahead log: a crash loses what was inserted since the last flush.
+//! It records exactly which deals it contains, so its owner can always find and refill the gaps.
 //! Memory grows with the number of volumes, never with the number of files.
 
 mod coverage;
+mod damage;
 mod filter;
 mod manifest;
 mod run;
@@ -64,6 +65,8 @@ struct Contents {
     buffer: BTreeSet<IndexEntry>,
     runs: Vec<Arc<Run>>,
     coverage: Coverage,
+    /// See [`FileIndex::take_extended_volumes`].
+    extended_volume_ids: BTreeSet<VolumeId>,
 }
 
 /// The file index. Reads never wait for a flush or a merge.
@@ -92,13 +95,14 @@ impl FileIndex {
         };
         remove_unlisted_files(directory, &runs)?;
         let coverage = manifest.coverage.clone();
-        Ok(Self {
+        let index = Self {
             directory: directory.to_owned(),
             next_run_number: manifest.runs.iter().map(|run| run.number + 1).max().unwrap_or(0).into(),
             manifest: Mutex::new(manifest),
-            contents: RwLock::new(Contents { buffer: BTreeSet::new(), runs, coverage }),
+            contents: RwLock::new(Contents { runs, coverage, ..Contents::default() }),
             reset_count: AtomicU64::new(0),
-        })
+        };
+        index.isolate_damage().map(|()| index)
     }
 
     /// Adds consecutive final deals of one volume. Repeating a call has no effect. Visible, not yet durable.
@@ -109,11 +113,43 @@ impl FileIndex {
         let _manifest = self.manifest.lock();
         let mut contents = self.contents.write();
         let deal_indices = first_deal_index..first_deal_index.saturating_add(keys.len() as u32);
-        let entries =
-            deal_indices.clone().zip(keys).map(|(deal_index, &key)| IndexEntry { key, volume_id, deal_index });
-        contents.buffer.extend(entries.filter(|entry| entry.key != FileKey::NONE));
+        contents.buffer.extend(list_entries(volume_id, first_deal_index, keys));
         contents.coverage.insert(volume_id, deal_indices);
+        contents.extended_volume_ids.insert(volume_id);
         Ok(())
+    }
+
+    /// Adds the deals that the index lacks among each volume's first ones, whose keys are given. Many become a run at once.
+    pub fn fill_gaps(&self, volumes: &[(VolumeId, Vec<FileKey>)]) -> StoreResult<()> {
+        let mut gaps = Vec::new();
+        for (volume_id, keys) in volumes {
+            let ranges = self.list_gaps(*volume_id, keys.len() as u32).into_iter();
+            gaps.extend(ranges.map(|gap| (*volume_id, gap.start, &keys[gap.start as usize..gap.end as usize])));
+        }
+        let key_count = gaps.iter().map(|(_, _, keys)| keys.len()).sum();
+        if key_count < MAX_BUFFERED_ENTRIES {
+            return gaps.into_iter().try_for_each(|(volume_id, start, keys)| self.insert(volume_id, start, keys));
+        }
+        let mut entries = Vec::with_capacity(key_count);
+        gaps.iter().for_each(|&(volume_id, start, keys)| entries.extend(list_entries(volume_id, start, keys)));
+        entries.sort_unstable();
+        entries.dedup();
+        let run = self.create_run(entries.into_iter().map(Ok))?;
+        let manifest = self.manifest.lock();
+        let mut contents = self.contents.write();
+        contents.runs.push(run);
+        for (volume_id, start, keys) in gaps {
+            contents.coverage.insert(volume_id, start..start + keys.len() as u32);
+            contents.extended_volume_ids.insert(volume_id);
+        }
+        drop((contents, manifest));
+        self.flush()
+    }
+
+    /// Returns and forgets the volumes whose gaps may have shrunk since the last call.
+    pub fn take_extended_volumes(&self) -> BTreeSet<VolumeId> {
+        let _manifest = self.manifest.lock();
+        std::mem::take(&mut self.contents.write().extended_volume_ids)
     }
 
     /// Returns the owner's cursor: the height of the last block that it has processed.
@@ -154,10 +190,25 @@ impl FileIndex {
         self.scan(file_id.into()..=file_id.into(), |_| true)
     }
 
-    /// Returns the sorted entries in the non-empty range `keys` that pass `filter`.
+    /// Returns the sorted entries in the non-empty range `keys` that pass `filter`. It fails if some may be lost.
     pub fn scan(
         &self,
         keys: RangeInclusive<FileKey>,
+        filter: impl Fn(&IndexEntry) -> bool,
+    ) -> StoreResult<Vec<IndexEntry>> {
+        let reset_count = self.get_reset_count();
+        let result = self.scan_once(&keys, &filter);
+        if !matches!(result, Err(StoreError::Corrupt { .. })) {
+            return result;
+        }
+        self.isolate_damage()?;
+        // The search may only have passed the damaged page on its way.
+        if self.get_reset_count() == reset_count { self.scan_once(&keys, &filter) } else { result }
+    }
+
+    fn scan_once(
+        &self,
+        keys: &RangeInclusive<FileKey>,
         filter: impl Fn(&IndexEntry) -> bool,
     ) -> StoreResult<Vec<IndexEntry>> {
         let first = IndexEntry { key: *keys.start(), volume_id: 0, deal_index: 0 };
@@ -172,14 +223,15 @@ impl FileIndex {
             #[cfg(target_os = "linux")]
             runs.iter().for_each(|run| run.prefetch_pages(first.key));
         }
-        let result = runs.iter().try_for_each(|run| {
+        for run in &runs {
+            if run.list_lost_ranges().any(|lost| lost.start() <= keys.end() && keys.start() <= lost.end()) {
+                return Err(StoreError::corrupt(&run.path, "the requested keys are in a range that is being restored"));
+            }
             let mut cursors = [run.scan(first.key)?];
             while let Some(entry) = pop_smallest_entry(&mut cursors)?.filter(|entry| *entry <= last) {
                 entries.extend(Some(entry).filter(&filter));
             }
-            Ok(())
-        });
-        self.reset_on_damage(result)?;
+        }
         entries.sort_unstable();
         entries.dedup();
         Ok(entries)
@@ -205,16 +257,20 @@ impl FileIndex {
     ///
     /// The longest merge rewrites the whole index, so call this on its own thread. It fails once `is_cancelled` holds.
     pub fn compact(&self, is_cancelled: impl Fn() -> bool) -> StoreResult<()> {
-        let inputs = select_runs_to_merge(&self.contents.read().runs).to_vec();
+        let runs = self.contents.read().runs.clone();
+        // A merge would forget which range a run has lost.
+        let intact_runs = runs.rsplit(|run| run.list_lost_ranges().next().is_some()).next().unwrap_or_default();
+        let inputs = select_runs_to_merge(intact_runs).to_vec();
+        drop(runs);
         if inputs.is_empty() {
             return Ok(());
         }
-        let merged = self.reset_on_damage(self.merge_runs(&inputs, is_cancelled))?;
+        let merged = self.merge_runs(&inputs, is_cancelled).or_else(|error| self.isolate_damage().and(Err(error)))?;
         let mut manifest = self.manifest.lock();
         let mut runs = self.contents.read().runs.clone();
         let is_inputs = |window: &[Arc<Run>]| window.iter().zip(&inputs).all(|(run, input)| Arc::ptr_eq(run, input));
         let Some(start) = runs.windows(inputs.len()).position(is_inputs) else {
-            // A reset or another merge has replaced the inputs.
+            // A reset, damage or another merge has replaced the inputs.
             return remove_optional_file(&merged.path);
         };
         runs.splice(start..start + inputs.len(), [merged]);
@@ -245,22 +301,12 @@ impl FileIndex {
             old_runs.iter().filter(|run| manifest.runs.iter().all(|info| info.number != run.info.number));
         replaced_runs.try_for_each(|run| remove_optional_file(&run.path))
     }
+}
 
-    /// Passes `result` on, after emptying the index if it reports a damaged run that is still in use.
-    fn reset_on_damage<T>(&self, result: StoreResult<T>) -> StoreResult<T> {
-        let Err(error @ StoreError::Corrupt { path, .. }) = &result else { return result };
-        let mut manifest = self.manifest.lock();
-        let mut contents = self.contents.write();
-        if contents.runs.iter().any(|run| run.path == *path) {
-            tracing::warn!(%error, "emptying the damaged file index");
-            self.reset_count.fetch_add(1, Ordering::SeqCst);
-            *contents = Contents { runs: std::mem::take(&mut contents.runs), ..Contents::default() };
-            drop(contents);
-            *manifest = Manifest::default();
-            self.replace_runs(&mut manifest, Vec::new())?;
-        }
-        result
-    }
+fn list_entries(volume_id: VolumeId, first_deal_index: u32, keys: &[FileKey]) -> impl Iterator<Item = IndexEntry> {
+    let entries =
+        (first_deal_index..u32::MAX).zip(keys).map(move |(deal_index, &key)| IndexEntry { key, volume_id, deal_index });
+    entries.filter(|entry| entry.key != FileKey::NONE)
 }
 
 /// Returns the runs from the oldest one that is too small for the runs after it, or no runs.

@@ -3,13 +3,16 @@
 //! Keys are hashes, so interpolating in a table of fixed size nearly always finds a key's page in one read. A small
 //! run also has a filter in memory, so a look-up reads only the few large runs.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 
 use super::filter::KeyFilter;
 use super::{FileKey, IndexEntry};
@@ -27,6 +30,8 @@ const MAX_INTERPOLATION_READS: usize = 5;
 const BUCKET_COUNT: usize = 4096;
 /// Run sizes grow geometrically, so the filters of all runs up to this size take at most 7 MiB together.
 const MAX_FILTERED_ENTRY_COUNT: u64 = 1 << 22;
+/// A longer sequence of damaged pages counts as the loss of the run.
+const MAX_DAMAGED_PAGE_COUNT: usize = 4096;
 
 /// What the manifest records of a run.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -52,12 +57,26 @@ fn split_key(key: FileKey) -> (usize, u64) {
     (bucket as usize, fraction)
 }
 
-#[derive(Debug)]
+/// Consecutive pages that cannot be read. Searches and merges skip them.
+#[derive(Debug, Clone)]
+pub(super) struct Damage {
+    pages: Range<u64>,
+    /// From the last key before the pages to the first one after them.
+    pub(super) keys: RangeInclusive<FileKey>,
+    /// Whether other runs have the entries of `keys` again.
+    pub(super) is_restored: bool,
+}
+
+/// A change of `damages` makes a new value, so a search or a merge never sees one.
+#[derive(Debug, Clone)]
 pub(super) struct Run {
     pub(super) info: RunInfo,
     pub(super) path: PathBuf,
-    file: File,
-    filter: Option<KeyFilter>,
+    pub(super) damages: Vec<Damage>,
+    file: Arc<File>,
+    filter: Option<Arc<KeyFilter>>,
+    /// The pages whose read has failed since the last [`Self::isolate_failed_pages`].
+    failed_pages: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 fn build_run_path(directory: &Path, number: u64) -> PathBuf {
@@ -91,25 +110,67 @@ impl Run {
         Self::open(directory, RunInfo { number, entry_count, bucket_starts: bucket_starts.into() })
     }
 
-    /// Reads all of a small run, to build its filter, and the last page of a large one.
+    /// Reads all of a small run, to build its filter, and the last page of a large one. A damaged page is noted.
     pub(super) fn open(directory: &Path, info: RunInfo) -> StoreResult<Self> {
         let path = build_run_path(directory, info.number);
         if !info.bucket_starts.iter().chain([&info.entry_count]).is_sorted() {
             return Err(StoreError::corrupt(&path, "the manifest's bucket_starts do not ascend to entry_count"));
         }
-        let mut run = Self { info, file: File::open(&path).with_path("open", &path)?, path, filter: None };
+        let file = File::open(&path).with_path("open", &path)?.into();
+        let mut run = Self { info, file, path, filter: None, damages: Vec::new(), failed_pages: Arc::default() };
         let file_length = run.file.metadata().with_path("read", &run.path)?.len();
         if run.count_pages() > file_length / PAGE_LENGTH as u64 {
             let message =
                 format!("the manifest's entry_count {} does not fit in {file_length} bytes", run.info.entry_count);
             return Err(StoreError::corrupt(&run.path, message));
         }
-        if run.info.entry_count <= MAX_FILTERED_ENTRY_COUNT {
-            run.filter = Some(run.build_filter()?);
+        let result = if run.info.entry_count <= MAX_FILTERED_ENTRY_COUNT {
+            run.build_filter().map(|filter| run.filter = Some(filter.into()))
         } else {
-            run.read_page(run.count_pages() - 1)?;
+            run.read_page(run.count_pages() - 1).map(drop)
+        };
+        if run.has_failed_pages() { Ok(run) } else { result.map(|()| run) }
+    }
+
+    pub(super) fn has_failed_pages(&self) -> bool {
+        !self.failed_pages.lock().is_empty()
+    }
+
+    /// Returns the run with a [`Damage`] for each page whose read has failed, or `None` if their bounds are not found.
+    pub(super) fn isolate_failed_pages(&self) -> Option<Self> {
+        let (mut run, failed_pages) = (self.clone(), std::mem::take(&mut *self.failed_pages.lock()));
+        for page_index in failed_pages {
+            if run.find_damage(page_index).is_none() {
+                let before = self.find_readable_page((0..page_index).rev())?;
+                let after = self.find_readable_page(page_index + 1..self.count_pages())?;
+                let (start, first_key) =
+                    before.map_or((0, FileKey(0)), |(index, page)| (index + 1, page[page.len() - 1].key));
+                let (end, last_key) =
+                    after.map_or((self.count_pages(), FileKey(u64::MAX)), |(index, page)| (index, page[0].key));
+                (first_key <= last_key).then_some(())?;
+                run.damages.push(Damage { pages: start..end, keys: first_key..=last_key, is_restored: false });
+            }
         }
-        Ok(run)
+        Some(run)
+    }
+
+    /// Finds the first readable one of `page_indices`, if there is one. It gives up after `MAX_DAMAGED_PAGE_COUNT`.
+    fn find_readable_page(
+        &self,
+        mut page_indices: impl Iterator<Item = u64>,
+    ) -> Option<Option<(u64, Vec<IndexEntry>)>> {
+        let mut nearest_indices = page_indices.by_ref().take(MAX_DAMAGED_PAGE_COUNT);
+        let page = nearest_indices.find_map(|index| Some((index, self.read_stored_page(index).ok()?)));
+        (page.is_some() || page_indices.next().is_none()).then_some(page)
+    }
+
+    fn find_damage(&self, page_index: u64) -> Option<&Damage> {
+        self.damages.iter().find(|damage| damage.pages.contains(&page_index))
+    }
+
+    /// Lists the key ranges in which the run has lost entries that no other run has.
+    pub(super) fn list_lost_ranges(&self) -> impl Iterator<Item = &RangeInclusive<FileKey>> {
+        self.damages.iter().filter(|damage| !damage.is_restored).map(|damage| &damage.keys)
     }
 
     fn build_filter(&self) -> StoreResult<KeyFilter> {
@@ -135,7 +196,7 @@ impl Run {
             .map(|entry_index| entry_index / PAGE_ENTRY_COUNT as u64 * PAGE_LENGTH as u64);
         let length = std::num::NonZeroU64::new(last_offset - first_offset + PAGE_LENGTH as u64);
         // If the hint fails, the search reads the pages itself.
-        let _ = rustix::fs::fadvise(&self.file, first_offset, length, rustix::fs::Advice::WillNeed);
+        let _ = rustix::fs::fadvise(&*self.file, first_offset, length, rustix::fs::Advice::WillNeed);
     }
 
     /// Iterates over the entries whose key is at least `first_key`.
@@ -155,7 +216,11 @@ impl Run {
             let page_index = low + offset as u64;
             let page = self.read_page(page_index)?;
             read_count += 1;
-            let (page_first_key, page_last_key) = (page[0].key, page[page.len() - 1].key);
+            // A damaged page has no entries, and sorts like the last key before it.
+            let (page_first_key, page_last_key) = match self.find_damage(page_index) {
+                Some(damage) => (*damage.keys.start(), *damage.keys.start()),
+                None => (page[0].key, page[page.len() - 1].key),
+            };
             if page_last_key < first_key {
                 (low, low_key) = (page_index + 1, page_last_key.0);
                 continue;
@@ -173,8 +238,19 @@ impl Run {
         self.info.entry_count.div_ceil(PAGE_ENTRY_COUNT as u64)
     }
 
-    /// Returns at least one entry.
+    /// Returns at least one entry, unless the page is known to be damaged.
     fn read_page(&self, page_index: u64) -> StoreResult<Vec<IndexEntry>> {
+        if self.find_damage(page_index).is_some() {
+            return Ok(Vec::new());
+        }
+        let result = self.read_stored_page(page_index);
+        if matches!(result, Err(StoreError::Corrupt { .. })) {
+            self.failed_pages.lock().insert(page_index);
+        }
+        result
+    }
+
+    fn read_stored_page(&self, page_index: u64) -> StoreResult<Vec<IndexEntry>> {
         let build_error = || StoreError::corrupt(&self.path, format!("page {page_index} is truncated or damaged"));
         let mut page = [0; PAGE_LENGTH];
         match self.file.read_exact_at(&mut page, page_index * PAGE_LENGTH as u64) {
@@ -224,7 +300,7 @@ pub(super) struct RunCursor<'a> {
 
 impl RunCursor<'_> {
     fn peek_entry(&mut self) -> StoreResult<Option<IndexEntry>> {
-        if self.entries.len() == 0 && self.next_page_index < self.run.count_pages() {
+        while self.entries.len() == 0 && self.next_page_index < self.run.count_pages() {
             self.entries = self.run.read_page(self.next_page_index)?.into_iter();
             self.next_page_index += 1;
         }

@@ -138,3 +138,46 @@ fn filter_of_a_reopened_run_passes_all_present_keys_and_few_absent_ones() {
     let false_positive_count = absent_keys.iter().filter(|&&key| run.may_contain(key)).count();
     assert!(false_positive_count < 250, "{false_positive_count} of 10,000 absent keys pass the filter");
 }
+
+#[test]
+fn damaged_pages_of_a_large_index_fail_only_their_range_until_it_is_restored() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let volumes = Vec::from_iter((0..3).map(|id| (id, Vec::from_iter((0..70_000).map(|_| FileKey(rng.random()))))));
+    // The first page, two in the middle, and the last one of the first run.
+    for (pages, is_reopened) in [(0..1, false), (300..302, false), (300..302, true), (549..550, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut index = FileIndex::open(directory.path()).unwrap();
+        index.fill_gaps(&volumes[..2]).and_then(|()| index.fill_gaps(&volumes)).and_then(|()| index.flush()).unwrap();
+        assert_eq!(index.take_extended_volumes(), [0, 1, 2].into());
+        let (entries, path) = (scan_all(&index).unwrap(), index.contents.read().runs[0].path.clone());
+        assert_eq!(entries.len(), 210_000);
+        let mut bytes = std::fs::read(&path).unwrap();
+        pages.for_each(|page_index: usize| bytes[page_index * 4096 + 20] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        if is_reopened {
+            index = FileIndex::open(directory.path()).unwrap();
+        } else {
+            assert!(index.compact(|| false).is_err());
+        }
+        index.compact(|| false).unwrap();
+
+        let keys = index.find_damaged_range().unwrap();
+        let start = entries.partition_point(|entry| entry.key < *keys.start());
+        let end = entries.partition_point(|entry| entry.key <= *keys.end());
+        assert!(end - start < 1_000, "the range has {} entries", end - start);
+        let nearby_entries = &entries[start.saturating_sub(600)..entries.len().min(end + 600)];
+        for entry in nearby_entries {
+            match index.scan(entry.key..=entry.key, |_| true) {
+                Ok(found) => assert_eq!(found, [*entry]),
+                Err(_) => assert!(keys.contains(&entry.key)),
+            }
+        }
+        assert!(scan_all(&index).is_err() && index.list_gaps(0, 70_000).is_empty() && index.get_reset_count() == 0);
+
+        index.insert_entries(&entries[start..end]).and_then(|()| index.mark_range_restored(&keys)).unwrap();
+        assert!(nearby_entries.iter().all(|it| index.scan(it.key..=it.key, |_| true).unwrap() == [*it]));
+        index.compact(|| false).unwrap();
+        let index = FileIndex::open(directory.path()).unwrap();
+        assert!(index.find_damaged_range().is_none() && scan_all(&index).unwrap() == entries);
+    }
+}

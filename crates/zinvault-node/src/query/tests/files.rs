@@ -190,9 +190,12 @@ fn index_is_incomplete_until_every_gap_is_filled() {
     let mut holder = Holder::new();
     let entries = [holder.record_deal(0, b"skipped"), holder.record_deal(0, b"followed")];
     holder.catalog.insert_entries(holder.volume_id, 1, &entries[1..]).unwrap();
-    assert_eq!(holder.catalog.publish_state(&holder.chain.state).incomplete_volume_ids, [holder.volume_id]);
+    assert_eq!(
+        holder.catalog.publish_state(&holder.chain.state).incomplete_volume_ids,
+        imbl::OrdSet::unit(holder.volume_id)
+    );
     assert!(!holder.catalog.is_index_complete());
-    holder.catalog.fill_gaps(holder.volume_id, &[(&entries[0].file_id).into()]).unwrap();
+    holder.catalog.index.fill_gaps(&[(holder.volume_id, vec![(&entries[0].file_id).into()])]).unwrap();
     holder.catalog.publish_state(&holder.chain.state);
     assert!(holder.catalog.is_index_complete());
 }
