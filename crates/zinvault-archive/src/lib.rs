@@ -40,11 +40,13 @@ pub use zinvault_catalog::ArchivePath;
 use zinvault_catalog::{Catalog, CatalogClient};
 use zinvault_client::receipt::{Receipt, ReceiptError, ReceiptForm};
 use zinvault_client::run_blocking;
-use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, Client, ClientError, FileReader};
+use zinvault_client::wire::{ErrorCode, SEGMENT_LENGTH, WireError};
+use zinvault_client::{AccountKey, Client, ClientError};
 
-/// Bounds the segments that concurrent downloads hold in memory.
-const MAX_BUFFERED_SEGMENTS: usize = 48;
+/// Bounds the memory of the files that are being downloaded or written, beside the segments that are fetched ahead.
+const MAX_DOWNLOAD_BYTES: u32 = 128 << 20;
+/// What a file of several segments counts against that. It also bounds the number of open files.
+const LARGE_DOWNLOAD_BYTES: u32 = 8 << 20;
 const MAX_CONCURRENT_LOOKUPS: usize = 2048;
 /// As long as a standalone receipt with 600 voters.
 const PROBE_FILE_LENGTH: usize = 128 << 10;
@@ -97,14 +99,11 @@ impl Archive {
     /// Creates the handle. `receipt_directory` is created when the first receipt is saved.
     pub fn new(client: Arc<Client>, account: Arc<AccountKey>, receipt_directory: &Path) -> Self {
         let receipts = Arc::new(ReceiptStore::new(receipt_directory, account.id, client.network().create_verifier()));
-        // Each segment in transfer needs a connection.
-        let min_segment_count = FileReader::count_buffered_segments(u64::MAX) as usize;
-        let segment_count = zinvault_config::fit_to_file_limit(MAX_BUFFERED_SEGMENTS, 8).max(min_segment_count);
         Self {
             client,
             account,
             receipts,
-            download_permits: Arc::new(Semaphore::new(segment_count)),
+            download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_BYTES as usize)),
             reservations: Arc::default(),
         }
     }
@@ -150,6 +149,7 @@ impl Archive {
 
     /// Waits until there is memory for the download of a file of `size` bytes.
     async fn reserve_download(&self, size: u64) -> Option<SemaphorePermit<'_>> {
-        self.download_permits.acquire_many(FileReader::count_buffered_segments(size)).await.ok()
+        let length = if size <= SEGMENT_LENGTH { size as u32 } else { LARGE_DOWNLOAD_BYTES };
+        self.download_permits.acquire_many(length).await.ok()
     }
 }

@@ -78,7 +78,7 @@ impl Archive {
         let permit = self.reserve_download(deal.size).await;
         let path = std::env::temp_dir().join(deal.file_id.to_string());
         let path = download_to_temporary_file(
-            self.client.open_file_as(deal.file_id, Some(self.account.clone())).await?,
+            self.client.open_queued_file(deal.file_id, Some(self.account.clone()), deal.size).await?,
             &path,
         )
         .await?

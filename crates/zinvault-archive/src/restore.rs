@@ -5,10 +5,11 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use zinvault_catalog::{ManifestEntry, View};
 use zinvault_client::receipt::ReceiptForm;
 use zinvault_client::time::get_current_time_ms;
+use zinvault_client::wire::SEGMENT_LENGTH;
 use zinvault_client::{ClientError, FileDigest};
 use zinvault_fs::{FileWrite, publish_new_file};
 
@@ -19,9 +20,7 @@ use super::restore_plan::{PlannedEntry, RestorePlan};
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, StoredFile, run_blocking};
 
 /// High enough to fill look-up batches. [`Archive::reserve_download`] bounds the memory.
-const MAX_CONCURRENT_FILES: usize = 1024;
-/// A file of up to this size waits in memory for its group commit, which takes at most 64 MiB for all files.
-const MAX_GROUPED_FILE_SIZE: u64 = 64 << 10;
+const MAX_CONCURRENT_FILES: usize = 8192;
 
 impl Archive {
     /// Restores the paths of `view` at and below `tree_path`, and passes each result to `report_file`.
@@ -94,20 +93,20 @@ impl Archive {
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<(), ArchiveError> {
-        let permit = self.reserve_download(entry.digest.size).await;
+        let _permit = self.reserve_download(entry.digest.size).await;
         let path = output_directory.join(entry.path.as_path());
         let (owned_entry, owned_directory) = (entry.clone(), output_directory.to_owned());
         let is_missing = run_blocking(move || prepare_destination(&owned_directory, &owned_entry)).await;
         if !is_missing.with_path("restore", &path)? {
             return Ok(());
         }
-        let reader = self.client.open_file_as(entry.digest.file_id, Some(self.account.clone())).await?;
-        if reader.size() > MAX_GROUPED_FILE_SIZE {
+        let reader =
+            self.client.open_queued_file(entry.digest.file_id, Some(self.account.clone()), entry.digest.size).await?;
+        if reader.size() > SEGMENT_LENGTH {
             let file = download_to_temporary_file(reader, &path).await?;
             return run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await;
         }
-        let content = reader.read_range(0..u64::MAX).try_collect::<Vec<_>>().await?.concat();
-        drop(permit);
+        let content = reader.read_to_vec().await?;
         let write = FileWrite { path: path.clone(), content, may_replace: false };
         writer.write_file(write).await.with_path("restore", &path)
     }

@@ -53,7 +53,7 @@ mod writer;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -92,6 +92,8 @@ use zinvault_client::time;
 const CHANGE_TIMEOUT_TIME_UNITS: u32 = 6;
 /// With two round trips, it bounds the time until a reader sees another process's write.
 const MAX_VIEW_AGE: Duration = Duration::from_millis(500);
+/// Leaves the rest of [`MAX_VIEW_AGE`] for the refresh.
+const REFRESH_AHEAD_AGE: Duration = Duration::from_millis(200);
 
 fn build_read_error(file_id: FileId, cause: impl std::fmt::Display) -> ClientError {
     ClientError::Catalog(format!("cannot read catalog file {file_id}: {cause}"))
@@ -108,6 +110,9 @@ pub struct Catalog {
     snapshot: Mutex<Arc<Snapshot>>,
     /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
     last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
+    /// The start time in `last_refresh` if that has succeeded, for readers that must not wait for the next refresh.
+    last_success_time: Mutex<Option<Instant>>,
+    is_refreshing_ahead: AtomicBool,
     /// Guards the prices of the files that were stored since this process's last published head.
     publication_lock: tokio::sync::Mutex<Mutex<HashMap<FileId, Credits>>>,
     entry_cache: Mutex<log::EntryCache>,
@@ -147,6 +152,8 @@ impl Catalog {
             outbox: Outbox::open(directory)?,
             snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
             last_refresh: Default::default(),
+            last_success_time: Default::default(),
+            is_refreshing_ahead: Default::default(),
             publication_lock: Default::default(),
             entry_cache: Default::default(),
             series: Default::default(),
@@ -199,6 +206,11 @@ impl Catalog {
     /// Returns the catalog as of half a second ago or later, with all writes that this process has acknowledged. If
     /// the network does not answer, it returns the last known state, for which [`View::check_complete`] fails.
     pub async fn get_recent_view(&self) -> View {
+        if self.last_success_time.lock().is_some_and(|time| time.elapsed() < MAX_VIEW_AGE)
+            && let Some(view) = self.find_view_with_own_writes()
+        {
+            return view;
+        }
         let min_start_time = Instant::now().checked_sub(MAX_VIEW_AGE).unwrap_or_else(Instant::now);
         let result = Box::pin(self.refresh_since(min_start_time, self.min_height.load(Ordering::Relaxed))).await;
         let view = self.get_local_view();
@@ -206,6 +218,20 @@ impl Catalog {
             let _ = view.sources.first_error.set(error);
         }
         view
+    }
+
+    /// Starts a refresh in the background if the state is aging, so that a series of readers never waits for one.
+    pub fn refresh_ahead(self: &Arc<Self>) {
+        let success_time = *self.last_success_time.lock();
+        let Some(success_time) = success_time.filter(|time| time.elapsed() >= REFRESH_AHEAD_AGE) else { return };
+        if !self.is_refreshing_ahead.swap(true, Ordering::Relaxed) {
+            let catalog = self.clone();
+            tokio::spawn(async move {
+                // The next reader gets the error.
+                let _ = catalog.refresh_since(success_time, 0).await;
+                catalog.is_refreshing_ahead.store(false, Ordering::Relaxed);
+            });
+        }
     }
 
     /// Returns the last known state, without any network I/O.
@@ -287,6 +313,7 @@ impl Catalog {
                 ..snapshot
             });
         }
+        *self.last_success_time.lock() = result.is_ok().then_some(start_time);
         last_refresh.insert((start_time, result.map(drop))).1.clone()
     }
 }

@@ -13,7 +13,7 @@ use crate::chain::{LightClient, ProofCache, StateReader};
 use crate::config::ClientConfig;
 use crate::log_reader::LogSources;
 use crate::lookup::Lookup;
-use crate::transport::HedgeDelay;
+use crate::read::ReadState;
 use crate::upload::{Sender, Subscriber, Tracker};
 use crate::withholding::refresh_known_orders;
 use crate::{ClientError, DealHistory, Network, SetupError};
@@ -29,7 +29,7 @@ pub struct Client {
     pub(crate) sender: Sender,
     pub(crate) subscriber: Arc<Subscriber>,
     pub(crate) tracker: Arc<Tracker>,
-    pub(crate) segment_delay: HedgeDelay,
+    pub(crate) reads: ReadState,
     pub(crate) log_sources: LogSources,
     pub(crate) deal_history: OnceLock<Box<dyn DealHistory>>,
     pub(crate) handle: Weak<Client>,
@@ -69,7 +69,7 @@ impl Client {
                 sender: Sender::new(light_client.clone()),
                 subscriber,
                 tracker,
-                segment_delay: HedgeDelay::new(Duration::from_millis(100), Duration::from_secs(5)),
+                reads: ReadState::default(),
                 next_warning_time: Mutex::new(Instant::now()),
                 light_client,
                 _tasks: tasks,

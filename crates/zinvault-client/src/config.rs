@@ -136,11 +136,18 @@ pub struct GatewayLimits {
     pub max_unsent_uploads: usize,
     /// Bytes of pending uploads in `data_dir`.
     pub max_spool_bytes: u64,
+    /// Bytes of files that are kept in memory for reads. With 0, every read goes to the holders.
+    pub max_cache_bytes: u64,
 }
 
 impl Default for GatewayLimits {
     fn default() -> Self {
-        Self { max_pending_uploads: 400_000, max_unsent_uploads: 8_192, max_spool_bytes: 64 << 30 }
+        Self {
+            max_pending_uploads: 400_000,
+            max_unsent_uploads: 8_192,
+            max_spool_bytes: 64 << 30,
+            max_cache_bytes: 512 << 20,
+        }
     }
 }
 

@@ -82,8 +82,9 @@ impl<'a> Api<'a> {
     }
 
     fn send_get(&self, url: String, header: Option<(&str, String)>) -> Response {
-        let request =
-            header.into_iter().fold(self.agent.get(&url), |request, (name, value)| request.header(name, value));
+        // The gateway's cache would hide a lost file.
+        let request = self.agent.get(&url).header("Cache-Control", "no-cache");
+        let request = header.into_iter().fold(request, |request, (name, value)| request.header(name, value));
         self.read_response(url, request.call())
     }
 

@@ -2,6 +2,8 @@
 
 #[path = "../../zinvault-client/tests/mock_network/mod.rs"]
 mod mock_network;
+#[path = "http_api/read_cache.rs"]
+mod read_cache;
 
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -31,7 +33,11 @@ struct Fixture {
 
 impl Fixture {
     async fn start(limits: GatewayLimits) -> Self {
-        let (network, directory) = (MockNetwork::start().await, tempfile::tempdir().unwrap());
+        Self::start_on(MockNetwork::start().await, limits).await
+    }
+
+    async fn start_on(network: Arc<MockNetwork>, limits: GatewayLimits) -> Self {
+        let directory = tempfile::tempdir().unwrap();
         let make_account = |token: &str| {
             let key_file = directory.path().join(token);
             generate_key_file(&key_file).unwrap();

@@ -137,6 +137,33 @@ pub struct Segment {
     pub bytes: Vec<u8>,
 }
 
+/// What a [`ReadRequest`] asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+pub enum FilePart {
+    /// See [`SegmentRequest::segment_index`].
+    Segment(u64),
+    /// The file's last chunk of at most 1 KiB, which is the smallest proof of its size.
+    LastChunk,
+}
+
+/// Like a [`SegmentRequest`], for a reader that keeps the bytes or needs only the file's size.
+///
+/// Earlier releases lack the route, and answer `NotFound`, or `Syncing` while they catch up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadRequest {
+    pub file_id: FileId,
+    pub part: FilePart,
+}
+
+/// The answer to a [`ReadRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadResponse {
+    /// For [`FilePart::LastChunk`], the [`Segment`] has that chunk and its path.
+    pub content: SegmentResponse,
+    /// The expiry of the deal whose copy was read, if that deal is saved. A hint.
+    pub expires_at_ms: Option<u64>,
+}
+
 /// Asks any node to fetch a segment of a saved file from an operator that it reaches, or to decode it from parity.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoverSegmentRequest(pub SegmentRequest);

@@ -77,6 +77,7 @@ define_routes! {
     "/rpc/v1/deal-indices": DealIndicesRequest => Vec<Vec<u32>>, 2;
     "/rpc/v1/deal-proofs": DealProofsRequest => Vec<zinvault_ledger::deal::DealProof>, 8;
     "/rpc/v1/segment": SegmentRequest => SegmentResponse, 2;
+    "/rpc/v1/read": ReadRequest => ReadResponse, 2;
     "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;
     "/rpc/v1/deal-segment": DealSegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-deals": RecoverDealsRequest => DealsResponse, 32;

@@ -39,6 +39,7 @@ pub fn list_cases() -> Vec<Case> {
         build_route_cases::<wire::LookupPageRequest>(None),
         build_route_cases::<wire::DealsRequest>(Some(Default::default())),
         build_route_cases::<wire::SegmentRequest>(None),
+        build_route_cases::<wire::ReadRequest>(None),
         build_route_cases::<wire::HistoryRequest>(Some(wire::HistoryResponse { anchor, events: Vec::new() })),
         build_route_cases::<wire::ChunkProofRequest>(Some(vec![block.block.ticket.proof.clone()])),
         build_route_cases::<wire::StateRequest>(Some(state_response)),

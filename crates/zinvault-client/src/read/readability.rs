@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::standby::Protection;
@@ -12,13 +13,18 @@ use zinvault_ledger::volume::Volume;
 use zinvault_seal::CHUNK_LENGTH;
 use zinvault_seal::content::count_segments;
 
-use super::{LAST_SEGMENT_INDEX, PROBE_TIMEOUT, SegmentSource, verify_segment};
-use crate::transport::{CallError, Hedge, Node, sort_by_health};
-use crate::wire::{DealAddress, ErrorCode, SEGMENT_LENGTH, SegmentResponse, WireError};
+use super::compute_segment_length;
+use super::source::{LAST_SEGMENT, PartAnswer, SegmentSource};
+use crate::transport::{CallError, Node, TransferHedge};
+use crate::wire::{DealAddress, ErrorCode, FilePart, SEGMENT_LENGTH, WireError};
 use crate::{AccountKey, Client};
 
 /// A status reads this many segments at the end of a file.
 const PROBED_SEGMENT_COUNT: usize = 4;
+/// A referral and a segment each take a new connection and one request: four round trips of up to 4 s.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(18);
+/// The most segments of one file that are checked at once, if the link's window has room for them.
+const MAX_CHECKED_SEGMENTS: usize = 16;
 
 impl Client {
     /// Returns whether the network supplies the file's last segments, and the first one that a salvaged copy in
@@ -31,8 +37,9 @@ impl Client {
         let indices = BTreeSet::from_iter(last_indices.chain(gap_offset.map(|offset| offset / SEGMENT_LENGTH)));
         let source = SegmentSource::new(self, deal.file_id, None);
         for segment_index in indices {
-            let segment = tokio::time::timeout(PROBE_TIMEOUT, source.fetch_segment(segment_index).boxed());
-            if !matches!(segment.await, Ok(Ok(_))) {
+            let reservation = self.reads.downlink.force_reserve(compute_segment_length(deal.size, segment_index));
+            let segment = source.fetch_part(FilePart::Segment(segment_index), reservation).boxed();
+            if !matches!(tokio::time::timeout(PROBE_TIMEOUT, segment).await, Ok(Ok(_))) {
                 return false;
             }
         }
@@ -52,12 +59,13 @@ impl Client {
                 return false;
             }
         }
-        for segment_index in 0..count_segments(deal.size) - u64::from(has_copy) {
-            if source.fetch_segment(segment_index).boxed().await.is_err() {
-                return false;
-            }
-        }
-        true
+        let source = &source;
+        let check_segment = |segment_index| async move {
+            let reservation = self.reads.downlink.reserve(compute_segment_length(deal.size, segment_index)).await;
+            source.fetch_part(FilePart::Segment(segment_index), reservation).boxed().await.is_ok()
+        };
+        let checks = futures::stream::iter(0..count_segments(deal.size) - u64::from(has_copy)).map(check_segment);
+        checks.buffer_unordered(MAX_CHECKED_SEGMENTS).all(std::future::ready).await
     }
 
     /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
@@ -73,10 +81,8 @@ impl Client {
     ) -> bool {
         let file_id = deal.file_id;
         let call_node = |node: Arc<Node>| async move {
-            match source.request_segment(&node, LAST_SEGMENT_INDEX, false).await? {
-                SegmentResponse::Segment(segment) => {
-                    verify_segment(&file_id, LAST_SEGMENT_INDEX, segment).map(drop).map_err(CallError::from_invalid)
-                }
+            match source.request_part(&node, LAST_SEGMENT, false).await? {
+                PartAnswer::Part(_) => Ok(()),
                 _ => Err(CallError::Refused(WireError::new(ErrorCode::NotFound, "the node has no copy"))),
             }
         };
@@ -85,11 +91,18 @@ impl Client {
             && self.lookup.find_deals(file_id, None).await.deals.iter().any(|it| it.volume_id != volume_id);
         let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
         let operator_ids = BTreeSet::from_iter(operator_ids);
-        let nodes = sort_by_health(self.light_client.resolve_operators(&operator_ids).await);
+        let nodes = self.light_client.resolve_operators(&operator_ids).await;
         source.add_holders(&nodes);
+        let ask_holders = async || {
+            let length = compute_segment_length(deal.size, count_segments(deal.size) - 1);
+            let reservation = self.reads.downlink.reserve(length).await;
+            let mut hedge = TransferHedge::new(&self.reads.timers, &reservation, std::iter::empty(), call_node);
+            hedge.add_holders(nodes.clone());
+            hedge.wait_for_response().await.inspect(|_| hedge.record_delivery(length as usize)).is_some()
+        };
         if has_other_deal {
             source.allows_fallback.store(false, Ordering::Relaxed);
-            if Hedge::new(nodes.clone(), &self.segment_delay, call_node).wait_for_response().await.is_some() {
+            if ask_holders().await {
                 return true;
             }
             source.allows_fallback.store(true, Ordering::Relaxed);
@@ -97,6 +110,6 @@ impl Client {
                 return false;
             }
         }
-        Hedge::new(nodes, &self.segment_delay, call_node).wait_for_response().await.is_some()
+        ask_holders().await
     }
 }

@@ -138,7 +138,7 @@ impl Directory {
 }
 
 /// Shuffles `nodes`, and moves those that failed recently to the end.
-pub(crate) fn sort_by_health(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
+fn sort_by_health(mut nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {
     nodes.shuffle(&mut rand::rng());
     nodes.sort_by_cached_key(|node| node.is_backing_off());
     nodes

@@ -32,8 +32,28 @@ impl HedgeDelay {
         Duration::from_millis(self.latency.lock().get_hedge_delay_ms()).clamp(self.min_delay, self.max_delay)
     }
 
-    fn record_latency(&self, latency: Duration) {
+    pub(super) fn record_latency(&self, latency: Duration) {
         self.latency.lock().record_latency(latency.as_millis() as u64);
+    }
+}
+
+/// The failure that best explains why no node has answered.
+#[derive(Default)]
+pub(super) struct FailureReport(Option<(Arc<Node>, CallError)>);
+
+impl FailureReport {
+    /// Records `error` here and in the health of `node`.
+    pub fn record_failure(&mut self, node: &Arc<Node>, error: &CallError) {
+        node.record_error(error);
+        // A node's own explanation is more useful than the connection errors of the others.
+        if self.0.is_none() || !matches!(error, CallError::Connect(_)) {
+            self.0 = Some((node.clone(), error.clone()));
+        }
+    }
+
+    pub fn build_error(&self, subject: &str, node_count: usize) -> ClientError {
+        let cause = self.0.as_ref().map(|(node, error)| format!(" ({}: {error})", node.url)).unwrap_or_default();
+        ClientError::Unavailable(format!("cannot get {subject} after trying {node_count} nodes{cause}"))
     }
 }
 
@@ -53,7 +73,7 @@ pub(crate) struct Hedge<'a, T, C> {
     /// The nodes whose calls are running and have not yet exceeded the delay.
     awaited_nodes: Vec<Arc<Node>>,
     running_calls: FuturesUnordered<BoxFuture<'a, Completion<T>>>,
-    last_failure: Option<(Arc<Node>, CallError)>,
+    failure: FailureReport,
 }
 
 impl<'a, T, C, F> Hedge<'a, T, C>
@@ -71,7 +91,7 @@ where
             started_nodes: Vec::new(),
             awaited_nodes: Vec::new(),
             running_calls: FuturesUnordered::new(),
-            last_failure: None,
+            failure: FailureReport::default(),
         }
     }
 
@@ -126,13 +146,7 @@ where
                 node.record_success();
                 self.delay.record_latency(latency);
             }
-            Err(error) => {
-                node.record_error(error);
-                // A node's own explanation is more useful than the connection errors of the others.
-                if self.last_failure.is_none() || !matches!(error, CallError::Connect(_)) {
-                    self.last_failure = Some((node.clone(), error.clone()));
-                }
-            }
+            Err(error) => self.failure.record_failure(&node, error),
         }
         Some((node, result))
     }
@@ -157,9 +171,7 @@ where
 
     /// Builds the error for the case that the nodes did not supply `subject`.
     pub fn build_error(&self, subject: &str) -> ClientError {
-        let cause = self.last_failure.as_ref().map(|(node, error)| format!(" ({}: {error})", node.url));
-        let (node_count, cause) = (self.started_nodes.len(), cause.unwrap_or_default());
-        ClientError::Unavailable(format!("cannot get {subject} after trying {node_count} nodes{cause}"))
+        self.failure.build_error(subject, self.started_nodes.len())
     }
 }
 

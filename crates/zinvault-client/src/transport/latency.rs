@@ -42,7 +42,6 @@ impl RoundTrip {
     }
 
     /// Returns the lowest sample, which includes the least time in queues.
-    #[allow(dead_code)]
     pub fn get_minimum(&self) -> Option<Duration> {
         load_duration(&self.min_us)
     }

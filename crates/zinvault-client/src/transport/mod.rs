@@ -3,15 +3,19 @@
 mod batcher;
 pub(crate) mod clock;
 mod directory;
+mod downlink;
 mod hedge;
+mod holder_rank;
 mod latency;
 mod node;
 mod pools;
-#[allow(dead_code)]
 mod progress;
+mod transfer_hedge;
 
 pub(crate) use batcher::{Batch, Batcher};
-pub(crate) use directory::{Directory, OperatorUrls, sort_by_health, sort_by_latency};
+pub(crate) use directory::{Directory, OperatorUrls, sort_by_latency};
+pub(crate) use downlink::{Downlink, Reservation};
 pub(crate) use hedge::{Hedge, HedgeDelay};
 pub(crate) use node::{CallError, Node};
 use pools::ConnectionPools;
+pub(crate) use transfer_hedge::{TransferHedge, TransferTimers};

@@ -14,6 +14,7 @@ use zinvault_ledger::ids::{NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::version::UnsupportedVersion;
 use zinvault_upload::NodeHealth;
 
+use super::holder_rank::TransferHistory;
 use super::latency::RoundTrip;
 use super::pools::{ConnectionPools, Pool};
 use super::{clock, progress};
@@ -90,6 +91,7 @@ pub(crate) struct Node {
     pub random_rank: u32,
     /// Measured by every call that the node answers without waiting.
     pub round_trip: RoundTrip,
+    pub(super) transfers: TransferHistory,
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
@@ -108,6 +110,7 @@ impl Node {
             url: url.to_owned(),
             random_rank: rand::random(),
             round_trip: RoundTrip::default(),
+            transfers: TransferHistory::default(),
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),

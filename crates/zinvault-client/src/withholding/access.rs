@@ -9,7 +9,7 @@ use futures::future::{join, join_all, try_join_all};
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::withholding::OrderStatus;
 
-use super::OrderDocument;
+use super::{OrderDocument, PublicStatus};
 use crate::lookup::DealState;
 use crate::time::get_current_time_ms;
 use crate::{AccountKey, Client, ClientError, FileReader};
@@ -42,12 +42,23 @@ impl Client {
         file_id: FileId,
         reader: Option<Arc<AccountKey>>,
     ) -> Result<FileReader, ClientError> {
-        if !self.state.orders.may_have_orders() {
-            return self.open_file_as(file_id, reader).await;
+        let reader_id = reader.as_ref().map(|reader| reader.id);
+        self.run_permitted_read(file_id, reader_id, self.open_file_as(file_id, reader)).await
+    }
+
+    /// Runs `read` beside [`Client::check_read_access`], unless the result of that check is known.
+    pub(crate) async fn run_permitted_read<T>(
+        &self,
+        file_id: FileId,
+        reader_id: Option<AccountId>,
+        read: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let orders = &self.state.orders;
+        if !orders.may_have_orders() || orders.get_public_status(file_id) == PublicStatus::Proven {
+            return read.await;
         }
-        let check = Box::pin(self.check_read_access(file_id, reader.as_ref().map(|reader| reader.id)));
-        let (access, file) = tokio::join!(check, self.open_file_as(file_id, reader));
-        access.and(file)
+        let (access, result) = tokio::join!(Box::pin(self.check_read_access(file_id, reader_id)), read);
+        access.and(result)
     }
 
     /// Fails if every unexpired deal for the file is withheld, and none belongs to `reader_id`.

@@ -1,6 +1,7 @@
 //! Withholds and reinstates files, and decides from proven ledger state who may read one.
 
 mod access;
+mod lease;
 mod orders;
 mod submission;
 
@@ -14,6 +15,7 @@ use zinvault_ledger::records::Signable;
 use zinvault_ledger::withholding::{Order, OrderKind, OrderScope, OrderStatus, RecordedOrder, strip_repetition};
 
 pub(crate) use self::access::refresh_known_orders;
+pub(crate) use self::lease::PublicStatus;
 pub(crate) use self::orders::OrderReader;
 use crate::time::format_timestamp;
 use crate::transport::{CallError, Node};

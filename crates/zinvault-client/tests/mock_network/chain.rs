@@ -20,8 +20,9 @@ use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
 use zinvault_ledger::parity::Coverage;
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
 use zinvault_ledger::signers::{Signer, SignerSet};
-use zinvault_ledger::state::State;
+use zinvault_ledger::state::{OrderProof, State};
 use zinvault_ledger::voters::{get_handover_height, get_set_id};
+use zinvault_ledger::withholding::OrderScope;
 use zinvault_seal::merkle::MerkleTree;
 
 use super::sealed_copy::SealedCopy;
@@ -36,6 +37,8 @@ pub struct Chain {
     pub pool: Vec<Deal>,
     pub entries: Vec<DealEntry>,
     pub events: Vec<BlockEvents>,
+    /// The term of new deals.
+    pub term_ms: u64,
     /// Gives new blocks this protocol version, and a state in which volume 0 has the deals.
     pub state_version: Option<u8>,
     /// The copies that volume 0 has in that state.
@@ -65,6 +68,7 @@ impl Chain {
         let mut chain = Self {
             genesis: genesis.clone(),
             key_states: HashMap::new(),
+            term_ms: 3_600_000,
             state_version: None,
             sealed_copies: Vec::new(),
             shard_holder_index: None,
@@ -158,6 +162,12 @@ impl Chain {
         Some(StateResponse { anchor, accounts: vec![], volumes, operators: vec![] })
     }
 
+    /// Like [`Self::prove_volumes`]. That state has no orders.
+    pub fn prove_orders(&self, scopes: &[OrderScope]) -> Option<(StateAnchor, OrderProof)> {
+        let proof = self.volume_states.get(&self.get_finalized_height())?.prove_orders(scopes)?;
+        Some((StateAnchor::New(self.prove_finality(None).into()), proof))
+    }
+
     pub fn prove_deal(&self, deal_index: u32, prefix: &VolumePrefix) -> Option<DealProof> {
         let path = self.deal_tree.build_path_at(deal_index.into(), prefix.deal_count.into())?;
         Some(DealProof { entry: *self.entries.get(deal_index as usize)?, deal_index, path })
@@ -214,7 +224,7 @@ impl Chain {
             }
             let (first_chunk, recorded_at_ms) =
                 (self.entries.last().map_or(0, DealEntry::end_chunk), get_current_time_ms());
-            let (price, expires_at_ms) = (10_000 + size, recorded_at_ms + 3_600_000);
+            let (price, expires_at_ms) = (10_000 + size, recorded_at_ms + self.term_ms);
             let entry = DealEntry {
                 account_id,
                 file_id,

@@ -34,6 +34,11 @@ pub struct MockNetwork {
     pub query_count: AtomicUsize,
     pub event_request_count: AtomicUsize,
     pub finality_request_count: AtomicUsize,
+    pub order_request_count: AtomicUsize,
+    /// Counts the bytes of files that holders have sent.
+    pub sent_file_bytes: AtomicUsize,
+    /// Whether the operators have the route of a `ReadRequest`.
+    pub has_read_route: AtomicBool,
     /// No block is added while it is set.
     pub is_paused: AtomicBool,
     pub push_counts: PushCounts,
@@ -69,6 +74,9 @@ impl MockNetwork {
             query_count: AtomicUsize::new(0),
             event_request_count: AtomicUsize::new(0),
             finality_request_count: AtomicUsize::new(0),
+            order_request_count: AtomicUsize::new(0),
+            sent_file_bytes: AtomicUsize::new(0),
+            has_read_route: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
             behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
             push_counts: PushCounts::default(),

@@ -16,6 +16,7 @@ use zinvault_http::{Encoded, RouterExt};
 use zinvault_ledger::deal::DealProof;
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::light::{ChainProof, FinalityProof};
+use zinvault_ledger::state::OrderProof;
 use zinvault_seal::content::{Subtree, count_segments};
 
 use super::{HOLDERS, MockNetwork};
@@ -121,6 +122,8 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
         .route_request(list_deal_indices)
         .route_request(prove_deals)
         .route_request(get_segment)
+        .route_request(read_part)
+        .route_request(get_orders)
         .route_request(get_deal_segment)
         .route_request(recover_segment)
         .route_request(recover_deals)
@@ -279,15 +282,39 @@ async fn prove_deals(operator: Operator, request: DealProofsRequest) -> Result<V
     Ok(request.deal_indices.iter().map(prove_deal).collect())
 }
 
+async fn get_orders(operator: Operator, request: OrdersRequest) -> Result<(StateAnchor, OrderProof), WireError> {
+    operator.network.order_request_count.fetch_add(1, Ordering::Relaxed);
+    let response = operator.network.chain.lock().prove_orders(&request.scopes);
+    response.ok_or(WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
+}
+
+async fn read_part(operator: Operator, request: ReadRequest) -> Result<ReadResponse, WireError> {
+    if !operator.network.has_read_route.load(Ordering::Relaxed) {
+        return Err(WireError::new(ErrorCode::NotFound, "the mock lacks the route"));
+    }
+    let deals = Vec::from_iter(operator.network.chain.lock().list_final_deals(request.file_id));
+    let expires_at_ms = deals.last().map(|(_, entry)| entry.expires_at_ms);
+    Ok(ReadResponse { content: build_part(&operator, request), expires_at_ms })
+}
+
 async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<SegmentResponse, WireError> {
+    Ok(build_part(&operator, ReadRequest { file_id: request.file_id, part: FilePart::Segment(request.segment_index) }))
+}
+
+fn build_part(operator: &Operator, request: ReadRequest) -> SegmentResponse {
     let (volumes, chain) = (operator.locate_file(request.file_id), operator.network.chain.lock());
     if volumes.is_empty() || !HOLDERS.contains(&operator.index) {
-        return Ok(SegmentResponse::NotHeld { indexed_height: chain.get_finalized_height(), volumes });
+        return SegmentResponse::NotHeld { indexed_height: chain.get_finalized_height(), volumes };
     }
     let file = &chain.files[&request.file_id];
     let file_size = file.len() as u64;
-    let segment_index = request.segment_index.min(count_segments(file_size) - 1);
-    let subtree = Subtree::for_segment(file_size, segment_index).unwrap();
+    let subtree = match request.part {
+        FilePart::Segment(index) => Subtree::for_segment(file_size, index.min(count_segments(file_size) - 1)),
+        FilePart::LastChunk => Subtree::for_chunk(file_size, zinvault_seal::count_chunks(file_size) - 1),
+    };
+    let subtree = subtree.unwrap();
+    let segment_index = subtree.byte_range().start / SEGMENT_LENGTH;
+    operator.network.sent_file_bytes.fetch_add(subtree.byte_count(), Ordering::Relaxed);
     let bytes = file[subtree.byte_range().start as usize..][..subtree.byte_count()].to_vec();
     let mut segment = Segment { file_size, path: subtree.build_path_from_file(file), bytes };
     match operator.get_behavior() {
@@ -296,7 +323,7 @@ async fn get_segment(operator: Operator, request: SegmentRequest) -> Result<Segm
         Behavior::WrongSize => segment.file_size += 1,
         _ => {}
     }
-    Ok(SegmentResponse::Segment(segment))
+    SegmentResponse::Segment(segment)
 }
 
 async fn get_deal_segment(operator: Operator, request: DealSegmentRequest) -> Result<SegmentResponse, WireError> {

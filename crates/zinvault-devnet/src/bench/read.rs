@@ -34,7 +34,7 @@ pub async fn send_reads(run: Arc<Run>) -> Result<()> {
 }
 
 async fn time_read(run: Arc<Run>, file_id: FileId, scheduled_time: Instant) {
-    match try_read_file(&run, file_id).await {
+    match try_read_file(&run, file_id, true).await {
         Ok(true) => run.statistics.lock().read_latency.record(scheduled_time.elapsed()),
         Ok(false) => run.statistics.lock().read_error_count += 1,
         Err(error) => run.record_violation(error),
@@ -42,10 +42,11 @@ async fn time_read(run: Arc<Run>, file_id: FileId, scheduled_time: Instant) {
 }
 
 /// Reads a saved file through any gateway. Returns `false` for an explicit failure, and an error for a wrong answer.
-pub async fn try_read_file(run: &Run, file_id: FileId) -> Result<bool> {
+pub async fn try_read_file(run: &Run, file_id: FileId, allows_cache: bool) -> Result<bool> {
     let _permit = run.read_permits.acquire().await?;
     let gateway = &run.cluster.gateways[rand::random_range(0..run.cluster.gateways.len())];
     let request = run.read_http.get(format!("{}/v1/files/{file_id}", gateway.url)).timeout(run.timeout());
+    let request = if allows_cache { request } else { request.header("cache-control", "no-cache") };
     match async { request.send().await?.error_for_status()?.bytes().await }.await {
         Ok(content) => {
             ensure!(FileId::from(blake3::hash(&content)) == file_id, "a read of file {file_id} returned wrong bytes");

@@ -90,6 +90,6 @@ async fn check_entry(run: &Arc<Run>, entry: Entry) -> Result<()> {
     ensure!(found == expected, "the receipt of file {file_id} names block {found}, but named {expected} before");
     run.statistics.lock().record_receipt(&receipt)?;
     drop(receipt);
-    ensure!(try_read_file(run, file_id).await?, "saved file {file_id} is not readable");
+    ensure!(try_read_file(run, file_id, false).await?, "saved file {file_id} is not readable");
     Ok(())
 }

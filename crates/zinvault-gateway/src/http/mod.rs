@@ -47,7 +47,6 @@ pub(crate) struct Services {
     buffer_quota: Arc<Quota>,
     verification_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
-    read_ahead_permits: Arc<Semaphore>,
 }
 
 impl Services {
@@ -62,7 +61,6 @@ impl Services {
             buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
             verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),
             read_permits: Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS)),
-            read_ahead_permits: Arc::new(Semaphore::new(read::MAX_READ_AHEAD_SEGMENTS)),
         })
     }
 }

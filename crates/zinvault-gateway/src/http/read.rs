@@ -8,10 +8,11 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::OwnedSemaphorePermit;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, ClientError, FileReader};
+use zinvault_client::{AccountKey, ClientError, FileReader, ReadCache};
 use zinvault_ledger::ids::FileId;
 
 use super::extract::{FileIdParameter, authenticate_account};
@@ -19,10 +20,8 @@ use super::range::{Selection, select_range};
 use super::{Services, acquire_permit};
 use crate::uploads::Upload;
 
-/// The reads that are fetching their first segment. The server bounds the segments that wait for a client.
+/// The reads that are fetching their first segment from a holder. The server bounds the segments that wait for a client.
 pub(super) const MAX_CONCURRENT_READS: usize = 1024;
-/// The segments that all reads together fetch ahead of their clients.
-pub(super) const MAX_READ_AHEAD_SEGMENTS: usize = 256;
 
 pub(super) async fn get_file(
     State(services): State<Arc<Services>>,
@@ -30,19 +29,22 @@ pub(super) async fn get_file(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
-    let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
     let account = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.clone());
     // The file can be withheld at any time, and with a token it may be withheld already.
     let cache_control = if account.is_some() { "private, no-cache" } else { "public, no-cache" };
-    let reader = open_file(&services, file_id, account).await?;
-    let (size, etag) = (reader.size(), format!("\"{file_id}\""));
+    let etag = format!("\"{file_id}\"");
     let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
     let is_match = |tag: &str| tag == etag || tag == "*";
-    if headers.contains_key(header::IF_MATCH) && !list_tags(&headers, header::IF_MATCH).any(is_match) {
+    let has_other_tag =
+        headers.contains_key(header::IF_MATCH) && !list_members(&headers, header::IF_MATCH).any(is_match);
+    let is_cached = list_members(&headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
+    let needs_content = method != Method::HEAD && !has_other_tag && !is_cached;
+    let file = open_file(&services, file_id, account, &headers, needs_content).await?;
+    let size = file.reader.size();
+    if has_other_tag {
         let error = WireError::new(ErrorCode::BadRequest, format!("If-Match does not list the file's ETag {etag}"));
         return Ok((StatusCode::PRECONDITION_FAILED, error).into_response());
     }
-    let is_cached = list_tags(&headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
     let range = get_header(header::RANGE).filter(|_| get_header(header::IF_RANGE).is_none_or(|tag| tag == etag));
     let cache_headers = [(header::ETAG, &*etag), (header::CACHE_CONTROL, cache_control)];
     if is_cached {
@@ -69,55 +71,77 @@ pub(super) async fn get_file(
         (header::CONTENT_SECURITY_POLICY, "sandbox"),
         (header::ACCEPT_RANGES, "bytes"),
     ];
-    let body =
-        if method == Method::HEAD { Body::empty() } else { stream_range(&services, file_id, reader, range).await? };
+    let body = if needs_content { file.build_body(range).await? } else { Body::empty() };
     Ok((status, cache_headers, content_headers, content_range, body).into_response())
 }
 
-/// Streams the verified bytes in `range` of a file whose size the caller knows.
-pub(super) async fn open_body(
-    services: &Services,
-    file_id: FileId,
-    account: Option<Arc<AccountKey>>,
-    range: Range<u64>,
-) -> Result<Body, WireError> {
-    let _permit = acquire_permit(&services.read_permits, "fetching other files").await?;
-    stream_range(services, file_id, open_file(services, file_id, account).await?, range).await
-}
-
-/// A failure of the first part can still be a status. A later one closes the connection short of the length.
-async fn stream_range(
-    services: &Services,
+/// A file that the reader may have.
+pub(super) struct OpenFile<'a> {
+    services: &'a Services,
     file_id: FileId,
     reader: FileReader,
-    range: Range<u64>,
-) -> Result<Body, WireError> {
-    let mut parts = reader.share_read_ahead(services.read_ahead_permits.clone()).read_range(range);
-    let first_part = parts.try_next().await?;
-    Ok(Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
-        if let Err(error) = result {
-            tracing::warn!(%file_id, %error, "read aborted");
-        }
-    })))
+    /// `None` until the read needs a holder.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Lists the entity tags in all headers with `name`.
-fn list_tags(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
+impl OpenFile<'_> {
+    /// A failure of the first part can still be a status. A later one closes the connection short of the length.
+    pub async fn build_body(self, range: Range<u64>) -> Result<Body, WireError> {
+        let Self { services, file_id, reader, permit } = self;
+        if let Some(bytes) = reader.find_buffered_range(range.clone()) {
+            return Ok(bytes.into());
+        }
+        let _permit = if permit.is_some() { permit } else { Some(acquire_read_permit(services).await?) };
+        let mut parts = reader.read_range(range);
+        let first_part = parts.try_next().await?;
+        Ok(Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
+            if let Err(error) = result {
+                tracing::warn!(%file_id, %error, "read aborted");
+            }
+        })))
+    }
+}
+
+async fn acquire_read_permit(services: &Services) -> Result<OwnedSemaphorePermit, WireError> {
+    acquire_permit(&services.read_permits, "fetching other files").await
+}
+
+/// Lists the members of all list headers with `name`.
+fn list_members(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
     headers.get_all(name).into_iter().flat_map(|value| value.to_str().unwrap_or_default().split(',')).map(str::trim)
 }
 
-/// `account` may also read its withheld deals.
-async fn open_file(
-    services: &Services,
+/// Returns the cache, unless the request with `headers` demands an answer from the holders.
+pub(super) fn select_cache<'a>(services: &'a Services, headers: &HeaderMap) -> Option<&'a Arc<ReadCache>> {
+    let is_bypassed = list_members(headers, header::CACHE_CONTROL).any(|it| it.eq_ignore_ascii_case("no-cache"));
+    (!is_bypassed).then_some(&services.uploads.read_cache)
+}
+
+/// Opens a file for the request with `headers`. `account` may also read its withheld deals.
+pub(super) async fn open_file<'a>(
+    services: &'a Services,
     file_id: FileId,
     account: Option<Arc<AccountKey>>,
-) -> Result<FileReader, WireError> {
+    headers: &HeaderMap,
+    needs_content: bool,
+) -> Result<OpenFile<'a>, WireError> {
+    let cache = select_cache(services, headers);
+    if let Some(cache) = cache
+        && let Some(reader) = cache.find_file(file_id, account.clone()).await
+    {
+        return Ok(OpenFile { services, file_id, reader, permit: None });
+    }
+    let permit = Some(acquire_read_permit(services).await?);
+    let result = match cache {
+        Some(cache) => Box::pin(cache.open_file(file_id, account, needs_content)).await,
+        None => Box::pin(services.client.open_permitted_file(file_id, account)).await,
+    };
     let is_unexpired = |receipt: &Receipt| receipt.entry().expires_at_ms > get_current_time_ms();
     let is_expected = |upload: &Arc<Upload>| upload.result.get().is_none_or(|it| it.as_ref().is_ok_and(is_unexpired));
-    match services.client.open_permitted_file(file_id, account).await {
+    match result {
         Err(ClientError::NotFound { .. }) if services.uploads.list_uploads(&file_id).iter().any(is_expected) => {
             Err(WireError::new(ErrorCode::Unavailable, format!("file {file_id} is not saved yet")))
         }
-        result => Ok(result?),
+        result => Ok(OpenFile { services, file_id, reader: result?, permit }),
     }
 }

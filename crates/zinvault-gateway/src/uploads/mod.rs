@@ -7,6 +7,7 @@ mod registry;
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use zinvault_client::config::GatewayLimits;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, Client, FileDigest, StageTimer, UploadRequest};
+use zinvault_client::{AccountKey, Client, FileDigest, ReadCache, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
@@ -71,6 +72,7 @@ pub(crate) struct Uploads {
     pub unsent_quota: Arc<Quota>,
     pub spool_quota: Arc<Quota>,
     pub pending_names: PendingNames,
+    pub read_cache: Arc<ReadCache>,
     listed_names: ListedNames,
     client: Arc<Client>,
     catalogs: HashMap<AccountId, Arc<Catalog>>,
@@ -113,6 +115,7 @@ impl Uploads {
             unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
             spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
             pending_names: PendingNames::default(),
+            read_cache: ReadCache::new(client.clone(), limits.max_cache_bytes),
             listed_names: ListedNames::new(),
             client,
             failures: failure_store,
@@ -327,7 +330,11 @@ impl Uploads {
     /// Clients get the receipt only once the network also has the sender's write.
     async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
         if let Some(request) = &task.request {
-            let result = task.listing.upload_file(&self.client, request).await.map_err(WireError::from);
+            let result = self
+                .read_cache
+                .cache_upload(request, pin!(task.listing.upload_file(&self.client, request)))
+                .await
+                .map_err(WireError::from);
             match &result {
                 Ok(receipt) => {
                     Box::pin(self.finish_listing(task.listing, &task.upload, receipt, true, task.name.as_ref())).await

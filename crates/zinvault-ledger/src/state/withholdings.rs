@@ -87,6 +87,12 @@ impl OrderProof {
         scopes.iter().enumerate().map(verify_scope).collect()
     }
 
+    /// Returns a hash of all files with withheld deals, or zero if there is none. Only [`Self::verify`] makes this reliable.
+    pub fn get_withheld_root(&self) -> Hash {
+        let [_, counts_root, _, _] = self.parts;
+        counts_root
+    }
+
     /// Returns whether the state has an order in any scope. Only [`Self::verify`] makes this reliable.
     pub fn has_orders(&self) -> bool {
         let [_, _, orders_root, _] = self.parts;

@@ -22,6 +22,7 @@ mod rejected_blocks;
 mod routes;
 mod saved_deals;
 mod saved_lengths;
+mod segments;
 mod subscriptions;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::Router;
 use zinvault_http::RouterExt;
 use zinvault_ledger::chunk_proof::ChunkProof;
-use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::light::{ChainProof, FinalityProof};
 use zinvault_ledger::state::{OrderProof, ParametersProof, State};
@@ -17,8 +16,10 @@ use zinvault_wire::*;
 use super::history_sync::take_page;
 use super::indexer::KeptVolumes;
 use super::proofs::Prover;
+use super::segments::{
+    handle_deal_segment, handle_owner_deal_segment, handle_owner_segment, handle_read, handle_segment,
+};
 use super::{QueryService, events, recovery};
-use crate::NodeContext;
 use crate::catalog::{list_location_page, list_locations};
 use crate::chain::{load_headers, load_proof};
 use crate::context::report_store_error;
@@ -53,6 +54,7 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(super::deal_proofs::handle_proofs)
         .route_request(|service, request| handle_segment(service, request, None, Reader::Public))
         .route_request(handle_owner_segment)
+        .route_request(handle_read)
         .route_request(|service, RecoverSegmentRequest(request)| {
             recovery::handle_segment(service, request, None, Reader::Public)
         })
@@ -135,7 +137,7 @@ async fn handle_key_owner(service: Service, request: KeyOwnerRequest) -> Result<
     service.run_query(move |_| Ok(view.finalized.state.find_key_owner(&request.key))).await
 }
 
-async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {
+pub(super) async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {
     check_batch_length("file_ids", &request.file_ids)?;
     locate_files(service, request.file_ids, list_locations).await
 }
@@ -180,87 +182,6 @@ async fn handle_deals(service: Service, request: DealsRequest) -> Result<DealsRe
             .map_err(report_store_error)
     };
     service.run_query(find_deals).await
-}
-
-async fn handle_owner_segment(
-    service: Service,
-    signed: SignedOwnerRequest<SegmentRequest>,
-) -> Result<SegmentResponse, WireError> {
-    let reader = Reader::authenticate_owner(&service.context, &signed)?;
-    handle_segment(service, signed.body.request, None, reader).await
-}
-
-async fn handle_owner_deal_segment(
-    service: Service,
-    signed: SignedOwnerRequest<DealSegmentRequest>,
-) -> Result<SegmentResponse, WireError> {
-    let reader = Reader::authenticate_owner(&service.context, &signed)?;
-    handle_deal_segment(service, signed.body.request, reader).await
-}
-
-async fn handle_deal_segment(
-    service: Service,
-    DealSegmentRequest { segment, deal, is_recovery }: DealSegmentRequest,
-    reader: Reader,
-) -> Result<SegmentResponse, WireError> {
-    match is_recovery {
-        true => recovery::handle_segment(service, segment, Some(deal), reader).await.map(SegmentResponse::Segment),
-        false => handle_segment(service, segment, Some(deal), reader).await,
-    }
-}
-
-/// Reads from the copy of `deal`, or of any deal if it is `None`.
-async fn handle_segment(
-    service: Service,
-    request: SegmentRequest,
-    deal: Option<DealAddress>,
-    reader: Reader,
-) -> Result<SegmentResponse, WireError> {
-    let access = Access::wait_until_current(&service.context, reader).await?;
-    let read = move |service: &QueryService| {
-        read_own_segment(&service.context, request, deal, &access).map_err(report_store_error)
-    };
-    match service.run_query(read).await? {
-        Err(Refusal::NotStored) => {}
-        result => return Ok(SegmentResponse::Segment(result?)),
-    }
-    let LookupResponse { indexed_height, mut files } =
-        handle_lookup(service, LookupRequest { file_ids: vec![request.file_id] }).await?;
-    Ok(SegmentResponse::NotHeld { indexed_height, volumes: files.pop().unwrap_or_default() })
-}
-
-/// Also works on a node that has no peer to sync with, because readers verify the bytes.
-fn read_own_segment(
-    context: &NodeContext,
-    request: SegmentRequest,
-    deal: Option<DealAddress>,
-    access: &Access,
-) -> StoreResult<Result<Segment, Refusal>> {
-    let (catalog, SegmentRequest { file_id, segment_index }) = (&context.catalog, request);
-    if file_id == context.genesis.founding_file.file_id {
-        // The genesis document limits this file to one segment.
-        let bytes = context.genesis.founding_file.content.clone().into_bytes();
-        return Ok(Ok(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
-    }
-    let check_access = |volume_id, entry: &DealEntry, positions| {
-        if deal.is_some_and(|deal| deal != DealAddress { volume_id, first_chunk: entry.first_chunk }) {
-            return Err(Refusal::NotStored);
-        }
-        access.check_chunks(volume_id, entry, positions)
-    };
-    let indexed_deals = catalog.index.look_up(&file_id)?;
-    let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index, &check_access)?;
-    let view = context.chain.get_view();
-    let can_refer_to_holders = !indexed_deals.is_empty() && view.is_synced() && view.pause_reason.is_none();
-    if segment != Err(Refusal::NotStored) || can_refer_to_holders {
-        return Ok(segment);
-    }
-    catalog.read_segment(
-        &catalog.search_unindexed_deals(&view.finalized.state, &file_id)?,
-        &file_id,
-        segment_index,
-        &check_access,
-    )
 }
 
 async fn handle_history(service: Service, request: HistoryRequest) -> Result<HistoryResponse, WireError> {

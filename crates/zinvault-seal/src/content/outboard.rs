@@ -103,10 +103,7 @@ pub fn build_chunk_path<R: OutboardReader>(
 ) -> Result<Vec<Hash>, R::Error> {
     let chunk = Subtree::for_chunk(file_size, chunk_index)?;
     let group = Subtree::for_group(file_size, chunk_index / GROUP_CHUNK_COUNT)?;
-    group.check_length(group_content)?;
-    let path_in_group = chunk
-        .list_siblings()
-        .take_while(|sibling| sibling.id.level < GROUP_LEVEL)
-        .map(|sibling| sibling.compute_chaining_value(sibling.slice_bytes(group_content, group.byte_range().start)));
-    Ok(path_in_group.chain(group.build_path(outboard)?).collect())
+    let mut path = chunk.build_path_within(group, group_content)?;
+    path.extend(group.build_path(outboard)?);
+    Ok(path)
 }

@@ -80,6 +80,13 @@ impl Subtree {
         self.list_siblings().map(|sibling| sibling.compute_chaining_value(sibling.slice_bytes(file, 0))).collect()
     }
 
+    /// Builds the part of the path that lies within `outer`, from its `content`. The path of `outer` continues it.
+    pub fn build_path_within(&self, outer: Self, content: &[u8]) -> Result<Vec<Hash>, ContentError> {
+        outer.check_length(content)?;
+        let siblings = self.list_siblings().take_while(|sibling| sibling.id.level < outer.id.level);
+        Ok(siblings.map(|it| it.compute_chaining_value(it.slice_bytes(content, outer.byte_range().start))).collect())
+    }
+
     /// Returns the subtree's part of `bytes`, which start at `file_offset`.
     pub(crate) fn slice_bytes<'a>(&self, bytes: &'a [u8], file_offset: u64) -> &'a [u8] {
         &bytes[(self.byte_range().start - file_offset) as usize..][..self.byte_count()]

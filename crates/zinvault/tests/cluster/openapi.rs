@@ -146,6 +146,6 @@ fn gateway_responds_as_its_openapi_document_says() {
     let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
     checker.check_request(devnet.build_get(&receipt_path), 410);
     devnet.kill_nodes(&[0, 1, 2, 3]);
-    checker.check_request(build_read(""), 503);
+    checker.check_request(build_read("").header("cache-control", "no-cache"), 503);
     assert_eq!(checker.seen_responses, checker.list_responses());
 }

@@ -177,7 +177,7 @@ impl Session<'_> {
             Some(_) => return Err(s3_error!(InvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST")),
         };
         let body = CheckedBody::from_stream(
-            self.open_content(&source, range.clone(), super::read::is_presigned(&request.uri)).await?,
+            self.open_content(&request, &source, range.clone()).await?,
             range.end - range.start,
         )?;
         let e_tag = Some(ETag::Strong(self.store_part(upload, input.part_number, body).await?.md5));

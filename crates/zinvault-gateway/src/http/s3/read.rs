@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use zinvault_catalog::{Attributes, Entry};
@@ -14,7 +14,7 @@ use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_id_header, buil
 use super::parameters::parse_query;
 use super::session::Session;
 use super::to_s3_error;
-use crate::http::read::open_body;
+use crate::http::read::{open_file, select_cache};
 
 /// The answer to a read, without its body.
 struct Selection {
@@ -60,27 +60,42 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
     let query = parse_query(&request.uri);
     headers
         .extend(build_headers(query.iter().filter_map(|(key, value)| Some((key.strip_prefix("response-")?, value)))));
+    // A copy in a cache would outlive a withholding order, whatever the object's own header allows.
+    let forbids_storing = |value: &str| value.split(',').any(|it| it.trim().eq_ignore_ascii_case("no-store"));
+    if is_presigned(&request.uri) && get_header(&headers, "cache-control").is_some_and(|it| !forbids_storing(it)) {
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache"));
+    }
     Ok(Selection { status, range, headers })
 }
 
 /// Returns whether the query has a signature, which `s3s` prefers to an `Authorization` header.
-pub(super) fn is_presigned(uri: &axum::http::Uri) -> bool {
+fn is_presigned(uri: &axum::http::Uri) -> bool {
     let query = axum::extract::Query::<Vec<(String, String)>>::try_from_uri(uri);
     query.ok().is_none_or(|query| query.iter().any(|(key, _)| key == "Signature" || key == "X-Amz-Signature"))
 }
 
 impl Session<'_> {
     /// Streams verified bytes of the object `entry`. Anybody may hold a presigned URL, so that gets no withheld file.
-    pub async fn open_content(&self, entry: &Entry, range: Range<u64>, is_presigned: bool) -> S3Result<StreamingBlob> {
-        let account = (!is_presigned).then(|| self.account.key.clone());
-        let body =
-            open_body(&self.backend.services, entry.digest.file_id, account, range).await.map_err(to_s3_error)?;
+    pub async fn open_content<T>(
+        &self,
+        request: &S3Request<T>,
+        entry: &Entry,
+        range: Range<u64>,
+    ) -> S3Result<StreamingBlob> {
+        let account = (!is_presigned(&request.uri)).then(|| self.account.key.clone());
+        let file = open_file(&self.backend.services, entry.digest.file_id, account, &request.headers, true).await;
+        let body = file.map_err(to_s3_error)?.build_body(range).await.map_err(to_s3_error)?;
         Ok(s3s::Body::http_body_unsync(body).into())
     }
 
-    /// Fails if `uri` is presigned and the public may not read the object `entry`.
-    async fn check_presigned_access(&self, uri: &axum::http::Uri, entry: &Entry) -> S3Result<()> {
-        if !is_presigned(uri) {
+    /// Fails if `request` is presigned and the public may not read the object `entry`.
+    async fn check_presigned_access<T>(&self, request: &S3Request<T>, entry: &Entry) -> S3Result<()> {
+        if !is_presigned(&request.uri) {
+            return Ok(());
+        }
+        if let Some(cache) = select_cache(&self.backend.services, &request.headers)
+            && cache.find_file(entry.digest.file_id, None).await.is_some()
+        {
             return Ok(());
         }
         let access = self.backend.services.client.check_read_access(entry.digest.file_id, None).await;
@@ -88,24 +103,26 @@ impl Session<'_> {
     }
 
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
+        self.catalog.refresh_ahead();
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let selection = select_content(&request, &entry, input.range);
         // `open_content` checks the access for an answer with a body.
         if selection.is_err() {
-            self.check_presigned_access(&request.uri, &entry).await?;
+            self.check_presigned_access(&request, &entry).await?;
         }
         let Selection { range, headers, .. } = selection?;
         // `s3s` derives the status from `content_range`.
         let content_range = get_header(&headers, "content-range").map(str::to_owned);
-        let body = Some(self.open_content(&entry, range, is_presigned(&request.uri)).await?);
+        let body = Some(self.open_content(&request, &entry, range).await?);
         Ok(S3Response::with_headers(GetObjectOutput { body, content_range, ..GetObjectOutput::default() }, headers))
     }
 
     pub async fn head_object(&self, request: S3Request<HeadObjectInput>) -> S3Result<S3Response<HeadObjectOutput>> {
+        self.catalog.refresh_ahead();
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
-        self.check_presigned_access(&request.uri, &entry).await?;
+        self.check_presigned_access(&request, &entry).await?;
         let Selection { status, headers, .. } = select_content(&request, &entry, input.range)?;
         Ok(S3Response { headers, ..S3Response::with_status(HeadObjectOutput::default(), status) })
     }

@@ -64,9 +64,15 @@ impl Devnet {
         self.wait_for_receipt(&self.start_upload(content))
     }
 
+    /// Builds a read that the gateway's cache does not answer.
+    pub fn build_uncached_read(&self, file_id: &str) -> RequestBuilder {
+        self.build_get(&format!("/v1/files/{file_id}")).header("cache-control", "no-cache")
+    }
+
+    /// Asserts that the network supplies `content`.
     #[track_caller]
     pub fn assert_readable(&self, content: &[u8]) {
-        let response = self.build_get(&format!("/v1/files/{}", compute_file_id(content))).send().unwrap();
+        let response = self.build_uncached_read(&compute_file_id(content)).send().unwrap();
         assert_eq!(response.status(), StatusCode::OK, "{}", response.text().unwrap());
         assert!(response.bytes().unwrap() == content, "a read of {} bytes returned other bytes", content.len());
     }

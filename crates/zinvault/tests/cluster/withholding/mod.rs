@@ -87,6 +87,45 @@ fn isolate_node(devnet: &Devnet, node_index: usize) {
 }
 
 #[test]
+fn cached_file_is_refused_once_its_order_has_returned() {
+    let (devnet, content, other_content) =
+        (Devnet::start("--operators 4"), generate_content(1, 30_000), generate_content(2, 30_000));
+    let file_id = compute_file_id(&content);
+    let count_hits = || {
+        let status: Value = devnet.build_get("/v1/status").send().unwrap().json().unwrap();
+        status["read_cache"]["hit_count"].as_u64().unwrap()
+    };
+    let wait_for_hit = |content: &[u8]| {
+        let first_count = count_hits();
+        wait_until("a read is a hit", devnet.get_intervals(30), || {
+            assert_eq!(list_read_statuses(&devnet, content), [200; 3]);
+            count_hits() > first_count
+        });
+    };
+    // The gateway gets one file from an upload and the other from a holder.
+    devnet.save_file(&content);
+    save_file_as(&devnet, 1, &other_content);
+    for kind in ["withhold", "reinstate", "withhold"] {
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| issue_order(&devnet, kind, 0, &file_id));
+            while !command.is_finished() {
+                list_read_statuses(&devnet, &content);
+                std::thread::sleep(std::time::Duration::from_millis(20));
+            }
+        });
+        if kind == "withhold" {
+            let first_count = count_hits();
+            assert_eq!(list_read_statuses(&devnet, &content), [451, 200, 451]);
+            let request = devnet.build_get(&format!("/v1/files/{file_id}")).header("if-none-match", "*");
+            assert_eq!((request.send().unwrap().status().as_u16(), count_hits()), (451, first_count));
+        } else {
+            wait_for_hit(&content);
+        }
+        wait_for_hit(&other_content);
+    }
+}
+
+#[test]
 fn account_withholds_its_own_deals_and_the_treasury_all() {
     let (mut devnet, content) = (Devnet::start("--operators 5"), generate_content(1, 1_100_000));
     let config_paths = [0, 1].map(|index| devnet.cluster.clients[index].config.clone());
