@@ -6,6 +6,7 @@ mod host_usage;
 mod node_report;
 mod phases;
 mod read;
+pub mod reads;
 mod receipts;
 mod record;
 mod report;

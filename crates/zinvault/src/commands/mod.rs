@@ -23,6 +23,7 @@ pub enum Command {
     Admin(admin::Command),
     Devnet(zinvault_devnet::Arguments),
     Bench(zinvault_devnet::bench::Arguments),
+    BenchReads(zinvault_devnet::bench::reads::Arguments),
     /// Run an operator's or an observer's node.
     Node(node::Arguments),
 }
@@ -35,6 +36,7 @@ impl Command {
             Self::Admin(command) => command.run(output),
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Bench(arguments) => bench::run(arguments, output),
+            Self::BenchReads(arguments) => bench::run_reads(arguments, output),
             Self::Gateway(arguments) => gateway::run(arguments, output),
             Self::Node(arguments) => node::run(arguments),
         }
