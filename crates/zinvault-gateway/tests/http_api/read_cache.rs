@@ -158,7 +158,7 @@ async fn expired_file_is_not_served_from_the_cache() {
 #[tokio::test]
 async fn file_without_a_receipt_is_not_served() {
     let (fixture, bytes) = (start_fixture(GatewayLimits::default()).await, generate_bytes(1, 5000));
-    fixture.network.set_behavior(HOLDERS, Behavior::DropsUploads);
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::DropsUploads);
     expect_status(fixture.build_upload("first", "?wait_ms=500", &bytes), 202).await;
     expect_error(fixture.build_read(&bytes, ""), 503, "unavailable").await;
 }
