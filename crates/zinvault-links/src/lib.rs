@@ -108,16 +108,16 @@ impl LinkDelays {
 mod tests {
     use super::*;
 
-    const NODE_COUNT: u32 = 60;
+    const POINT_COUNT: u32 = 60;
 
     fn build_matrix(model: LinkModel, seed: u64) -> Vec<Vec<u64>> {
         let delays = LinkDelays { model, seed, min_ms: 10, max_ms: 210 };
         let compute_delay_ms = |row, column| delays.compute_delay_ms(Endpoint::Node(row), Endpoint::Node(column));
-        (0..NODE_COUNT).map(|row| (0..NODE_COUNT).map(|column| compute_delay_ms(row, column)).collect()).collect()
+        (0..POINT_COUNT).map(|row| (0..POINT_COUNT).map(|column| compute_delay_ms(row, column)).collect()).collect()
     }
 
     fn list_pairs() -> impl Iterator<Item = (usize, usize)> {
-        (0..NODE_COUNT as usize).flat_map(|row| (0..row).map(move |column| (row, column)))
+        (0..POINT_COUNT as usize).flat_map(|row| (0..row).map(move |column| (row, column)))
     }
 
     fn count_faster_detours(matrix: &[Vec<u64>]) -> usize {
