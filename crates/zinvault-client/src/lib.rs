@@ -51,7 +51,9 @@ pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::{CacheStatistics, FileReader, ReadCache};
 pub use secrets::{SecretScanner, check_content};
 pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
-pub use upload::{Content, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest};
+pub use upload::{
+    Content, EarlyLookup, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest,
+};
 pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_http::run_blocking;

@@ -9,7 +9,7 @@ use zinvault_ledger::ids::{DealId, Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::WireError;
 
-use crate::{ChainPosition, Context, MAX_LAG_BLOCKS, SendPass, Slot, Target};
+use crate::{Attempts, ChainPosition, Context, MAX_LAG_BLOCKS, Selection, SendPass, Slot, Target};
 
 /// An acknowledged deal may miss the next blocks. If it is not recorded within this, it is sent again.
 const RECORD_TIMEOUT: Timeout = Timeout { block_count: 4, half_unit_count: 1 };
@@ -213,6 +213,15 @@ impl Upload {
     pub fn enqueue_pass(&self, context: &mut Context) -> Slot {
         let Deal { account_id, size, .. } = self.deal;
         context.window.enqueue_upload(account_id, size, context.parameters.is_bulk_file(size))
+    }
+
+    /// Returns the target that a first pass would send the bytes to at once, so that they can go ahead of the deal.
+    pub fn find_early_target(&self, context: &Context) -> Option<Target> {
+        let is_first = !self.is_resumed && self.live_expiry_tick.is_none();
+        match context.router.find_target(context.now_ms, &context.parameters, &self.deal, &Attempts::default()) {
+            Selection::Send { target, may_refuse: false } if is_first && target.volume_id.is_some() => Some(target),
+            _ => None,
+        }
     }
 
     /// Returns whether the upload has waited so long for its slot that it should keep it and repeat [`Step::LookUp`].

@@ -55,6 +55,13 @@ pub struct Slot {
     counted_bytes: u64,
 }
 
+impl Slot {
+    /// Returns whether the upload is small and among the first few of its account.
+    pub fn is_light(&self) -> bool {
+        self.lane_kind == LaneKind::Light
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum LaneKind {
     Light,

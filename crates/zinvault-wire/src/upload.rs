@@ -7,6 +7,9 @@
 //!
 //! Any operator takes any upload, and relays it if it is not the entry holder. A client saves that hop by following the
 //! [`UploadOrder`], and saves the bytes of a refused upload by sending an [`AdmissionRequest`] first.
+//!
+//! A client that cannot sign yet, because it still looks for an earlier deal, sends a small file to
+//! [`EARLY_UPLOAD_PATH`]. That body ends with the encoded [`SignedDeal`]. Earlier releases answer `NotFound`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use http::HeaderMap;
@@ -20,6 +23,14 @@ use crate::{ErrorCode, WireError};
 
 /// The route of uploads.
 pub const UPLOAD_PATH: &str = "/rpc/v1/upload";
+/// The route of uploads whose deal follows their bytes.
+pub const EARLY_UPLOAD_PATH: &str = "/rpc/v1/early-upload";
+/// The request header of [`EARLY_UPLOAD_PATH`] with the number of bytes before the deal.
+pub const DEAL_OFFSET_HEADER: &str = "zinvault-deal-offset";
+/// The longest body of a request to [`EARLY_UPLOAD_PATH`].
+pub const MAX_EARLY_REQUEST_LENGTH: usize = 2 << 20;
+/// The highest value of [`DEAL_OFFSET_HEADER`] that leaves room for any deal.
+pub const MAX_DEAL_OFFSET: u64 = (MAX_EARLY_REQUEST_LENGTH - MAX_SIGNED_DEAL_LENGTH) as u64;
 /// The request header that holds the encoded [`SignedDeal`] in hexadecimal.
 pub const DEAL_HEADER: &str = "zinvault-deal";
 /// The optional request header with the id of the volume whose entry holder the client expects the operator to be.
@@ -113,6 +124,22 @@ pub fn decode_deal_header(headers: &HeaderMap) -> Result<SignedDeal, WireError> 
     let value = headers.get(DEAL_HEADER).ok_or_else(|| to_error(&"it is missing"))?;
     let bytes = hex::decode(value.as_bytes()).map_err(|error| to_error(&error))?;
     codec::decode(&bytes, MAX_SIGNED_DEAL_LENGTH).map_err(|error| to_error(&error))
+}
+
+/// Removes the deal from the end of `body`, a request to [`EARLY_UPLOAD_PATH`], without checking its signature.
+pub fn split_early_upload(headers: &HeaderMap, body: &mut Vec<u8>) -> Result<SignedDeal, WireError> {
+    let to_error = |message: String| WireError::new(ErrorCode::BadRequest, message);
+    let offset = headers.get(DEAL_OFFSET_HEADER).and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
+    let offset = offset.filter(|&offset| offset <= body.len()).ok_or_else(|| {
+        to_error(format!("the {DEAL_OFFSET_HEADER} header must be a number up to the body's length of {}", body.len()))
+    })?;
+    let deal: SignedDeal = codec::decode(&body[offset..], MAX_SIGNED_DEAL_LENGTH)
+        .map_err(|error| to_error(format!("invalid deal at offset {offset}: {error}")))?;
+    if deal.deal.body_length() != offset as u64 {
+        return Err(to_error(format!("the deal follows {offset} bytes, expected {}", deal.deal.body_length())));
+    }
+    body.truncate(offset);
+    Ok(deal)
 }
 
 /// Decodes [`VOLUME_HEADER`], if it is present.

@@ -4,6 +4,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zinvault_client::wire::{self, Request};
 use zinvault_consensus::{JournalRecord, SigningMark};
+use zinvault_ledger::codec;
+use zinvault_ledger::crypto::Signature;
+use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::state::State;
 use zinvault_store::chain::BlockRecord;
@@ -45,6 +48,10 @@ pub fn list_cases() -> Vec<Case> {
         build_route_cases::<wire::StateRequest>(Some(state_response)),
         build_route_cases::<wire::SubmitRequest>(None),
     ];
+    let (account_id, hash) = (operator.owner_id, state.tip_hash());
+    let deal =
+        Deal { account_id, file_id: hash, sha256: hash, size: 1, sequence: 0, expiry_tick: 0, catalog_entry: None };
+    let early_upload = [vec![1, 0], codec::encode(&SignedDeal { deal, signature: Signature::ZERO })].concat();
     let formats = [
         build_borsh_case(engine::list_messages()),
         build_borsh_case(FIXTURE.blocks.iter().map(build_block_record)),
@@ -53,11 +60,19 @@ pub fn list_cases() -> Vec<Case> {
             JournalRecord::Signer { mark: SigningMark::default(), rounds: Some(Default::default()) },
         ]),
         build_borsh_case::<Vec<IndexEntry>>([]),
+        Case::new([early_upload], check_early_upload),
         build_json_case([FIXTURE.trust_founders()]),
         build_json_case([wire::WireError::new(wire::ErrorCode::Busy, "message")]),
         Case::new([FIXTURE.genesis.to_json().into_bytes()], check_genesis),
     ];
     routes.into_iter().flatten().chain(formats).chain(private_modules::list_cases()).collect()
+}
+
+/// The first byte is the offset of the deal in the others.
+fn check_early_upload(input: &[u8]) -> bool {
+    let Some((offset, body)) = input.split_first() else { return false };
+    let header = (wire::DEAL_OFFSET_HEADER.try_into().unwrap(), u16::from(*offset).into());
+    wire::split_early_upload(&[header].into_iter().collect(), &mut body.to_vec()).is_ok()
 }
 
 fn build_route_cases<R: Request>(response: Option<R::Response>) -> [Case; 2] {

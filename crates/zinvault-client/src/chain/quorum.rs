@@ -36,6 +36,22 @@ impl Quorum {
         })
     }
 
+    /// Lists the operators' weights, and under `None` that of the voters whose operators are unknown.
+    pub fn list_weights(&self) -> Vec<(Option<OperatorId>, u64)> {
+        let unknown_weight = self.total_weight.saturating_sub(self.weights.values().sum());
+        self.weights.iter().map(|(id, weight)| (Some(*id), *weight)).chain([(None, unknown_weight)]).collect()
+    }
+
+    /// Counts the calls that the heaviest operators need for a quorum, with their spares.
+    pub fn count_min_calls(&self) -> usize {
+        let mut weights = Vec::from_iter(self.weights.values().copied());
+        weights.sort_unstable();
+        let previous_sums =
+            weights.iter().rev().scan(0u64, |sum, weight| Some(std::mem::replace(sum, sum.saturating_add(*weight))));
+        let call_count = previous_sums.take_while(|&sum| sum <= self.total_weight / 3).count();
+        call_count + call_count / OPERATORS_PER_SPARE
+    }
+
     /// Returns whether the distinct `nodes` are a quorum.
     pub fn is_reached<'a>(&self, nodes: impl IntoIterator<Item = &'a Arc<Node>>) -> bool {
         self.find_prefix_length(nodes).is_some()

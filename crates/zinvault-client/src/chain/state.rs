@@ -37,6 +37,8 @@ pub(crate) struct StateOrigin {
 /// Batches concurrent reads of the state.
 pub(crate) struct StateReader {
     pub accounts: Batcher<AccountId, (StateOrigin, Option<Account>)>,
+    /// From a near node, and without a quorum's word that no later block is final.
+    pub unconfirmed_accounts: Batcher<AccountId, Option<Account>>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
     pub orders: OrderReader,
 }
@@ -45,7 +47,9 @@ impl StateReader {
     /// Spawns the batching tasks.
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
         let (account_client, volume_client) = (light_client.clone(), light_client.clone());
+        let near_client = light_client.clone();
         Self {
+            unconfirmed_accounts: Batcher::spawn(move |batch| read_unconfirmed_accounts(near_client.clone(), batch)),
             orders: OrderReader::spawn(light_client),
             accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
             volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
@@ -88,6 +92,16 @@ async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (
     send_results(batch, &ids, tokio::try_join!(result, light_client.refresh_prices()).map(|(accounts, ())| accounts));
 }
 
+async fn read_unconfirmed_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, Option<Account>>) {
+    let (ids, known_block) = (list_distinct_keys(&batch), light_client.get_known_final_block().await);
+    let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
+    let near_nodes = light_client.directory.list_nearest_nodes(1);
+    let result = light_client.fetch_state_from(near_nodes, known_block, request, |header, response| {
+        verify_entries(&header.state_root, &ids, &response.accounts)
+    });
+    send_results(batch, &ids, result.await);
+}
+
 async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {
     let ids = list_distinct_keys(&batch);
     let request = StateRequest { volume_ids: ids.clone(), ..StateRequest::default() };
@@ -127,10 +141,20 @@ impl LightClient {
     /// Sends `request` until `verify_proofs` accepts a response under the state root of a recent final block.
     async fn fetch_state<T: Send>(
         &self,
+        request: StateRequest,
+        verify_proofs: impl Fn(&Header, &StateResponse) -> Result<T, CallError> + Sync,
+    ) -> Result<T, ClientError> {
+        self.fetch_state_from(Vec::new(), self.get_recent_final_block().await, request, verify_proofs).await
+    }
+
+    /// Like [`Self::fetch_state`], for a state that is not much older than `known_block`. It asks `first_nodes` first.
+    async fn fetch_state_from<T: Send>(
+        &self,
+        first_nodes: Vec<Arc<Node>>,
+        known_block: BlockRef,
         mut request: StateRequest,
         verify_proofs: impl Fn(&Header, &StateResponse) -> Result<T, CallError> + Sync,
     ) -> Result<T, ClientError> {
-        let known_block = self.get_recent_final_block().await;
         request.known_anchor_hash = known_block.hash;
         let (request, verify_proofs) = (&request, &verify_proofs);
         let call_node = |node: Arc<Node>| async move {
@@ -138,7 +162,9 @@ impl LightClient {
             let header = self.verify_state_anchor(&node, &response.anchor, known_block).await?;
             verify_proofs(header, &response)
         };
-        self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
+        let mut hedge = self.hedge_across_nodes(call_node);
+        hedge.prioritize_nodes(first_nodes);
+        hedge.get_first_response("the ledger state").await
     }
 
     /// Returns the header of `anchor`, if it is final and not much older than `known_block`.

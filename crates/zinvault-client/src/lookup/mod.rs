@@ -4,6 +4,7 @@ mod absence;
 mod holders;
 mod index;
 mod pages;
+mod sample;
 
 use std::sync::Arc;
 
@@ -59,6 +60,7 @@ pub(crate) fn get_max_saved_count(account_id: Option<AccountId>) -> usize {
 /// The batch queues of all steps.
 pub(crate) struct Lookup {
     light_client: Arc<LightClient>,
+    sampled_index: sample::SampledIndex,
     index_batcher: Batcher<(FileId, Height), FileVolumes>,
     holder_batcher: Batcher<HolderQuery, VolumeDeals>,
     proof_batcher: Batcher<HolderQuery, Vec<DealEntry>>,
@@ -73,6 +75,7 @@ impl Lookup {
         let compute_interval = move || index::compute_batch_interval(&interval_client);
         Self {
             light_client: light_client.clone(),
+            sampled_index: sample::SampledIndex::spawn(light_client),
             index_batcher: Batcher::spawn_with_interval(compute_interval.clone(), move |batch| {
                 index::query_indexes(index_client.clone(), batch)
             }),
@@ -120,6 +123,9 @@ impl Lookup {
     /// Like [`Self::find_deals`], for an upload. It may omit the newest deals, whose ids the ledger still remembers.
     pub async fn find_duplicates(&self, file_id: FileId, account_id: AccountId) -> DealSearch {
         let min_height = self.light_client.get_known_final_block().await.height.saturating_sub(MAX_LAG_BLOCKS);
+        if self.sampled_index.is_file_absent(file_id, min_height).await {
+            return DealSearch::default();
+        }
         let mut search = self.search_final_deals(file_id, Some(account_id), usize::MAX, min_height).await;
         if !search.deals.iter().any(|deal| deal.is_reusable(get_current_time_ms())) {
             Box::pin(self.confirm_absence(&mut search, file_id, account_id, min_height)).await;

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::ClientError;
 use crate::wire::MAX_BATCH_LENGTH;
 
-/// The least time between two batches that are not full.
+/// The least mean time between two batches that are not full.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// This many batches may follow each other without that interval, so that occasional queries never wait.
+const BURST_BATCH_COUNT: u32 = 6;
 /// When this many batches are running, queries wait in a bounded queue, and then callers wait.
 const MAX_RUNNING_BATCHES: usize = 16;
 
@@ -41,6 +44,8 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
         let (sender, mut receiver) = mpsc::channel(4 * MAX_BATCH_LENGTH);
         let batch_permits = Arc::new(Semaphore::new(MAX_RUNNING_BATCHES));
         tokio::spawn(async move {
+            // The time at which the batches so far would have ended at the mean interval.
+            let mut drain_time = Instant::now();
             while let Ok(permit) = batch_permits.clone().acquire_owned().await {
                 let mut batch = Vec::new();
                 let query_count = receiver.recv_many(&mut batch, MAX_BATCH_LENGTH).await;
@@ -53,7 +58,11 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
                     drop(permit);
                 });
                 if query_count < MAX_BATCH_LENGTH {
-                    tokio::time::sleep(get_interval().max(BATCH_INTERVAL)).await;
+                    let (interval, now) = (get_interval().max(BATCH_INTERVAL), Instant::now());
+                    drain_time = drain_time.max(now) + interval;
+                    if let Some(delay) = (drain_time - now).checked_sub((BURST_BATCH_COUNT - 1) * interval) {
+                        tokio::time::sleep(delay).await;
+                    }
                 }
             }
         });
@@ -66,5 +75,22 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
         let (sender, receiver) = oneshot::channel();
         self.sender.send((query, sender)).await.map_err(|_| build_error())?;
         receiver.await.map_err(|_| build_error())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn occasional_queries_do_not_wait_and_constant_ones_keep_the_interval() {
+        let batcher = Batcher::spawn(|batch: Batch<(), ()>| async {
+            batch.into_iter().for_each(|(_, it)| drop(it.send(Ok(()))))
+        });
+        let start_time = Instant::now();
+        for batch_count in 1..=20u32 {
+            batcher.run_query(()).await.unwrap();
+            assert_eq!(start_time.elapsed(), batch_count.saturating_sub(BURST_BATCH_COUNT) * BATCH_INTERVAL);
+        }
     }
 }

@@ -25,6 +25,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// The longest time for a whole response body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const URL_CHECK_LIFETIME: Duration = Duration::from_secs(300);
+const EARLY_UPLOAD_PAUSE: Duration = Duration::from_secs(300);
 const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
 
 /// Why one call to one node failed.
@@ -97,6 +98,7 @@ pub(crate) struct Node {
     pools: Arc<ConnectionPools>,
     /// Until then the URL counts as checked.
     url_check_expiry: Mutex<Option<Instant>>,
+    early_upload_resume_time: Mutex<Option<Instant>>,
     health: Mutex<NodeHealth>,
     /// How far the `Date` of its last response was ahead of the local clock.
     pub clock_offset_ms: Mutex<Option<i64>>,
@@ -114,6 +116,7 @@ impl Node {
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             url_check_expiry: Mutex::new(None),
+            early_upload_resume_time: Mutex::new(None),
             health: Mutex::default(),
             clock_offset_ms: Mutex::default(),
         })
@@ -182,11 +185,41 @@ impl Node {
         volume_id: Option<VolumeId>,
         body: reqwest::Body,
     ) -> Result<UploadResponse, CallError> {
-        let _permit = self.pools.uploads.permits.acquire().await;
         let request = self
             .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
             .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length());
+        self.send_upload_request(request, volume_id, body).await
+    }
+
+    /// Like [`Node::send_upload`], for a `body` that has the deal at `deal_offset`.
+    pub async fn send_early_upload(
+        &self,
+        volume_id: Option<VolumeId>,
+        deal_offset: usize,
+        body: reqwest::Body,
+    ) -> Result<UploadResponse, CallError> {
+        let request = self.build_request(&self.pools.uploads, Method::POST, wire::EARLY_UPLOAD_PATH);
+        self.send_upload_request(request.header(wire::DEAL_OFFSET_HEADER, deal_offset), volume_id, body).await
+    }
+
+    /// Returns whether [`Node::send_early_upload`] is worth a try.
+    pub fn accepts_early_uploads(&self) -> bool {
+        self.early_upload_resume_time.lock().is_none_or(|time| time <= Instant::now())
+    }
+
+    /// Notes that the node seems to lack the route of early uploads.
+    pub fn suspend_early_uploads(&self) {
+        *self.early_upload_resume_time.lock() = Some(Instant::now() + EARLY_UPLOAD_PAUSE);
+    }
+
+    async fn send_upload_request(
+        &self,
+        request: RequestBuilder,
+        volume_id: Option<VolumeId>,
+        body: reqwest::Body,
+    ) -> Result<UploadResponse, CallError> {
+        let _permit = self.pools.uploads.permits.acquire().await;
         let request = volume_id.into_iter().fold(request, |request, id| request.header(wire::VOLUME_HEADER, id));
         decode_response(self.send_http_request(request.body(body)).await?, MAX_SHORT_RESPONSE_LENGTH).await
     }

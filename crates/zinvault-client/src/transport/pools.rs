@@ -16,7 +16,10 @@ use zinvault_ledger::upload_order::MAX_OPEN_VOLUMES;
 use super::directory::PREFERRED_OPERATOR_COUNT;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Below the 120 s after which a node closes it. A gateway that uploads once a minute needs no new connections.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(100);
+/// How long sent bytes may stay unacknowledged. A node lets a request body pause for 60 s.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(70);
 /// Behind a proxy, names often have no local answer.
 const PROXIED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most connections of one pool that are in use, and the most that are idle.
@@ -88,6 +91,7 @@ fn build_client(resolver: &Arc<Resolver>, max_idle_count_per_node: usize) -> Res
         .dns_resolver(resolver.clone())
         .redirect(reqwest::redirect::Policy::none())
         .tcp_nodelay(true)
+        .tcp_user_timeout(UNACKNOWLEDGED_TIMEOUT)
         .connect_timeout(CONNECT_TIMEOUT)
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .pool_max_idle_per_host(max_idle_count_per_node)

@@ -14,6 +14,7 @@ use crate::{AccountKey, Client, ClientError};
 
 /// After this time an upload goes on unchecked. The holders and the ledger check the balance in any case.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For each account and key, the last proven balance less the prices that have been checked since.
 #[derive(Default)]
@@ -28,36 +29,51 @@ impl Client {
 
     /// Like [`Client::check_price`], without relying on the estimate, which misses other processes' payments.
     pub async fn check_price_now(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
-        self.sender.balance_estimates.0.lock().remove(&(account.id, account.keyring.public_key()));
-        self.check_price(account, price).await
+        self.sender.balance_estimates.0.lock().insert((account.id, account.keyring.public_key()), 0);
+        tokio::time::timeout(CHECK_TIMEOUT, Box::pin(self.check_current_balance(account, price)))
+            .await
+            .unwrap_or(Ok(()))
+    }
+
+    /// Gives `account` an estimate if it has none. That takes one round trip to a near node, whose state may be a time
+    /// unit old. It suffices for accepting an upload, but not for refusing one.
+    pub(super) async fn prefetch_balance(&self, account: &AccountKey) {
+        let (estimates, key) = (&self.sender.balance_estimates.0, account.keyring.public_key());
+        if !estimates.lock().contains_key(&(account.id, key)) {
+            let read = tokio::time::timeout(PREFETCH_TIMEOUT, self.state.unconfirmed_accounts.run_query(account.id));
+            let entry = read.await.ok().and_then(Result::ok).flatten().filter(|entry| entry.key == key);
+            estimates.lock().entry((account.id, key)).or_insert(entry.map_or(0, |entry| entry.balance));
+        }
     }
 
     /// Like [`Client::check_funds`], for a payment of `price`.
     pub async fn check_price(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
-        let (account_id, key) = (account.id, account.keyring.public_key());
-        let estimates = &self.sender.balance_estimates.0;
-        if let Some(estimate) = estimates.lock().get_mut(&(account_id, key)).filter(|estimate| **estimate >= price) {
+        Box::pin(self.prefetch_balance(account)).await;
+        let key = (account.id, account.keyring.public_key());
+        if let Some(estimate) = self.sender.balance_estimates.0.lock().get_mut(&key).filter(|it| **it >= price) {
             *estimate -= price;
             return Ok(());
         }
-        let check = async {
-            let Ok(entry) = self.get_account_entry(account_id).await else { return Ok(()) };
-            let (balance, account_key) = entry.map_or((0, key), |entry| (entry.balance, entry.key));
-            if account_key != key {
-                let message = format!("the deal is not signed by {account_key}, the key of account {account_id}");
-                return Err(WireError::new(ErrorCode::BadSignature, message));
-            }
-            if let Some(remainder) = balance.checked_sub(price) {
-                estimates.lock().insert((account_id, key), remainder);
-                return Ok(());
-            }
-            if let Err(ClientError::Refused(refusal)) = self.check_account_id(account).await {
-                return Err(refusal);
-            }
-            let message =
-                format!("account {account_id} has a balance of {balance} credits, below the price of {price}");
-            Err(WireError::new(ErrorCode::InsufficientBalance, message))
-        };
-        tokio::time::timeout(CHECK_TIMEOUT, Box::pin(check)).await.unwrap_or(Ok(()))
+        self.check_price_now(account, price).await
+    }
+
+    async fn check_current_balance(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
+        let (account_id, key) = (account.id, account.keyring.public_key());
+        let estimates = &self.sender.balance_estimates.0;
+        let Ok(entry) = self.get_account_entry(account_id).await else { return Ok(()) };
+        let (balance, account_key) = entry.map_or((0, key), |entry| (entry.balance, entry.key));
+        if account_key != key {
+            let message = format!("the deal is not signed by {account_key}, the key of account {account_id}");
+            return Err(WireError::new(ErrorCode::BadSignature, message));
+        }
+        if let Some(remainder) = balance.checked_sub(price) {
+            estimates.lock().insert((account_id, key), remainder);
+            return Ok(());
+        }
+        if let Err(ClientError::Refused(refusal)) = self.check_account_id(account).await {
+            return Err(refusal);
+        }
+        let message = format!("account {account_id} has a balance of {balance} credits, below the price of {price}");
+        Err(WireError::new(ErrorCode::InsufficientBalance, message))
     }
 }

@@ -1,6 +1,8 @@
 //! Performs the steps of one [`Upload`]: its look-ups, its transfers, its wait for blocks and its receipt.
 
 mod content;
+mod early_lookup;
+mod early_transfer;
 mod funds;
 mod near_nodes;
 mod progress;
@@ -14,6 +16,7 @@ mod transfer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::sync::SetOnce;
 use zinvault_ledger::catalog_log::{AttachedEntry, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::Deal;
@@ -21,6 +24,8 @@ use zinvault_ledger::ids::{DealId, Height};
 use zinvault_upload::{DealStatus, KnownDeal, LookupResult, MAX_LAG_BLOCKS, Step, Upload, UploadError};
 
 pub use content::{Content, FileDigest, FileHasher, FileVersion};
+pub use early_lookup::EarlyLookup;
+use early_transfer::EarlyTransfer;
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
 use sender::WindowPermit;
@@ -58,6 +63,8 @@ pub struct UploadRequest {
     pub is_resumed: bool,
     /// Set if a [`crate::SecretScanner`] has accepted the content, which is then not read for that again.
     pub is_scanned: bool,
+    /// The result of [`Client::start_lookup`] for this file and account.
+    pub early_lookup: Option<EarlyLookup>,
     pub observer: Option<Arc<dyn ProgressObserver>>,
 }
 
@@ -72,6 +79,7 @@ impl UploadRequest {
             min_sequence: 0,
             is_resumed: false,
             is_scanned: false,
+            early_lookup: None,
             observer: None,
         }
     }
@@ -120,6 +128,7 @@ impl Client {
             has_checked_funds: false,
             min_reusable_sequence: 0,
             permit: None,
+            early_transfer: None,
             first_lookup_height: None,
             subscription: None,
             pushed_receipt: pushed_receipt.clone(),
@@ -149,6 +158,8 @@ struct Driver<'a> {
     min_reusable_sequence: u32,
     /// Kept during a look-up that is repeated after a long wait for it.
     permit: Option<WindowPermit<'a>>,
+    /// Runs from the first look-up to the first pass, and has `permit`.
+    early_transfer: Option<Box<EarlyTransfer>>,
     /// The final height when the first look-up began. That look-up has covered the deals that lie far below it.
     first_lookup_height: Option<Height>,
     /// For the deal that was sent last. It sets `pushed_receipt`.
@@ -187,17 +198,36 @@ impl Driver<'_> {
 
     async fn look_up_deals(&mut self) -> Step {
         let (client, request) = (self.client, self.request);
-        let status = client.light_client.wait_for_status(|_| true).await;
-        self.first_lookup_height.get_or_insert(status.finalized_height);
-        self.upload.start_lookup(&client.sender.lock_context());
-        let search = client.lookup.find_duplicates(request.digest.file_id, request.account.id);
-        let (search, ()) = tokio::join!(search, client.sender.refresh_order());
+        let is_first = self.first_lookup_height.is_none();
+        let prepare_pass = async {
+            client.light_client.wait_for_status(|_| true).await;
+            client.sender.prepare_order().await;
+            if is_first
+                && let Some((permit, transfer)) = client.sender.start_early_transfer(request, &self.upload).await
+            {
+                (self.permit, self.early_transfer) = (Some(permit), Some(transfer.into()));
+            }
+        };
+        let estimate_balance = OptionFuture::from(is_first.then(|| client.prefetch_balance(&request.account)));
+        let (position, search) = tokio::join!(client.finish_lookup(request), prepare_pass, estimate_balance).0;
+        self.first_lookup_height.get_or_insert(position.finalized_height);
+        {
+            let mut context = client.sender.lock_context();
+            // The look-up covers no more than the blocks at its start.
+            context.chain = position;
+            self.upload.start_lookup(&context);
+        }
         let [index_error, holder_error] = [search.index_error, search.holder_error].map(|it| Some(it?.to_string()));
+        if !search.deals.is_empty() && self.early_transfer.take().is_some() {
+            self.permit = None;
+        }
         let mut deals = self.store_deals(search.deals);
         self.mark_unreadable_deals(&mut deals).await;
         let result = LookupResult { deals, index_error, holder_error };
         let step = self.upload.handle_lookup(&mut client.sender.lock_context(), result);
-        self.permit.take_if(|_| !matches!(step, Step::Send { .. }));
+        if !matches!(step, Step::Send { .. }) {
+            (self.permit, self.early_transfer) = (None, None);
+        }
         step
     }
 
@@ -240,21 +270,20 @@ impl Driver<'_> {
             }
             true => Ok(()),
         };
+        let (permit, early_transfer) = (self.permit.take(), self.early_transfer.take());
         let pass = match funds {
             Ok(()) => {
                 let sender = &self.client.sender;
-                let permit = match self.permit.take() {
+                let is_repeated_lookup = permit.is_some() && early_transfer.is_none();
+                let permit = match permit {
                     Some(permit) => permit,
-                    None => {
-                        let permit = sender.acquire_permit(&self.upload).await;
-                        if self.upload.is_lookup_stale(&sender.lock_context()) {
-                            self.permit = Some(permit);
-                            return Step::LookUp;
-                        }
-                        permit
-                    }
+                    None => sender.acquire_permit(&self.upload).await,
                 };
-                Box::pin(sender.run_pass(self.request, &self.upload, permit)).await
+                if !is_repeated_lookup && self.upload.is_lookup_stale(&sender.lock_context()) {
+                    self.permit = Some(permit);
+                    return Step::LookUp;
+                }
+                Box::pin(sender.run_pass(self.request, &self.upload, permit, early_transfer.map(|it| *it))).await
             }
             Err(refusal) => {
                 let mut pass = self.upload.start_pass(&mut self.client.sender.lock_context());

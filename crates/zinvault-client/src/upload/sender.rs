@@ -11,17 +11,22 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use zinvault_upload::{Context, MAX_ORDER_AGE_MS, ORDER_REFRESH_AGE_MS, PassAction, SendPass, Slot, Target, Upload};
+use zinvault_upload::{
+    Context, MAX_ORDER_AGE_MS, ORDER_REFRESH_AGE_MS, PassAction, SendPass, Slot, Target, Upload, UploadError,
+};
 
 use super::UploadRequest;
+use super::early_transfer::EarlyTransfer;
 use super::funds::BalanceEstimates;
 use super::transfer::{Transfer, check_file_id, convert_read_error};
 use crate::chain::LightClient;
 use crate::transport::{CallError, Node, clock};
-use crate::wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, UploadOrder, UploadOrderRequest};
+use crate::wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, MAX_DEAL_OFFSET, UploadOrder, UploadOrderRequest};
 
 /// After this time an upload goes on with the order that the client has.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(8);
+/// The random nodes that are asked at once for an order that is too old to use.
+const URGENT_ORDER_CALL_COUNT: usize = 3;
 
 /// What the transfers of one client share.
 pub(crate) struct Sender {
@@ -84,8 +89,18 @@ impl Sender {
         }
     }
 
+    /// Returns once the order of volumes is usable. One that is merely not recent is fetched in the background.
+    pub(super) async fn prepare_order(self: &Arc<Self>) {
+        if self.is_order_older(MAX_ORDER_AGE_MS) {
+            self.refresh_order().await;
+        } else if self.is_order_older(ORDER_REFRESH_AGE_MS) && self.order_fetch_lock.try_lock().is_ok() {
+            let sender = self.clone();
+            tokio::spawn(async move { sender.refresh_order().await });
+        }
+    }
+
     /// Fetches the order of volumes unless it is recent. It waits for another upload's fetch only if the order is old.
-    pub(super) async fn refresh_order(&self) {
+    async fn refresh_order(&self) {
         let _guard = match self.order_fetch_lock.try_lock() {
             Ok(guard) => guard,
             Err(_) if self.is_order_older(MAX_ORDER_AGE_MS) => self.order_fetch_lock.lock().await,
@@ -119,12 +134,29 @@ impl Sender {
                 result => result,
             }
         };
-        let order =
-            self.light_client.hedge_across_nodes(call_node).get_first_response("the upload order").await.ok()?;
+        let mut hedge = self.light_client.hedge_across_nodes(call_node);
+        // Uploads wait for an old order. A nearest node that is always asked could direct all of them.
+        hedge.start_calls(if self.is_order_older(MAX_ORDER_AGE_MS) { URGENT_ORDER_CALL_COUNT } else { 1 });
+        let order = hedge.get_first_response("the upload order").await.ok()?;
         self.light_client
             .resolve_operators(&BTreeSet::from_iter(order.volumes.iter().map(|it| it.entry_holder_id)))
             .await;
         Some(order)
+    }
+
+    /// Starts to send a small file whose look-up is running, if its account is not busy and the window has room.
+    pub(super) async fn start_early_transfer(
+        &self,
+        request: &UploadRequest,
+        upload: &Upload,
+    ) -> Option<(WindowPermit<'_>, EarlyTransfer)> {
+        let body_length = request.digest.size + request.catalog_entry.as_ref().map_or(0, |entry| entry.len() as u64);
+        let target = upload.find_early_target(&self.lock_context()).filter(|_| body_length <= MAX_DEAL_OFFSET)?;
+        let node = self.light_client.directory.find_operators([&target.operator_id]).pop();
+        let node = node.filter(|node| node.accepts_early_uploads())?;
+        let permit = self.acquire_permit(upload).now_or_never().filter(|permit| permit.slot.is_light())?;
+        let bytes = read_buffered_file(request).await.ok()?;
+        Some((permit, EarlyTransfer::start(target, node, request, bytes)))
     }
 
     /// Runs one pass of `upload` to its end.
@@ -133,24 +165,29 @@ impl Sender {
         request: &UploadRequest,
         upload: &Upload,
         _permit: WindowPermit<'_>,
+        early_transfer: Option<EarlyTransfer>,
     ) -> SendPass {
-        let size = request.digest.size;
         let mut pass = upload.start_pass(&mut self.lock_context());
         // A buffered file is read once for all of its transfers.
-        let bytes = if size <= MAX_BUFFERED_FILE_SIZE {
-            Some(request.content.read_range(0, size as usize).await)
-        } else {
-            None
+        let bytes = match &early_transfer {
+            Some(transfer) => Ok(Some(transfer.bytes.clone())),
+            None if request.digest.size <= MAX_BUFFERED_FILE_SIZE => read_buffered_file(request).await.map(Some),
+            None => Ok(None),
         };
-        let check_bytes = |bytes: Bytes| check_file_id(pass.deal(), blake3::hash(&bytes)).map(|()| bytes);
-        match bytes.map(|result| result.map_err(|error| convert_read_error(&error)).and_then(check_bytes)).transpose() {
-            Ok(bytes) => self.run_requests(&mut pass, request, bytes).await,
+        match bytes {
+            Ok(bytes) => self.run_requests(&mut pass, request, bytes, early_transfer).await,
             Err(error) => pass.abort_with(error),
         }
         pass
     }
 
-    async fn run_requests(&self, pass: &mut SendPass, request: &UploadRequest, bytes: Option<Bytes>) {
+    async fn run_requests(
+        &self,
+        pass: &mut SendPass,
+        request: &UploadRequest,
+        bytes: Option<Bytes>,
+        mut early_transfer: Option<EarlyTransfer>,
+    ) {
         let deal = pass.deal().sign(&self.light_client.network.id(), &request.account.keyring);
         let mut transfers = BTreeMap::<Target, (Arc<Transfer>, AbortHandle)>::new();
         let mut requests = FuturesUnordered::new();
@@ -167,7 +204,13 @@ impl Sender {
                 let transfer = Transfer::new(node, target.volume_id);
                 let call = match action {
                     PassAction::RequestAdmission(_) => transfer.clone().request_admission(&deal).boxed(),
-                    PassAction::StartTransfer(_) => transfer.clone().send_deal(&deal, request, bytes.clone()).boxed(),
+                    PassAction::StartTransfer(_) => {
+                        let send = transfer.clone().send_deal(&deal, request, bytes.clone());
+                        match early_transfer.take().filter(|early| early.target == target) {
+                            Some(early) => early.finish(&deal, send).boxed(),
+                            None => send.boxed(),
+                        }
+                    }
                     PassAction::CancelRequest(_) => {
                         transfers[&target].1.abort();
                         continue;
@@ -192,4 +235,10 @@ impl Sender {
             }
         }
     }
+}
+
+async fn read_buffered_file(request: &UploadRequest) -> Result<Bytes, UploadError> {
+    let bytes = request.content.read_range(0, request.digest.size as usize).await;
+    let bytes = bytes.map_err(|error| convert_read_error(&error))?;
+    check_file_id(request.digest.file_id, blake3::hash(&bytes)).map(|()| bytes)
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use zinvault_ledger::deal::{Deal, SignedDeal};
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_upload::{TransferError, TransferFailure, UploadError};
 
 use super::{Content, UploadRequest};
@@ -28,12 +28,24 @@ pub(super) fn convert_read_error(error: &std::io::Error) -> UploadError {
 }
 
 /// Content that has changed is never sent in full, so that the upload can fail at once.
-pub(super) fn check_file_id(deal: &Deal, hash: blake3::Hash) -> Result<(), UploadError> {
-    if deal.file_id == hash.into() {
+pub(super) fn check_file_id(file_id: FileId, hash: blake3::Hash) -> Result<(), UploadError> {
+    if file_id == hash.into() {
         return Ok(());
     }
-    let message = format!("the content has changed: it hashes to {hash}, expected file id {}", deal.file_id);
+    let message = format!("the content has changed: it hashes to {hash}, expected file id {file_id}");
     Err(UploadError::Refused(WireError::new(ErrorCode::DigestMismatch, message)))
+}
+
+/// Describes the failure of a request to `node`, and records it.
+pub(super) fn convert_call_error(node: &Node, call_error: CallError) -> TransferFailure {
+    let description = format!("{}: {call_error}", node.url);
+    node.record_error(&call_error);
+    let error = match call_error {
+        CallError::Connect(_) => TransferError::NotSent,
+        CallError::Refused(refusal) => TransferError::Refused(refusal),
+        _ => TransferError::Interrupted,
+    };
+    TransferFailure { error, description }
 }
 
 /// One request to one operator.
@@ -85,17 +97,13 @@ impl Transfer {
     }
 
     fn convert_error(&self, node: &Node, call_error: CallError) -> TransferFailure {
-        let description = format!("{}: {call_error}", node.url);
-        if let Some(error) = self.content_error.lock().take() {
-            return TransferFailure { error: TransferError::Local(error), description };
+        match self.content_error.lock().take() {
+            Some(error) => TransferFailure {
+                error: TransferError::Local(error),
+                description: format!("{}: {call_error}", node.url),
+            },
+            None => convert_call_error(node, call_error),
         }
-        node.record_error(&call_error);
-        let error = match call_error {
-            CallError::Connect(_) => TransferError::NotSent,
-            CallError::Refused(refusal) => TransferError::Refused(refusal),
-            _ => TransferError::Interrupted,
-        };
-        TransferFailure { error, description }
     }
 
     fn stream_content(
@@ -116,7 +124,7 @@ impl Transfer {
                     .inspect_err(|error| *transfer.content_error.lock() = Some(convert_read_error(error)))?;
                 hasher.update(&chunk);
                 if position + length == size
-                    && let Err(error) = check_file_id(&deal, hasher.finalize())
+                    && let Err(error) = check_file_id(deal.file_id, hasher.finalize())
                 {
                     return Err(std::io::Error::other(transfer.content_error.lock().insert(error).clone()));
                 }

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "the client's and the gateway's tests each use a part")]
 
 mod chain;
+mod early_uploads;
 mod operator;
 mod sealed_copy;
 mod subscriptions;
@@ -41,6 +42,10 @@ pub struct MockNetwork {
     pub has_read_route: AtomicBool,
     /// No block is added while it is set.
     pub is_paused: AtomicBool,
+    pub lookup_count: AtomicUsize,
+    /// Look-ups wait while it is locked for writing.
+    pub lookup_gate: tokio::sync::RwLock<()>,
+    pub early_uploads: early_uploads::EarlyUploads,
     pub push_counts: PushCounts,
     behaviors: Mutex<Vec<Behavior>>,
     push_behaviors: Mutex<Vec<Option<PushBehavior>>>,
@@ -79,6 +84,9 @@ impl MockNetwork {
             has_read_route: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
             behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
+            lookup_count: AtomicUsize::new(0),
+            lookup_gate: Default::default(),
+            early_uploads: Default::default(),
             push_counts: PushCounts::default(),
             push_behaviors: Mutex::new(vec![None; operator_count]),
             block_signal: tokio::sync::Notify::new(),
@@ -87,6 +95,7 @@ impl MockNetwork {
             let router = operator::build_router(network.clone(), index);
             let router = router.merge(sealed_copy::build_router(network.clone(), index));
             let router = router.merge(subscriptions::build_router(network.clone(), index));
+            let router = router.merge(early_uploads::build_router(network.clone()));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         tokio::spawn(network.clone().produce_blocks());

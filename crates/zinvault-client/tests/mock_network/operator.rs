@@ -229,6 +229,8 @@ async fn get_chain_proof(operator: Operator, request: ChainProofRequest) -> Resu
 }
 
 async fn look_up_files(operator: Operator, request: LookupRequest) -> Result<LookupResponse, WireError> {
+    operator.network.lookup_count.fetch_add(1, Ordering::SeqCst);
+    drop(operator.network.lookup_gate.read().await);
     let indexed_height = operator.network.chain.lock().get_finalized_height();
     let list_volumes =
         |file_id: &FileId| Vec::from_iter(operator.locate_file(*file_id).into_iter().take(MAX_FILE_VOLUMES));

@@ -19,7 +19,7 @@ use zinvault_client::config::GatewayLimits;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, Client, FileDigest, ReadCache, StageTimer, UploadRequest};
+use zinvault_client::{AccountKey, Client, EarlyLookup, FileDigest, ReadCache, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
@@ -41,6 +41,7 @@ pub(crate) struct Admission {
     pending_slot: Reservation,
     unsent_slot: Reservation,
     stage_timer: StageTimer,
+    early_lookup: Option<EarlyLookup>,
 }
 
 /// A complete request body that is not durable yet.
@@ -135,6 +136,7 @@ impl Uploads {
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
                     unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
                     stage_timer: StageTimer::start(),
+                    early_lookup: None,
                 };
                 let listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
                 let name = listing.register_name(&uploads.pending_names, file_id).map_err(io::Error::other)?;
@@ -228,6 +230,7 @@ impl Uploads {
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
             stage_timer: StageTimer::start(),
+            early_lookup: None,
         })
     }
 
@@ -237,7 +240,7 @@ impl Uploads {
     pub async fn submit_upload(
         self: &Arc<Self>,
         account: &Account,
-        ReceivedUpload { digest, body, admission, buffer_bytes }: ReceivedUpload,
+        ReceivedUpload { digest, body, mut admission, buffer_bytes }: ReceivedUpload,
         listing: Listing,
         probe_timeout: Duration,
     ) -> Result<Submission, WireError> {
@@ -250,7 +253,10 @@ impl Uploads {
                 return Ok(Submission { upload, name_id: None, has_separate_name: false });
             }
             Some(_) => true,
-            None => account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?,
+            None => {
+                admission.early_lookup = Some(self.client.start_lookup(digest.file_id, account.key.id));
+                account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?
+            }
         };
         if is_paid {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
@@ -305,6 +311,7 @@ impl Uploads {
                     is_resumed,
                     // An earlier release may have spooled the content without a scan.
                     is_scanned: !is_resumed,
+                    early_lookup: admission.early_lookup,
                     observer: Some(upload.clone()),
                     ..UploadRequest::new(account, record.digest, record.to_content())
                 };

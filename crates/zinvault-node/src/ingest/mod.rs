@@ -5,6 +5,7 @@
 
 mod body_reader;
 mod co_holder;
+mod early_upload;
 mod errors;
 mod messages;
 mod range_transfer;
@@ -101,5 +102,6 @@ pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (A
     context.spawn_service("upload ranges", range_transfer::serve_requests(ingest.clone()));
     context.spawn_service("relayed uploads", relay::serve_requests(ingest.clone()));
     let router = Router::new().route(UPLOAD_PATH, post(route::handle_upload)).route_request(route::handle_admission);
+    let router = router.route(zinvault_wire::EARLY_UPLOAD_PATH, post(early_upload::handle_early_upload));
     (ingest.clone(), router.with_state(ingest))
 }

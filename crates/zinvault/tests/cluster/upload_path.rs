@@ -1,10 +1,12 @@
 //! What an operator does with uploads: refusals, failover, and the removal of data that finality replaces.
 
 use rustix::process::Signal;
-use zinvault_client::wire::{DEAL_HEADER, ErrorBody, ErrorCode, UPLOAD_PATH, encode_deal_header};
+use zinvault_client::wire::{
+    DEAL_HEADER, DEAL_OFFSET_HEADER, EARLY_UPLOAD_PATH, ErrorBody, ErrorCode, UPLOAD_PATH, encode_deal_header,
+};
 use zinvault_client::{FileDigest, Network, key_file};
-use zinvault_ledger::Hash;
 use zinvault_ledger::deal::{Deal, SignedDeal};
+use zinvault_ledger::{Hash, codec};
 
 use crate::harness::{Devnet, generate_content, list_files, poll_until, wait_until};
 
@@ -59,6 +61,18 @@ fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
     }
 
     let signed_deal = sign_deal(&devnet, 0, deal);
+    let build_body = |content: &[u8], deal: &SignedDeal| [content, &codec::encode(deal)].concat();
+    for (offset, body, expected) in [
+        ("50000", build_body(&content, &sign_deal(&devnet, 1, deal)), ErrorCode::BadSignature),
+        ("50000", content.clone(), ErrorCode::BadRequest),
+        ("49999", build_body(&content[1..], &signed_deal), ErrorCode::BadRequest),
+        ("99999", build_body(&content, &signed_deal), ErrorCode::BadRequest),
+        ("-1", build_body(&content, &signed_deal), ErrorCode::BadRequest),
+    ] {
+        let request = devnet.http.post(format!("{}{EARLY_UPLOAD_PATH}", devnet.cluster.nodes[0].process.url));
+        let response = request.header(DEAL_OFFSET_HEADER, offset).body(body).send().unwrap();
+        assert_eq!(response.json::<ErrorBody>().unwrap().error.code, expected, "offset {offset}");
+    }
     let results = [0, 1, 2, 3, 0].map(|node_index| send_to_node(&devnet, node_index, &signed_deal, &content));
     assert!(results.contains(&Ok(())), "{results:?}");
     let is_recorded = || send_to_network(&devnet, &signed_deal, &content) == Err(ErrorCode::AlreadyRecorded);

@@ -1,0 +1,48 @@
+//! The search for an account's earlier deal, which a caller can start before the rest of the upload.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+use zinvault_ledger::ids::{AccountId, FileId};
+use zinvault_upload::ChainPosition;
+
+use super::UploadRequest;
+use crate::Client;
+use crate::lookup::DealSearch;
+
+/// The position at which a search began, and its result.
+type SearchResult = (ChainPosition, DealSearch);
+
+/// A running look-up for [`UploadRequest::early_lookup`]. Only the first upload that has a clone of it uses it.
+#[derive(Clone)]
+pub struct EarlyLookup {
+    key: (FileId, AccountId),
+    task: Arc<Mutex<Option<AbortOnDropHandle<SearchResult>>>>,
+}
+
+impl Client {
+    /// Starts the look-up of an upload, so that it runs while the caller makes the content durable.
+    pub fn start_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId) -> EarlyLookup {
+        let client = self.clone();
+        let task = tokio::spawn(async move { client.search_duplicates(file_id, account_id).await });
+        EarlyLookup { key: (file_id, account_id), task: Arc::new(Mutex::new(Some(AbortOnDropHandle::new(task)))) }
+    }
+
+    /// Returns the result of the early look-up of `request` if that is unused, and otherwise runs one.
+    pub(super) async fn finish_lookup(&self, request: &UploadRequest) -> SearchResult {
+        let key = (request.digest.file_id, request.account.id);
+        let task = request.early_lookup.as_ref().filter(|it| it.key == key).and_then(|it| it.task.lock().take());
+        if let Some(task) = task
+            && let Ok(result) = task.await
+        {
+            return result;
+        }
+        self.search_duplicates(key.0, key.1).await
+    }
+
+    async fn search_duplicates(&self, file_id: FileId, account_id: AccountId) -> SearchResult {
+        let position = self.light_client.wait_for_status(|_| true).await.to_position();
+        (position, self.lookup.find_duplicates(file_id, account_id).await)
+    }
+}
