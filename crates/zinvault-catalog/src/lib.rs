@@ -37,6 +37,7 @@ mod publish;
 mod records;
 mod relisting;
 mod renewal;
+pub mod replay;
 mod series;
 mod snapshot;
 mod store;

@@ -305,3 +305,18 @@ async fn charges_of_racing_writers_add_up_to_what_the_account_paid() {
     let charges = fixture.open_catalog().fetch_view().await.unwrap().list_charges().await;
     assert_eq!(charges.iter().map(|(_, price)| price).sum::<u64>(), fixture.store.0.lock().paid_credits);
 }
+
+/// The next entry format relies on this, so that no program skips its entries. See journal/catalog-as-log-replay.md.
+#[tokio::test]
+async fn entry_of_a_later_format_is_an_error_and_is_never_absorbed() {
+    let fixture = Fixture::new();
+    fixture.publish_file("a", &make_deal(1)).await;
+    let plaintext = [&[7; 20][..], &u32::MAX.to_le_bytes(), &[0; 200]].concat();
+    let entry = fixture.open_catalog().secret.encrypt_entry(plaintext);
+    fixture.store.write_entry(&fixture.account, entry.into()).await.unwrap();
+    assert_eq!(fixture.describe_catalog().await, "a=1!");
+
+    fixture.publish_file("b", &make_deal(2)).await;
+    assert_eq!(fixture.store.0.lock().account.as_ref().unwrap().catalog_log.locations.len(), 1);
+    assert_eq!(fixture.describe_catalog().await, "a=1 b=2!");
+}
