@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::crypto::PublicKey;
 
 use crate::finality::{Conflict, VoteBatch};
-use crate::message::{Message, Request};
+use crate::message::{Message, MessageError, Request};
 use crate::storage::{SigningMark, StoreWrite};
 
 /// A peer's transport key.
@@ -16,6 +16,11 @@ pub type PeerId = PublicKey;
 pub enum Action {
     /// Send `message` to `peer`, and dial it if necessary. The message may be lost.
     Send { peer: PeerId, message: Message },
+    /// Send `message` to those of the mesh `peers` that are connected. It has no signature that the signing mark must
+    /// cover, so it need not wait for earlier writes.
+    Relay { peers: Vec<PeerId>, message: Message },
+    /// Count an invalid message against `peer`. It was verified after its verdict.
+    Penalize { peer: PeerId, error: MessageError },
     /// Gossip the message on [`Message::get_topic`].
     Publish(Message),
     /// Dial the peer, because a message for it is likely to follow.

@@ -8,6 +8,7 @@ mod delay_probe;
 mod engine;
 pub mod finality;
 mod lag;
+mod mesh;
 mod message;
 mod peers;
 mod storage;
@@ -22,6 +23,7 @@ pub use self::chain_block::{ChainBlock, StoredBlock};
 pub use self::config::{EngineConfig, LocalTicket, Restart};
 pub use self::engine::{Engine, PoolUsage, RestoreError, UpgradeStatus};
 pub use self::finality::Delivery;
+pub use self::mesh::{Flood, MeshMessage};
 pub use self::message::{
     LATEST_SET_ID, MAX_MESSAGE_LENGTH, Message, MessageError, Request, Response, SnapshotAnchor, SnapshotInfo, Status,
     Topic, Verdict,

@@ -16,6 +16,7 @@ use zinvault_ledger::records::Signed;
 use zinvault_seal::Hash;
 
 use crate::finality::FinalityMessage;
+use crate::mesh::MeshMessage;
 
 /// The limit on an encoded message.
 pub const MAX_MESSAGE_LENGTH: usize = 8 << 20;
@@ -65,6 +66,8 @@ pub enum Message {
     Pong { nonce: u64 },
     /// A batch on its way through the voter grid, from its author or from a neighbor of that. Since version 3.
     GridBatch(Arc<Batch>),
+    /// Only for a peer that has the near mesh.
+    Mesh(MeshMessage),
 }
 
 impl Message {
@@ -85,6 +88,7 @@ impl Message {
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::GridBatch(_)
+            | Self::Mesh(_)
             | Self::Request(_)
             | Self::Response { .. } => None,
         }
@@ -173,6 +177,8 @@ pub enum MessageError {
     Proof(#[from] ChainProofError),
     #[error("invalid vote or certificate")]
     Finality,
+    #[error("a flood has a batch under another hash, or of a kind or length that is not flooded")]
+    Flood,
     #[error("the message may not be gossiped")]
     NotGossip,
     #[error("the signature of a readiness statement is invalid")]

@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_consensus::finality::{FinalityMessage, RoundRequest, RoundSnapshot, VoteBatch};
 use zinvault_consensus::{
-    Action, Backend, Delivery, Engine, EngineConfig, MemoryStore, Message, PeerId, Request, SigningMark, Status,
-    StoredChain, serve_request,
+    Action, Backend, Delivery, Engine, EngineConfig, Flood, MemoryStore, MeshMessage, Message, PeerId, Request,
+    SigningMark, Status, StoredChain, serve_request,
 };
 use zinvault_ledger::Hash;
 use zinvault_ledger::certificate::{Certificate, VoteKind};
@@ -90,7 +90,12 @@ fn list_block_messages(FixtureBlock { block, witness, proof, .. }: &FixtureBlock
         headers: vec![Arc::new(proof.header.clone())],
     };
     let status = Status { finalized: target, tip: target, tip_witness_rank: 0 };
+    let hashed_batches = block.batches.iter().map(|batch| (batch.hash(), batch.to_shared())).collect();
+    let flood = Flood { batches: hashed_batches, votes: vec![votes.clone()] };
     vec![
+        Message::Mesh(MeshMessage::Join { nonce: target.height }),
+        Message::Mesh(MeshMessage::ProbeReply { nonce: target.height, legacy_distance: Some(1) }),
+        Message::Mesh(MeshMessage::Flood(Arc::new(flood))),
         Message::Candidate { block: block.block.clone(), batches: batches.clone() },
         Message::Block { block: block.block.clone(), witness: *witness },
         Message::Batches { block_hash: target.hash, batches },

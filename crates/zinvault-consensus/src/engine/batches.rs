@@ -83,7 +83,7 @@ impl<B: Backend> Engine<B> {
                 self.record_applicable_batch();
             }
         }
-        if self.pool.try_mark_sent(self.now_ms, &batch.hash(), u64::MAX) {
+        if self.pool.try_mark_sent(self.now_ms, &batch.hash(), u64::MAX) && !self.flood_local_batch(batch) {
             self.send_batch(batch);
             self.actions.push_back(Action::Publish(Message::Batch(batch.to_shared())));
         }
@@ -119,12 +119,13 @@ impl<B: Backend> Engine<B> {
 
     /// A batch that does not apply is forwarded too: it may have overtaken the block or batch that it follows, or apply
     /// to the tip of the next producer.
-    fn admit_batch(&mut self, batch: &VerifiedBatch) -> Result<Verdict, MessageError> {
+    pub(super) fn admit_batch(&mut self, batch: &VerifiedBatch) -> Result<Verdict, MessageError> {
         // Under overload, delays outlast gossip's duplicate cache, and a forwarded old batch would circulate forever.
         let is_recent = self.pool.has_arrived_since(batch, self.now_ms.saturating_sub(self.timing.round_trip_ms));
         if self.pool.get(&batch.hash()).is_some() {
             return Ok(if is_recent { Verdict::Accept } else { Verdict::Ignore });
         }
+        let is_new = self.pool.find_batch(&batch.hash()).is_none();
         self.offer_batch(batch);
         let state = self.tip_node().state();
         let Some(quota) = Quota::find_for_batch(state, batch.batch()) else { return Ok(Verdict::Ignore) };
@@ -139,6 +140,9 @@ impl<B: Backend> Engine<B> {
                 _ if matches!(error, BatchError::WrongVersion { .. }) => return Ok(Verdict::Ignore),
                 Rejection::Obsolete => {
                     let is_kept = self.pool.retire_batch(self.now_ms, batch, quota);
+                    if is_kept && is_new {
+                        self.flood_batch(batch);
+                    }
                     return Ok(if is_kept && is_recent { Verdict::Accept } else { Verdict::Ignore });
                 }
                 Rejection::NotYet => {}
@@ -147,6 +151,9 @@ impl<B: Backend> Engine<B> {
         let is_pooled = self.pool.insert_batch(self.now_ms, self.tip.height, batch, quota);
         if is_pooled && is_applicable && !is_delay_report(batch.batch()) {
             self.record_applicable_batch();
+        }
+        if is_pooled && is_new {
+            self.flood_batch(batch);
         }
         Ok(if is_pooled { Verdict::Accept } else { Verdict::Ignore })
     }

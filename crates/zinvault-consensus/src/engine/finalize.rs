@@ -74,6 +74,8 @@ impl<B: Backend> Engine<B> {
                 FinalityAction::SendToVoters { voters, indices, message } => {
                     self.send_to_voters(&voters, indices, &Message::Finality(message));
                 }
+                FinalityAction::FloodVotes(votes) => self.flood_votes(votes),
+                FinalityAction::SendOwnVote { voters, indices, vote } => self.send_own_vote(&voters, indices, vote),
                 FinalityAction::SendToAnyPeer(message) => {
                     if let Some(peer) = self.peers.sample_voter() {
                         self.send_message(peer, Message::Finality(message));
@@ -111,6 +113,7 @@ impl<B: Backend> Engine<B> {
         let blocks = self.chain.tree.list_branch(&certificate.target);
         let Some((target, witness)) = blocks.last().cloned() else { return };
         let proof = build_finality_proof(&target, certificate);
+        self.send_lock_quorum(certificate);
         self.fresh_hashes.retain(|_| self.finality.is_abstaining());
         for block in &blocks {
             // A block that this process has built is new, whatever tips the voters report.

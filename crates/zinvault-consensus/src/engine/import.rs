@@ -138,12 +138,14 @@ impl<B: Backend> Engine<B> {
         let cap_height = self.chain.tree.cap_height();
         for key in self.poll_admitted_blocks() {
             self.relay_admitted_block(&key);
+            self.flood_pending_block(&key);
             let pending =
                 self.pending_blocks.get(&key).filter(|pending| key.height <= cap_height && pending.is_complete());
             if let Some(&PendingBlock { witness: Some(witness), is_gossiped, arrival_ms, .. }) = pending
                 && let Some(body) = self.apply_pending_block(&key)
             {
                 self.pending_blocks.remove(&key);
+                self.record_batch_deliveries(&body);
                 self.record_witness_latency(&get_parent_ref(body.header()), witness.rank);
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));

@@ -9,7 +9,9 @@ mod clock;
 mod clock_step;
 mod diagnosis;
 mod finalize;
+mod flooding;
 mod import;
+mod mesh_links;
 mod pace;
 mod pending;
 mod pool;
@@ -55,6 +57,7 @@ use crate::chain_block::ChainBlock;
 use crate::delay_probe::DelayProbe;
 use crate::finality::{Delivery, Finality, Precommit, RoundSnapshot};
 use crate::lag::WitnessLatency;
+use crate::mesh::{DeliveryHealth, FloodQueue, MeshLinks};
 use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
 use crate::storage::SigningMark;
@@ -120,6 +123,9 @@ pub struct Engine<B: Backend = RealBackend> {
     early_candidates: VecDeque<EarlyCandidate>,
     witness_latency: WitnessLatency,
     delay_probe: DelayProbe,
+    mesh_links: MeshLinks,
+    mesh_health: DeliveryHealth,
+    floods: FloodQueue,
     mark: SigningMark,
     stored_rounds: Option<Arc<RoundSnapshot>>,
     peers: Peers,
@@ -164,6 +170,7 @@ impl<B: Backend> Engine<B> {
     pub fn handle_peer_disconnected(&mut self, now_ms: u64, peer: PeerId) {
         self.handle_input(now_ms, |engine| {
             engine.call_synchronizer(|sync, context| sync.remove_peer(context, peer));
+            engine.mesh_links.remove_peer(&peer);
             engine.wake_now();
         });
     }
@@ -182,12 +189,22 @@ impl<B: Backend> Engine<B> {
 
     /// Call this at [`Engine::poll_timeout`]. An early call is harmless.
     pub fn handle_timeout(&mut self, now_ms: u64) {
-        self.handle_input(now_ms, Self::wake_now);
+        self.handle_input(now_ms, |engine| {
+            let is_due = |timeout_ms: Option<u64>| timeout_ms.is_some_and(|timeout_ms| timeout_ms <= now_ms);
+            // Exchanges are frequent, and need no pass over all other work.
+            let is_exchange_due = is_due(engine.floods.poll_timeout());
+            if !is_exchange_due || is_due(engine.finality.poll_timeout()) {
+                engine.wake_now();
+            }
+            if is_exchange_due {
+                engine.exchange_floods();
+            }
+        });
     }
 
     /// Returns when [`Engine::handle_timeout`] must be called next.
     pub fn poll_timeout(&self) -> u64 {
-        self.wake_ms.min(self.finality.poll_timeout().unwrap_or(u64::MAX))
+        [self.finality.poll_timeout(), self.floods.poll_timeout()].into_iter().flatten().fold(self.wake_ms, u64::min)
     }
 
     /// Takes the next action.
@@ -252,8 +269,9 @@ impl<B: Backend> Engine<B> {
             Message::GetBlocks { hash, above_height } => self.serve_blocks(peer, *hash, *above_height),
             Message::GetBatches { block_hash, indices } => self.serve_batches(peer, *block_hash, indices),
             Message::Batches { block_hash, batches } => self.receive_pulled_batches(peer, block_hash, batches)?,
-            &Message::Ping { nonce } => self.send_message(peer, Message::Pong { nonce }),
+            &Message::Ping { nonce } => self.answer_ping(peer, nonce),
             &Message::Pong { nonce } => self.receive_pong(peer, nonce),
+            Message::Mesh(message) => self.receive_mesh_message(peer, message),
             Message::Request(request) => self.actions.push_back(Action::Serve { peer, request: *request }),
             Message::Response { request, response } => self.receive_response(peer, *request, response)?,
         }
@@ -269,7 +287,8 @@ impl<B: Backend> Engine<B> {
         self.chain.clock.now_ms = self.now_ms;
         let result = handle(self);
         self.drain_finality_actions();
-        while self.wake_ms <= self.now_ms {
+        // The host sends a forwarded block before it calls again and the block is applied.
+        while self.wake_ms <= self.now_ms && !self.flood_pending_blocks() {
             self.advance();
         }
         result
@@ -292,6 +311,7 @@ impl<B: Backend> Engine<B> {
         self.end_abstention_at_restart();
         self.announce_readiness();
         self.probe_link_delay();
+        self.maintain_mesh_links();
         self.replay_early_candidates();
         self.produce_candidate();
         self.witness_candidate();
@@ -318,6 +338,10 @@ impl<B: Backend> Engine<B> {
 
     fn send_message(&mut self, peer: PeerId, message: Message) {
         self.actions.push_back(Action::Send { peer, message });
+    }
+
+    fn relay_message(&mut self, peers: Vec<PeerId>, message: Message) {
+        self.actions.extend((!peers.is_empty()).then_some(Action::Relay { peers, message }));
     }
 
     fn tip_node(&self) -> &TreeNode {

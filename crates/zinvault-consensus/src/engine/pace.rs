@@ -48,6 +48,7 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn receive_pong(&mut self, peer: PeerId, nonce: u64) {
+        self.mesh_links.handle_legacy_reply(self.now_ms, &peer, nonce);
         self.delay_probe.handle_reply(self.now_ms, peer, nonce);
         if self.now_ms >= self.delay_probe.next_report_ms
             && let Some(batch) = self.sign_delay_report()

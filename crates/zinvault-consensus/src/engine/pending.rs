@@ -37,6 +37,8 @@ pub(crate) struct PendingBlock {
     pub pull_count: u32,
     /// The result of applying the block, once it is known.
     pub applied: Option<Arc<ChainBlock>>,
+    /// Whether the block had a witness when this node last forwarded it over the mesh.
+    flooded_witness_state: Option<bool>,
     collected: BTreeMap<Hash, VerifiedBatch>,
     collected_bytes: usize,
     missing: BTreeSet<Hash>,
@@ -59,6 +61,7 @@ impl PendingBlock {
             last_pull_ms: None,
             pull_count: 0,
             applied: None,
+            flooded_witness_state: None,
             collected: BTreeMap::new(),
             collected_bytes: 0,
             missing: block.batch_hashes.iter().copied().collect(),
@@ -87,6 +90,18 @@ impl PendingBlock {
 
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty() || self.applied.is_some()
+    }
+
+    /// Returns whether the block is verified and has its batches, and has not been flooded in its current state.
+    pub fn is_ready_to_flood(&self) -> bool {
+        let has_batches = self.applied.is_some() || self.collected.len() == self.block.batch_hashes.len();
+        (self.is_verified || self.applied.is_some())
+            && has_batches
+            && self.flooded_witness_state != Some(self.witness.is_some())
+    }
+
+    pub fn mark_flooded(&mut self) {
+        self.flooded_witness_state = Some(self.witness.is_some());
     }
 
     /// Takes `batch` if the block lacks it, and returns whether it did.

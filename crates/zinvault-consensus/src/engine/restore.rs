@@ -27,6 +27,7 @@ use crate::chain_block::{ChainBlock, StoredBlock};
 use crate::config::EngineConfig;
 use crate::delay_probe::DelayProbe;
 use crate::finality::VoteMark;
+use crate::mesh::MeshLinks;
 use crate::peers::Peers;
 use crate::storage::{JournalRecord, SigningMark, StoredChain};
 use crate::sync::Synchronizer;
@@ -187,6 +188,9 @@ impl<B: Backend> Engine<B> {
             early_candidates: VecDeque::new(),
             witness_latency: Default::default(),
             delay_probe,
+            mesh_links: MeshLinks::new(peers.draw_hash()),
+            mesh_health: Default::default(),
+            floods: Default::default(),
             mark,
             stored_rounds,
             peers,

@@ -17,6 +17,7 @@ use super::pull::{take_batches, take_message_batches};
 use crate::action::{Action, PeerId};
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
+use crate::finality::{FinalityMessage, VoteBatch};
 use crate::message::Message;
 use crate::voter_grid::{VoterGrid, find_voter_peer};
 use crate::voter_sets::get_voters_at;
@@ -46,6 +47,13 @@ impl<B: Backend> Engine<B> {
         Some(Routes { grid: VoterGrid::new(&voters), voters, own_index })
     }
 
+    /// Lists the other voters of this node's row and column.
+    pub(super) fn list_grid_peers(&self) -> Vec<PeerId> {
+        let Some(Routes { voters, grid, own_index }) = self.find_routes(self.tip.height) else { return Vec::new() };
+        let indices = grid.list_lines(own_index).into_iter().flatten();
+        indices.filter_map(|index| find_voter_peer(self.chain.tree.root().state(), &voters, index)).collect()
+    }
+
     /// Lists the voter indices of `count` witnesses of `height`, from `first_rank` on.
     fn list_witness_indices(&self, voters: &VoterSet, height: Height, first_rank: usize, count: usize) -> Vec<u16> {
         let witnesses = list_witnesses(self.chain.network_id(), voters, height).skip(first_rank).take(count);
@@ -60,6 +68,15 @@ impl<B: Backend> Engine<B> {
     ) {
         let state = self.chain.tree.root().state();
         let peers = indices.into_iter().filter_map(|index| find_voter_peer(state, voters, index));
+        self.actions.extend(peers.map(|peer| Action::Send { peer, message: message.clone() }));
+    }
+
+    /// Sends `vote` to the voters at `indices` and to the linked ones.
+    pub(super) fn send_own_vote(&mut self, voters: &VoterSet, indices: Vec<u16>, vote: VoteBatch) {
+        let state = self.chain.tree.root().state();
+        let grid_peers = Vec::from_iter(indices.into_iter().filter_map(|index| find_voter_peer(state, voters, index)));
+        let peers = self.mesh_links.list_voters().filter(|peer| !grid_peers.contains(peer)).chain(grid_peers.clone());
+        let message = Message::Finality(FinalityMessage::Votes(vote));
         self.actions.extend(peers.map(|peer| Action::Send { peer, message: message.clone() }));
     }
 
@@ -171,13 +188,15 @@ impl<B: Backend> Engine<B> {
     /// Sends a block that this node has witnessed to the next witnesses, to its row and column, and to gossip.
     pub(super) fn send_block(&mut self, body: &ChainBlock, witness: WitnessProof) {
         let height = body.header().height;
+        let message = Message::Block { block: body.block.clone(), witness };
+        self.flood_own_block(body, &message);
         if let Some(routes) = self.find_routes(height) {
             let mut indices = self.list_next_witnesses(&routes, height, witness.rank.into());
             indices.retain(|&index| !routes.grid.are_neighbors(routes.own_index, index.into()));
             indices.extend(routes.grid.list_lines(routes.own_index).into_iter().flatten());
             self.push_block(&routes, &indices, &body.block, &body.batches, witness);
         }
-        self.actions.push_back(Action::Publish(Message::Block { block: body.block.clone(), witness }));
+        self.actions.push_back(Action::Publish(message));
     }
 
     /// Passes the new, verified block `key` on, if its witness is a neighbor.

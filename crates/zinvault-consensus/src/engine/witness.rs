@@ -139,6 +139,7 @@ impl<B: Backend> Engine<B> {
             (self.pending_blocks.get_mut(&body.to_ref()), self.chain.tree.get_mut(&self.tip))
         {
             (pending.witness, pending.is_block_relayed) = (Some(witness), true);
+            pending.mark_flooded();
             parent.has_signed_child = true;
         }
         self.import_pending_blocks();

@@ -85,6 +85,12 @@ impl CertificateTracker {
         self.highest.values()
     }
 
+    /// Lists the verified lock quorums of set `set_id` that are not final or not relayed yet.
+    pub fn list_lock_quorums(&self, set_id: u64) -> Vec<Arc<Certificate>> {
+        let certificates = self.resolved.list_entries().map(|(certificate, _)| certificate);
+        certificates.filter(|it| it.set_id == set_id && it.is_lock_quorum()).cloned().collect()
+    }
+
     pub fn list_unresolved(&self) -> impl Iterator<Item = &PendingCertificate> {
         self.unresolved.values()
     }
@@ -117,6 +123,14 @@ impl CertificateTracker {
         }
         let is_relayed = match ancestry.compare_block(host, target) {
             Comparison::TooOld => return Verdict::Ignore,
+            // The highest lock quorum covers this one, and is relayed or due already.
+            Comparison::Certified
+                if certificate.is_lock_quorum()
+                    && matches!(pending.relay, Relay::DueAt(_))
+                    && !self.is_highest(certificate) =>
+            {
+                return Verdict::Ignore;
+            }
             Comparison::Certified => self.resolved.is_relayed(certificate),
             Comparison::Conflicting => false,
             Comparison::Descendant | Comparison::Incomparable => {

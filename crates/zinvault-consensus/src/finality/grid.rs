@@ -110,8 +110,7 @@ impl VoteGrid {
             } else {
                 self.row.indices.iter().copied().filter(is_aggregator).collect()
             };
-        let (voters, message) = (self.voters.clone(), FinalityMessage::Votes(vote));
-        context.actions.push_back(FinalityAction::SendToVoters { voters, indices, message });
+        context.actions.push_back(FinalityAction::SendOwnVote { voters: self.voters.clone(), indices, vote });
     }
 
     /// Queues those of the new, verified votes in `batch` that this node relays. A node that lags merges for longer.

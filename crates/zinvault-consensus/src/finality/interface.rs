@@ -127,6 +127,10 @@ pub enum FinalityAction {
     Send { peer: PublicKey, message: FinalityMessage },
     /// Send the message directly to the members of `voters` at `indices`.
     SendToVoters { voters: Arc<VoterSet>, indices: Vec<u16>, message: FinalityMessage },
+    /// Send this node's vote to the members of `voters` at `indices`, and over the mesh.
+    SendOwnVote { voters: Arc<VoterSet>, indices: Vec<u16>, vote: VoteBatch },
+    /// These verified votes of other voters are new, and may be needed by those of the mesh.
+    FloodVotes(VoteBatch),
     /// Send the message to a random connected peer, an operator if possible.
     SendToAnyPeer(FinalityMessage),
     /// Download `block` and its ancestors. `peer` is likely to have them.

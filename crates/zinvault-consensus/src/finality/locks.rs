@@ -1,6 +1,7 @@
 //! The verified lock votes of one voter set, and the lock quorum that they make.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use zinvault_ledger::certificate::{BlockRef, Certificate, LOCK_ROUND, MAX_ANCESTRY_LENGTH, PrecommitGroup};
 use zinvault_ledger::ids::Height;
@@ -124,4 +125,28 @@ impl LockLog {
         }
         None
     }
+}
+
+/// Verifies a peer's lock quorum, except for the signatures that are in `log` or in one of the verified `known_quorums`
+/// of the same set. Those are most of them.
+pub(super) fn verify_lock_quorum(
+    context: &Context,
+    voters: &VoterSet,
+    quorum: &Certificate,
+    log: Option<&LockLog>,
+    known_quorums: &[Arc<Certificate>],
+) -> bool {
+    let Ok(mut checks) = quorum.verify_structure(&context.config.network_id, &voters.into()) else { return false };
+    let mut are_verified = quorum.groups.iter().filter(|group| !group.signatures.is_empty()).flat_map(|group| {
+        let step = log.and_then(|log| log.by_height.get(&group.target.height));
+        let logged = step.into_iter().flat_map(StepLog::groups).map(|it| (it.votes.target, &it.votes.signatures));
+        let received = known_quorums.iter().flat_map(|known| &known.groups).map(|it| (it.target, &it.signatures));
+        let mut signatures = vec![None; voters.voters.len()];
+        for (index, signature) in logged.chain(received).filter(|it| it.0 == group.target).flat_map(|it| it.1) {
+            signatures.get_mut(usize::from(*index)).into_iter().for_each(|slot| *slot = Some(signature));
+        }
+        group.signatures.iter().map(move |(index, signature)| signatures[usize::from(*index)] == Some(signature))
+    });
+    checks.retain(|_| are_verified.next() != Some(true));
+    checks.is_empty() || context.host.verify_signatures(&checks)
 }

@@ -1,6 +1,5 @@
 //! This node's membership of one voter set. It outlasts the set's rounds, because the handover is locked after them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_ledger::certificate::{Certificate, LOCK_ROUND, VoteKind, compute_vote_digest};
@@ -14,7 +13,6 @@ use super::interface::{Context, FinalityConfig, Verdict};
 use super::locks::LockLog;
 use super::mark::MarkedVote;
 use super::message::VoteBatch;
-use super::vote_log::StepLog;
 
 #[derive(Debug)]
 pub(super) struct Membership {
@@ -71,22 +69,6 @@ impl Membership {
         });
         let is_valid = checks.collect::<Option<Vec<_>>>().is_some_and(|checks| context.host.verify_signatures(&checks));
         if is_valid { Verdict::Accept } else { Verdict::Reject }
-    }
-
-    /// Verifies a peer's lock quorum, except for the signatures that the log holds already, which are most of them.
-    pub fn verify_lock_quorum(&self, context: &Context, quorum: &Certificate) -> bool {
-        let Ok(mut checks) = quorum.verify_structure(&context.config.network_id, &self.voters.as_ref().into()) else {
-            return false;
-        };
-        let mut are_verified = quorum.groups.iter().filter(|group| !group.signatures.is_empty()).flat_map(|group| {
-            let logged = self.locks.by_height.get(&group.target.height).into_iter().flat_map(StepLog::groups);
-            let logged = logged.filter(|logged| logged.votes.target == group.target);
-            let signatures: BTreeMap<_, _> =
-                logged.flat_map(|it| &it.votes.signatures).map(|it| (it.0, &it.1)).collect();
-            group.signatures.iter().map(move |(index, signature)| signatures.get(index) == Some(&signature))
-        });
-        checks.retain(|_| are_verified.next() != Some(true));
-        checks.is_empty() || context.host.verify_signatures(&checks)
     }
 
     /// Returns how long this node leaves the publishing of `certificate` to other voters.

@@ -49,6 +49,10 @@ impl StepLog {
         &self.groups
     }
 
+    pub fn has_quorum_for_one_target(&self, quorum_weight: u64) -> bool {
+        self.groups.iter().any(|group| group.weight >= quorum_weight)
+    }
+
     /// Returns whether a valid vote of `voter_index` for `target` would be stored.
     pub fn is_new_vote(&self, voter_index: u16, target: &BlockRef) -> bool {
         match self.voter_states.get(usize::from(voter_index)) {

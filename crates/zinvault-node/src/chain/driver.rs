@@ -106,9 +106,13 @@ impl Driver {
         if !batch_messages.is_empty() {
             self.handle_batches(batch_messages);
         }
-        let now_ms = self.clock.read_ms();
-        if self.engine.poll_timeout() <= now_ms {
-            self.engine.handle_timeout(now_ms);
+        // The second pass applies a block that the first has completed and forwarded.
+        for _ in 0..2 {
+            let now_ms = self.clock.read_ms();
+            if self.engine.poll_timeout() <= now_ms {
+                self.engine.handle_timeout(now_ms);
+                self.flush_output().await;
+            }
         }
     }
 
@@ -122,6 +126,7 @@ impl Driver {
                     self.sender.send_message(peer, message)
                 }
                 Action::Publish(message) if can_overtake_writes(&message) => self.sender.publish_message(&message),
+                Action::Relay { peers, message } => self.sender.relay_message(&peers, &message),
                 other => output.actions.push(other),
             }
         }

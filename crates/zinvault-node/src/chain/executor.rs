@@ -70,6 +70,11 @@ impl Executor {
         let NodeContext { network, chain_store, config, .. } = &*self.context;
         match action {
             Action::Send { peer, message } => self.sender.send_message(peer, message),
+            Action::Relay { peers, message } => self.sender.relay_message(&peers, &message),
+            Action::Penalize { peer, error } => {
+                tracing::warn!(%peer, %error, "rejected a message");
+                network.report_misbehavior(peer);
+            }
             Action::Publish(message) => self.sender.publish_message(&message),
             Action::Connect(peer) => network.connect(peer),
             Action::Serve { peer, request } => self.requests.push_request(peer, request),

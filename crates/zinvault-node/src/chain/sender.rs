@@ -5,6 +5,9 @@ use zinvault_consensus::finality::FinalityMessage;
 use zinvault_consensus::{Message, PeerId};
 use zinvault_net::{Network, Topic};
 
+/// The earliest [`zinvault_net::LINK_REVISION`] of a release that has the near mesh.
+const FIRST_MESH_LINK_REVISION: u64 = 2;
+
 /// Returns the topic on which `message` may be gossiped.
 pub(super) fn get_topic(message: &Message) -> Option<Topic> {
     message.get_topic().map(|topic| match topic {
@@ -22,6 +25,7 @@ pub(super) fn can_overtake_writes(message: &Message) -> bool {
         Message::Finality(message) => matches!(message, FinalityMessage::RelayedVotes(_)),
         Message::Batch(_)
         | Message::GridBatch(_)
+        | Message::Mesh(_)
         | Message::Candidate { .. }
         | Message::GetBlocks { .. }
         | Message::GetBatches { .. }
@@ -47,6 +51,14 @@ impl MessageSender {
         self.last_encoded.take_if(|(last_message, _)| *last_message != message);
         let (_, body) = self.last_encoded.get_or_insert_with(|| (message.clone(), message.encode().into()));
         self.network.send(peer, body.clone());
+    }
+
+    /// Sends `message` to those of `peers` that are connected.
+    pub fn relay_message(&self, peers: &[PeerId], message: &Message) {
+        let body = Bytes::from(message.encode());
+        // The engine may not have noticed yet that a peer has restarted with an earlier release, which bans for floods.
+        let peers = peers.iter().filter(|peer| self.network.get_link_revision(peer) >= Some(FIRST_MESH_LINK_REVISION));
+        peers.for_each(|&peer| self.network.send(peer, body.clone()));
     }
 
     pub fn publish_message(&self, message: &Message) {

@@ -128,6 +128,10 @@ impl Actor for DoubleSigner {
         if matches!(action, Action::Halt(_)) && !is_member {
             *world.metrics.extra_figures.entry("halted_nodes").or_default() += 1.0;
         }
+        // A member that flooded one side's votes or blocks to the other would warn it.
+        if is_member && matches!(action, Action::Relay { .. }) {
+            return None;
+        }
         let (Action::Publish(Message::Finality(message)) | Action::Send { message: Message::Finality(message), .. }) =
             &action
         else {

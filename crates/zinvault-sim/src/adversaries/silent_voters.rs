@@ -6,7 +6,7 @@ use super::coalition::Coalition;
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World};
 
-/// The members send no vote, relay none and witness no block.
+/// The members send no vote, relay none, forward nothing over the mesh and witness no block.
 pub struct SilentVoters {
     coalition: Coalition,
 }
@@ -28,7 +28,7 @@ impl Actor for SilentVoters {
     fn filter_action(&mut self, _: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
         let is_finality = matches!(
             &action,
-            Action::Publish(Message::Finality(_)) | Action::Send { message: Message::Finality(_), .. }
+            Action::Publish(Message::Finality(_)) | Action::Send { message: Message::Finality(_), .. } | Action::Relay { .. }
         );
         (!is_finality || !self.coalition.has_node(index)).then_some(action)
     }

@@ -40,7 +40,9 @@ fn is_witness_honest(world: &World, height: Height, rank: u16) -> bool {
 
 impl Actor for SigningCheck {
     fn filter_action(&mut self, world: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
-        let (Action::Publish(message) | Action::Send { message, .. }) = &action else { return Some(action) };
+        let (Action::Publish(message) | Action::Send { message, .. } | Action::Relay { message, .. }) = &action else {
+            return Some(action);
+        };
         match message {
             _ if !world.nodes[index].is_honest => {}
             Message::Finality(FinalityMessage::Votes(votes)) if votes.kind != VoteKind::Lock => {

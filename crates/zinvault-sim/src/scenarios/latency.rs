@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use zinvault_ledger::pace::Pace;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
-use crate::adversaries::{Coalition, DelayLiar, ShareMeter};
+use crate::adversaries::{Coalition, DelayLiar, FloodDropper, ShareMeter};
 use crate::checks::{UsageSample, check_recovery};
 use crate::config::WorldConfig;
 use crate::report::{Metrics, Property, compute_percentile_s, to_seconds};
@@ -42,6 +42,8 @@ pub enum Condition {
     Slowing,
     /// 30% of the weight reports no delay
     Rushing,
+    /// A tenth of the weight is 1 ms from every node, and forwards nothing over the mesh
+    Dropping,
     /// For the first half of the load, every node has half the CPU that it used before
     Overload,
 }
@@ -77,6 +79,11 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
             simulation.world.set_link_delays(|first, second| is_distant(first, second).then_some(DISTANT_DELAY_MS));
             let meter = ShareMeter::new(&mut simulation.world, tenth);
             simulation.add_actor(meter);
+        }
+        Condition::Dropping => {
+            let coalition = Coalition::with_weight(operator_count, options.attacker_weight.unwrap_or(0.1));
+            let dropper = FloodDropper::new(&mut simulation.world, coalition);
+            simulation.add_actor(dropper);
         }
         Condition::Slowing | Condition::Rushing => {
             let coalition = Coalition::with_weight(operator_count, options.attacker_weight.unwrap_or(0.3));

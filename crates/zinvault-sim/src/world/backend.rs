@@ -58,6 +58,10 @@ fn compute_signatures_ns(signature_count: usize) -> u64 {
     27_000 + 23_000 * signature_count as u64
 }
 
+fn count_signatures(batch: &Batch) -> usize {
+    if let Batch::Deals(batch) = batch { batch.deals.len() + batch.acknowledgements.len() } else { 1 }
+}
+
 /// Returns the CPU time of applying `batch`: 17 us for a record, and 12 ns for a byte of chunk proofs.
 fn compute_apply_ns(batch: &VerifiedBatch) -> u64 {
     let record_count = match batch.batch() {
@@ -206,10 +210,15 @@ impl Backend for SimBackend {
     }
 
     fn verify_batch(&self, _: &NetworkId, batch: &Arc<Batch>) -> Result<VerifiedBatch, FormatError> {
-        let signature_count =
-            if let Batch::Deals(it) = &**batch { it.deals.len() + it.acknowledgements.len() } else { 1 };
-        self.charge_signatures(signature_count);
+        self.charge_signatures(count_signatures(batch));
         Ok(trust_batch(batch.clone()))
+    }
+
+    fn verify_batches(&self, _: &NetworkId, batches: &[Arc<Batch>]) -> Vec<Result<VerifiedBatch, FormatError>> {
+        if !batches.is_empty() {
+            self.charge_signatures(batches.iter().map(|batch| count_signatures(batch)).sum());
+        }
+        batches.iter().map(|batch| Ok(trust_batch(batch.clone()))).collect()
     }
 
     fn check_batch(&self, state: &State, batch: &VerifiedBatch) -> Result<(), BatchError> {

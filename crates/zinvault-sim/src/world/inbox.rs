@@ -109,6 +109,14 @@ impl Node {
         self.machine.charge_message(now_ms, Direction::Send, byte_count, copy_count);
     }
 
+    pub(super) fn handle_due_timeout(&mut self, now_ms: u64) {
+        self.call_engine(now_ms, |engine, clock_ms| {
+            if engine.poll_timeout() <= clock_ms {
+                engine.handle_timeout(clock_ms);
+            }
+        });
+    }
+
     /// Returns when the next urgent message and the next batch can be handled.
     fn find_ready_times_ms(&self, is_bulk: bool) -> [Option<u64>; 2] {
         let Some(inbox) = self.process.as_ref().filter(|_| self.is_running()).map(|it| &it.inbox) else {
@@ -205,8 +213,11 @@ impl World {
         self.ready_nodes.drain(..).for_each(|index| is_ready[index] = true);
         let step = InboxStep { now_ms: self.now_ms(), peer_ids: &self.peer_ids, is_bulk: true };
         let nodes: Vec<_> = self.nodes.iter_mut().enumerate().filter(|(index, _)| is_ready[*index]).collect();
-        let handle_inbox =
-            |(index, node): (usize, &mut Node)| (index, node.handle_inbox(step, self.network.mesh[index].len()));
+        let handle_inbox = |(index, node): (usize, &mut Node)| {
+            let verdicts = node.handle_inbox(step, self.network.mesh[index].len());
+            node.handle_due_timeout(step.now_ms);
+            (index, verdicts)
+        };
         let results: Vec<_> = nodes.into_par_iter().with_min_len(2).map(handle_inbox).collect();
         results.into_iter().for_each(|(index, verdicts)| self.finish_inbox_step(index, verdicts));
     }

@@ -225,11 +225,12 @@ impl World {
         if let Some(process) = &mut self.nodes[index].process
             && process.timeout_ms.take_if(|timeout_ms| *timeout_ms <= now_ms).is_some()
         {
-            self.call_engine(index, |engine, clock_ms| {
-                if engine.poll_timeout() <= clock_ms {
-                    engine.handle_timeout(clock_ms);
-                }
-            });
+            if self.bulk_gossip.is_some() {
+                self.poll_inbox(index);
+            } else {
+                self.mark_active(index);
+                self.nodes[index].handle_due_timeout(now_ms);
+            }
         }
     }
 
@@ -268,6 +269,16 @@ impl World {
     pub fn perform_action(&mut self, index: NodeIndex, action: Action) {
         match action {
             Action::Send { peer, message } => self.send_message(index, self.get_peer_index(&peer), message),
+            Action::Relay { peers, message } => {
+                let receivers = Vec::from_iter(peers.iter().map(|peer| self.get_peer_index(peer)));
+                self.send_to_nodes(index, &receivers, message);
+            }
+            Action::Penalize { peer, error } => {
+                let sender = self.get_peer_index(&peer);
+                if self.nodes[sender].is_honest {
+                    self.report_violation(Property::Validity, format!("node {index} penalized node {sender}: {error}"));
+                }
+            }
             Action::Publish(message) => self.publish_message(index, message),
             Action::Persist(write) => self.write_to_disk(index, write),
             Action::PersistMark(mark) => {

@@ -22,9 +22,15 @@ const MAX_GOSSIP_QUEUE_MS: u64 = 10_000;
 impl World {
     /// Sends `message` over the link from `sender` to `receiver`.
     pub fn send_message(&mut self, sender: NodeIndex, receiver: NodeIndex, message: Message) {
+        self.send_to_nodes(sender, &[receiver], message);
+    }
+
+    pub(super) fn send_to_nodes(&mut self, sender: NodeIndex, receivers: &[NodeIndex], message: Message) {
         let packet = Packet::new(sender, Route::Direct, message);
-        if let Some(delay_ms) = self.transmit_packet(sender, receiver, &packet) {
-            self.events.schedule(delay_ms, Event::Packet { sender, receiver, packet });
+        for &receiver in receivers {
+            if let Some(delay_ms) = self.transmit_packet(sender, receiver, &packet) {
+                self.events.schedule(delay_ms, Event::Packet { sender, receiver, packet: packet.clone() });
+            }
         }
     }
 

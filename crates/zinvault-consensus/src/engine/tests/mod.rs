@@ -6,6 +6,7 @@ mod clock_steps;
 mod conflicting_chains;
 mod decoding;
 mod faults;
+mod floods;
 mod fork_choice;
 mod limits;
 mod lost_disk;

@@ -230,6 +230,10 @@ impl Network {
         let node = &mut self.nodes[index];
         match action {
             Action::Send { peer, message } => self.send_message(index, Some(peer), &message),
+            Action::Relay { peers, message } => {
+                peers.into_iter().for_each(|peer| self.send_message(index, Some(peer), &message));
+            }
+            Action::Penalize { error, .. } => self.rejections.push(error),
             Action::Publish(message) => self.send_message(index, None, &message),
             Action::Connect(_) => {}
             Action::Persist(write) => {

@@ -12,6 +12,7 @@ use zinvault_ledger::voters::VoterSet;
 use super::Protocol;
 use crate::finality::certificates::PendingCertificate;
 use crate::finality::interface::{Context, Delivery, FinalityAction, Verdict};
+use crate::finality::locks::verify_lock_quorum;
 use crate::finality::mark::MarkedVote;
 use crate::finality::message::{FinalityMessage, RoundRequest, RoundSnapshot, VoteBatch};
 use crate::finality::relay::Relay;
@@ -61,9 +62,10 @@ impl Protocol {
         let pending =
             PendingCertificate { certificate: certificate.clone(), relay, source, arrival_ms: context.now_ms };
         let membership = self.memberships.get(&certificate.set_id).and_then(Option::as_ref);
-        let verify = |context: &Context, voters: &VoterSet| match membership {
-            Some(membership) if certificate.is_lock_quorum() => membership.verify_lock_quorum(context, certificate),
-            _ => context.host.verify_certificate(certificate, voters),
+        let known_quorums = self.certificates.list_lock_quorums(certificate.set_id);
+        let verify = |context: &Context, voters: &VoterSet| match certificate.is_lock_quorum() {
+            true => verify_lock_quorum(context, voters, certificate, membership.map(|it| &it.locks), &known_quorums),
+            false => context.host.verify_certificate(certificate, voters),
         };
         self.certificates.verify_and_insert(context, &mut self.ancestry, pending, verify)
     }
@@ -119,7 +121,10 @@ impl Protocol {
         let rounds = known_rounds.find(|(rounds, _)| rounds.voters.set_id == set_id && kind != VoteKind::Lock);
         let (step, is_decided) = match &rounds {
             Some((rounds, decided_round)) => {
-                (rounds.logs.get(&round).map(|log| log.get_step(kind)), round <= *decided_round)
+                let step = rounds.logs.get(&round).map(|log| log.get_step(kind));
+                // No other block can get a quorum in the step, so further votes change nothing.
+                let has_unanimous_quorum = step.is_some_and(|it| it.has_quorum_for_one_target(rounds.quorum_weight));
+                (step, round <= *decided_round || (kind == VoteKind::Prevote && has_unanimous_quorum))
             }
             None if kind == VoteKind::Lock => {
                 (membership.locks.by_height.get(&target.height), target.height <= self.certificates.finalized_height)
@@ -154,6 +159,9 @@ impl Protocol {
                 votes.signatures.retain(|&(index, _)| is_new(index));
             }
             grid.queue_relays(context, &votes);
+            if !is_decided && !votes.signatures.is_empty() {
+                context.actions.push_back(FinalityAction::FloodVotes(votes.clone()));
+            }
         }
         match rounds {
             Some((rounds, _)) => rounds.insert_votes(context, &votes, source),

@@ -336,6 +336,15 @@ impl TestNetwork {
         }
     }
 
+    fn send_to_voters(&mut self, sender: usize, indices: &[u16], message: FinalityMessage) {
+        for peer in 0..self.nodes.len() {
+            if indices.contains(&(self.nodes[peer].key_index as u16)) {
+                self.send(sender, peer, Delivery::Direct, message.clone());
+            }
+        }
+        self.sent_to_voters.push(message);
+    }
+
     fn perform_actions(&mut self, index: usize) {
         while let Some(action) = self.nodes[index].finality.poll_action() {
             let any_peer = self.random.random_range(0..self.nodes.len());
@@ -356,13 +365,9 @@ impl TestNetwork {
                     self.published.push(message);
                 }
                 FinalityAction::Send { peer, message } => self.send(index, peer.0[0].into(), Delivery::Direct, message),
-                FinalityAction::SendToVoters { indices, message, .. } => {
-                    for peer in 0..self.nodes.len() {
-                        if indices.contains(&(self.nodes[peer].key_index as u16)) {
-                            self.send(index, peer, Delivery::Direct, message.clone());
-                        }
-                    }
-                    self.sent_to_voters.push(message);
+                FinalityAction::SendToVoters { indices, message, .. } => self.send_to_voters(index, &indices, message),
+                FinalityAction::SendOwnVote { indices, vote, .. } => {
+                    self.send_to_voters(index, &indices, FinalityMessage::Votes(vote));
                 }
                 FinalityAction::SendToAnyPeer(message) => self.send(index, any_peer, Delivery::Direct, message),
                 FinalityAction::FetchBlock { block, peer } => {
@@ -375,7 +380,7 @@ impl TestNetwork {
                 }
                 FinalityAction::Finalize(certificate) => self.finalize(index, certificate),
                 FinalityAction::Equivocation(votes) => self.equivocators.push(votes[0].signatures[0].0),
-                FinalityAction::Halt(_) => {}
+                FinalityAction::FloodVotes(_) | FinalityAction::Halt(_) => {}
             }
         }
     }
