@@ -2,6 +2,8 @@
 //!
 //! Everything here is deterministic: no function reads the operating system's randomness.
 
+mod batch_equation;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use schnorrkel::context::{SigningTranscript, attach_rng};
@@ -71,15 +73,11 @@ impl SignatureCheck {
 
 /// Returns whether all of `checks` hold. ZIP 215 makes the answer equal to that of verifying each alone.
 pub fn verify_signatures(checks: &[SignatureCheck]) -> bool {
-    use rand_chacha_ed25519::rand_core::SeedableRng;
-
-    if checks.len() < 2 {
-        return checks.iter().all(|check| check.key.verify(&check.digest, &check.signature));
+    match checks {
+        [] => true,
+        [check] => check.key.verify(&check.digest, &check.signature),
+        _ => batch_equation::evaluate_batch_equation(checks).is_some_and(|sum| sum.is_small_order()),
     }
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    checks.iter().for_each(|check| verifier.queue(check.to_item()));
-    // The coefficients depend on every input (Fiat-Shamir), so a forger cannot choose errors that cancel.
-    verifier.verify(rand_chacha_ed25519::ChaCha20Rng::from_seed(hash_value("signature-batch", checks).0)).is_ok()
 }
 
 /// A VRF output with its proof.

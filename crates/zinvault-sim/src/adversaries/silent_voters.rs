@@ -28,7 +28,9 @@ impl Actor for SilentVoters {
     fn filter_action(&mut self, _: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
         let is_finality = matches!(
             &action,
-            Action::Publish(Message::Finality(_)) | Action::Send { message: Message::Finality(_), .. } | Action::Relay { .. }
+            Action::Publish(Message::Finality(_))
+                | Action::Send { message: Message::Finality(_), .. }
+                | Action::Relay { .. }
         );
         (!is_finality || !self.coalition.has_node(index)).then_some(action)
     }
