@@ -9,6 +9,7 @@ mod relay;
 mod replication;
 mod reservations;
 mod sealer_limits;
+mod standby_copies;
 mod volume_selection;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ use self::co_holders::CoHolders;
 pub use self::relay::Relay;
 use self::replication::Replications;
 use self::reservations::{Reservations, convert_deal_error};
+use self::standby_copies::find_sending_holder;
 pub use self::volume_selection::{CoHolder, Destination};
 use crate::context::Context;
 
@@ -221,10 +223,9 @@ impl Ingest<'_> {
         reservations::require_synced(self.context)?;
         self.update_for_tip();
         let view = self.context.view.clone();
-        let is_sender = |id: &_| view.tip.state.get_operator(id).is_some_and(|it| it.keys.transport_key == *sender);
         let is_shared = |volume: &&Volume| {
-            let holder_ids = volume.holder_ids();
-            holder_ids.contains(&self.context.operator_id) && holder_ids.iter().any(is_sender)
+            volume.holder_ids().contains(&self.context.operator_id)
+                && find_sending_holder(&view.tip.state, volume, sender).is_some()
         };
         let volume = view.tip.state.get_volume(offer.volume_id).filter(is_shared).ok_or_else(|| {
             let message = format!("the sender and the receiver are not both holders of volume {}", offer.volume_id);
@@ -265,9 +266,7 @@ impl Ingest<'_> {
         if !volume.can_append(keyed.deal.size, state.min_child_tick(), state.parameters()) {
             return Err(convert_deal_error(DealError::VolumeClosed { volume_id: volume.id }));
         }
-        if state.get_account(&keyed.deal.account_id).is_some_and(|account| account.key != keyed.signer.key) {
-            return Err(convert_deal_error(DealError::WrongKey { key: keyed.signer.key }));
-        }
+        reservations::check_signing_key(state, keyed)?;
         self.state.reservations.reserve_deal(self.context, &keyed.deal, false)
     }
 

@@ -2,7 +2,9 @@
 
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::error::DealError;
-use zinvault_ledger::ids::DealId;
+use zinvault_ledger::ids::{Credits, DealId};
+use zinvault_ledger::records::KeyedDeal;
+use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::UploadVolume;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::Hash;
@@ -20,6 +22,8 @@ pub(super) struct Reservations {
     capacity: Option<Capacity>,
     sealer_limits: SealerLimits,
     pub table: ReservationTable,
+    /// The files that this operator has taken as a standby.
+    standby_table: ReservationTable,
 }
 
 impl Reservations {
@@ -27,8 +31,9 @@ impl Reservations {
         let state = context.tip();
         if std::mem::replace(&mut self.tip_hash, state.tip_hash()) != state.tip_hash() {
             self.capacity = None;
-            let delayed_ids =
-                self.table.release_settled_deals(state.tick(), state.height(), |deal| state.check_deal(deal).is_err());
+            let is_settled = |deal: &Deal| state.check_deal(deal).is_err();
+            let delayed_ids = self.table.release_settled_deals(state.tick(), state.height(), is_settled);
+            self.standby_table.release_settled_deals(state.tick(), state.height(), is_settled);
             self.sealer_limits.handle_tip(context, &delayed_ids);
         }
     }
@@ -47,15 +52,43 @@ impl Reservations {
     }
 
     pub fn reserve_deal(&mut self, context: &Context, deal: &Deal, is_entry_holder: bool) -> Result<DealId, WireError> {
+        let (price, balance, capacity) = self.find_limits(context, deal, is_entry_holder)?;
+        self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
+    }
+
+    /// Reserves the deal until it is recorded or stale.
+    pub fn reserve_standby_copy(&mut self, context: &Context, keyed: &KeyedDeal) -> Result<(), WireError> {
+        check_signing_key(context.tip(), keyed)?;
+        let (price, balance, capacity) = self.find_limits(context, &keyed.deal, false)?;
+        let table = &mut self.standby_table;
+        let deal_id = table.reserve_deal(&keyed.deal, price, balance, &capacity).map_err(convert_admission_error)?;
+        table.mark_acknowledged(&deal_id, context.tip().tick(), context.tip().height());
+        table.finish_transfer(&deal_id);
+        Ok(())
+    }
+
+    /// Checks `deal` against the tip, and returns its price, its account's balance and the operator's capacity.
+    fn find_limits(
+        &mut self,
+        context: &Context,
+        deal: &Deal,
+        is_entry_holder: bool,
+    ) -> Result<(Credits, Credits, Capacity), WireError> {
         require_synced(context)?;
         self.update_for_tip(context);
         let price = context.tip().check_deal(deal).map_err(convert_deal_error)?;
         let balance = context.tip().get_account(&deal.account_id).map_or(0, |account| account.balance);
         let capacity = *self.capacity.get_or_insert_with(|| Capacity::new(context.tip(), &context.operator_id));
         let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..capacity };
-        let capacity = capacity.scale_for_role(is_entry_holder);
-        self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
+        Ok((price, balance, capacity.scale_for_role(is_entry_holder)))
     }
+}
+
+pub(super) fn check_signing_key(state: &State, keyed: &KeyedDeal) -> Result<(), WireError> {
+    if state.get_account(&keyed.deal.account_id).is_some_and(|account| account.key != keyed.signer.key) {
+        return Err(convert_deal_error(DealError::WrongKey { key: keyed.signer.key }));
+    }
+    Ok(())
 }
 
 pub(super) fn require_synced(context: &Context) -> Result<(), WireError> {

@@ -20,7 +20,7 @@ const MAX_UNSAVED_INTERVAL_COUNT: u64 = 16;
 /// Without an upload order, bulk files prefer the oldest one in this many open volumes.
 const UNORDERED_BULK_DIVISOR: usize = 4;
 
-/// Another holder of a volume.
+/// Another holder of a volume, or one of its standbys.
 #[derive(Debug, Clone, Copy)]
 pub struct CoHolder {
     pub id: OperatorId,

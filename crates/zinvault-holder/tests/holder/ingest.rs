@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zinvault_holder::batching::compute_batch_interval_ms;
-use zinvault_holder::ingest::{Destination, IngestAction, IngestEvent, OfferRefusal, UploadId};
+use zinvault_holder::ingest::{DealOffer, Destination, IngestAction, IngestEvent, OfferRefusal, UploadId};
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::deal::Deal;
@@ -139,6 +139,30 @@ fn a_volume_with_a_silent_co_holder_takes_no_uploads_and_is_closed() {
     assert_eq!(fixture.refusals, [3, 2, 1].map(|upload_id| (vec![upload_id], ErrorCode::NoWritableVolume)));
     assert_eq!(fixture.count_recorded_deals(), 0);
     assert!(fixture.viewed.chain.state.get_volume(fixture.volume_id).is_none());
+}
+
+#[test]
+fn each_co_holder_supplies_one_standby_which_takes_a_bounded_amount_from_holders_only() {
+    let mut fixture = Fixture::start();
+    let (state, volume_id) = (fixture.viewed.chain.state.clone(), fixture.volume_id);
+    let get_key = |id: &OperatorId| state.get_operator(id).unwrap().keys.transport_key;
+    let (volume, entry_key) = (state.get_volume(volume_id).unwrap(), get_key(&fixture.entry_id));
+    let mut supplied_ids = Vec::new();
+    for (id, co_holder) in &mut fixture.co_holders {
+        let standbys = co_holder.holder.access_ingest(0).list_supplied_standbys(&entry_key, volume_id);
+        assert_eq!(standbys.len(), usize::from(volume.holder_ids().contains(id)));
+        supplied_ids.extend(standbys.iter().map(|standby| standby.id));
+    }
+    assert!(supplied_ids.len() == 2 && volume.list_current_standbys().all(|it| supplied_ids.contains(&it.operator_id)));
+
+    let deals = Vec::from_iter((0..1_000).map(|seed| fixture.build_deal(seed, 1 << 20)));
+    let offer = DealOffer { volume_id, tip_height: 0, deals };
+    let mut ingest = fixture.co_holders.get_mut(&supplied_ids[0]).unwrap().holder.access_ingest(0);
+    assert_eq!(ingest.reserve_standby_copies(&get_key(&supplied_ids[1]), &offer), None);
+    let accepted = ingest.reserve_standby_copies(&entry_key, &offer).unwrap();
+    assert!(accepted[0] && !accepted[999]);
+    assert!(ingest.reserve_upload(&offer.deals[999].deal).is_ok());
+    assert_eq!(fixture.entry.holder.access_ingest(0).reserve_standby_copies(&entry_key, &offer), None);
 }
 
 #[test]

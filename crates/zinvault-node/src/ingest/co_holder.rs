@@ -1,14 +1,14 @@
-//! A co-holder's side of an acknowledgement. It trusts none of the entry holder's checks.
+//! Takes offers: a co-holder acknowledges them, and a standby only stages their files. Neither trusts the sender's checks.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use zinvault_holder::ingest::OfferRefusal;
+use zinvault_holder::ingest::{DealOffer, OfferRefusal};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
-use zinvault_ledger::ids::{DealId, NetworkId};
-use zinvault_ledger::records::Acknowledgement;
+use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::records::{Acknowledgement, KeyedDeal};
 use zinvault_net::{InboundRequest, MAX_BODY_LENGTH, Protocol};
 use zinvault_store::staging::VerifiedSmallFile;
 use zinvault_wire::{ErrorCode, WireError};
@@ -60,11 +60,23 @@ async fn acknowledge_deals(
         return Err(WireError::new(ErrorCode::NoWritableVolume, "the request is padding"));
     }
     let is_streamed = is_streamed_request(&deals, request.contents.len())?;
+    let network_id = ingest.context.network_id;
+    if let Some(accepted) = ingest.holder.call_ingest(|mut holder| holder.reserve_standby_copies(&peer, &offer)) {
+        if !is_streamed {
+            let (_, files) = run_blocking(move || verify_deals(&network_id, &request, false, &accepted)).await?;
+            ingest.stage_small_files(files).await?;
+        }
+        return Err(WireError::new(ErrorCode::Busy, "the node is a standby of the volume, and acknowledges no deal"));
+    }
     let deal_ids = ingest.holder.call_ingest(|mut holder| holder.reserve_offer(&peer, &offer))?;
     let _reservations: Vec<_> =
         deal_ids.iter().flatten().map(|&deal_id| Reservation { holder: ingest.holder.clone(), deal_id }).collect();
-    let (network_id, reserved_ids) = (ingest.context.network_id, deal_ids.clone());
-    let small_files = run_blocking(move || verify_deals(&network_id, &request, is_streamed, &reserved_ids)).await?;
+    let accepted = Vec::from_iter(deal_ids.iter().map(Option::is_some));
+    let (verified_deals, small_files) =
+        run_blocking(move || verify_deals(&network_id, &request, is_streamed, &accepted)).await?;
+    if !is_streamed {
+        forward_to_standbys(ingest, peer, DealOffer { deals: verified_deals, ..*offer }, &small_files);
+    }
     ingest.stage_small_files(small_files).await?;
     if is_streamed {
         drop(byte_permit);
@@ -73,24 +85,45 @@ async fn acknowledge_deals(
     Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids)))
 }
 
-/// Verifies the signatures and the small files of the deals that are `Some` in `reserved_ids`.
+/// Sends the verified `offer` of the entry holder `sender` on to the standbys that this co-holder supplies.
+///
+/// Nothing waits for the result, since a standby fetches what it lacks. One of link revision 1 would only refuse it.
+fn forward_to_standbys(ingest: &Ingest, sender: PublicKey, offer: DealOffer, files: &[VerifiedSmallFile]) {
+    let network = &ingest.context.network;
+    let standbys = ingest.holder.call_ingest(|holder| holder.list_supplied_standbys(&sender, offer.volume_id));
+    let contents = files.iter().map(|file| file.content().clone()).collect();
+    let request = AcknowledgeRequest { offer: Arc::new(offer), contents };
+    for peer in standbys.into_iter().map(|standby| standby.keys.transport_key) {
+        let byte_count = request.contents.iter().map(Bytes::len).sum::<usize>() as u32;
+        if network.is_connected(&peer)
+            && network.get_link_revision(&peer) > Some(1)
+            && let Ok(permit) = ingest.forwarding_permits.clone().try_acquire_many_owned(byte_count)
+        {
+            let (network, body, timeout) = (network.clone(), codec::encode(&request), ingest.get_request_timeout());
+            tokio::spawn(async move {
+                let _ = network.request(peer, Protocol::Ingest, body, timeout).await;
+                drop(permit);
+            });
+        }
+    }
+}
+
+/// Verifies the signatures and the small files of the deals that are `accepted`, and returns those deals and files.
 fn verify_deals(
     network_id: &NetworkId,
     request: &AcknowledgeRequest,
     is_streamed: bool,
-    reserved_ids: &[Option<DealId>],
-) -> Result<Vec<VerifiedSmallFile>, WireError> {
-    let (mut signature_checks, mut small_files, mut contents) = (Vec::new(), Vec::new(), request.contents.iter());
-    for (keyed, reserved_id) in request.offer.deals.iter().zip(reserved_ids) {
-        signature_checks.extend(reserved_id.map(|_| keyed.to_check(network_id)));
-        for (deal, content) in
-            list_inline_deals(keyed.deal, is_streamed).zip(&mut contents).filter(|_| reserved_id.is_some())
-        {
+    accepted: &[bool],
+) -> Result<(Vec<KeyedDeal>, Vec<VerifiedSmallFile>), WireError> {
+    let (mut deals, mut small_files, mut contents) = (Vec::new(), Vec::new(), request.contents.iter());
+    for (keyed, &is_accepted) in request.offer.deals.iter().zip(accepted) {
+        deals.extend(is_accepted.then_some(*keyed));
+        for (deal, content) in list_inline_deals(keyed.deal, is_streamed).zip(&mut contents).filter(|_| is_accepted) {
             small_files.push(VerifiedSmallFile::new(deal, content.clone()).map_err(convert_content_mismatch)?);
         }
     }
-    if !verify_signatures(&signature_checks) {
+    if !verify_signatures(&Vec::from_iter(deals.iter().map(|keyed| keyed.to_check(network_id)))) {
         return Err(WireError::new(ErrorCode::BadRequest, "the signature of a deal is invalid"));
     }
-    Ok(small_files)
+    Ok((deals, small_files))
 }

@@ -21,6 +21,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use zinvault_holder::ingest::{Destination, get_request_timeout_ms};
 use zinvault_http::RouterExt;
 use zinvault_http::quota::Quota;
@@ -41,6 +42,8 @@ const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The large files that are written at one time. Each buffers a few MiB. One account gets half.
 const MAX_STREAMED_FILES: u64 = 48;
+/// The file bytes on their way to standbys. It covers the rate limit of a volume on the slowest link.
+const MAX_FORWARDED_BYTES: usize = 64 << 20;
 
 /// What the tasks of the upload path share.
 pub(crate) struct Ingest {
@@ -49,6 +52,7 @@ pub(crate) struct Ingest {
     range_activity: RangeActivity,
     buffer_quota: Arc<Quota>,
     stream_quota: Arc<Quota>,
+    forwarding_permits: Arc<Semaphore>,
     pending_uploads: Mutex<PendingUploads>,
     accepted_count: Counter,
     refused_count: Counter,
@@ -90,6 +94,7 @@ pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (A
         range_activity: RangeActivity::default(),
         buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
         stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),
+        forwarding_permits: Arc::new(Semaphore::new(MAX_FORWARDED_BYTES)),
         pending_uploads: Mutex::default(),
         accepted_count: metrics.register_counter("uploads_accepted", "Uploads that three holders acknowledged"),
         refused_count: metrics.register_counter("uploads_refused", "Uploads that were answered with an error"),

@@ -11,17 +11,16 @@ use zinvault_seal::content::{OutboardHasher, Subtree, count_segments};
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query};
 use super::request::PeerError;
-use super::source::{TransferError, VolumeSource};
+use super::source::{REQUEST_SPACING, TransferError, VolumeSource};
 use crate::run_blocking;
 
 const MIN_WINDOW: usize = 4;
 /// Bounds the memory of one stream to about this many MiB.
 const MAX_WINDOW: usize = 48;
-/// The window holds one request for each such part of the round-trip time, which sustains about 40 MB/s.
-const REQUEST_SPACING: Duration = Duration::from_millis(25);
-/// The least window after a fast response. It feeds eight sealing threads, and cannot time out on such a link.
-const FAST_LINK_WINDOW: usize = 16;
-const FAST_RESPONSE_TIME: Duration = Duration::from_millis(100);
+/// The first window of a standby, which holds the uploads of a few blocks.
+const STANDBY_WINDOW: usize = 16;
+/// The window shrinks when a response takes this much longer than the link requires, long before any timeout.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
 /// Consecutive segments of one file.
 #[derive(Debug, Clone)]
@@ -62,8 +61,10 @@ pub struct SegmentStream {
     unrequested: VecDeque<SegmentRange>,
     in_flight: VecDeque<RunningBatch>,
     ready: std::vec::IntoIter<FetchedSegment>,
+    /// The most requests in flight. It settles at the product of the sources' bandwidth and delay.
+    window: usize,
     /// The shortest response time so far, which excludes the queueing that the window itself causes.
-    round_trip: Option<Duration>,
+    min_duration: Duration,
 }
 
 impl VolumeSource {
@@ -74,9 +75,10 @@ impl VolumeSource {
             unrequested: ranges.into_iter().filter(|range| !range.segments.is_empty()).collect(),
             in_flight: VecDeque::new(),
             ready: Default::default(),
-            round_trip: None,
+            window: MIN_WINDOW,
+            min_duration: Duration::MAX,
         };
-        stream.fill_window(MIN_WINDOW);
+        stream.fill_window();
         stream
     }
 
@@ -105,9 +107,11 @@ impl VolumeSource {
 }
 
 impl SegmentStream {
-    /// Starts with the window of a fast link, so that the uploads of a few blocks take one round trip.
+    /// Starts with a window for the nearest holder's link, so that the uploads of a few blocks take one round trip.
     pub fn skip_slow_start(&mut self) {
-        self.fill_window(FAST_LINK_WINDOW);
+        let round_trip = self.source.find_round_trip_range().unwrap_or_default().0;
+        self.window = (round_trip.div_duration_f32(REQUEST_SPACING) as usize).clamp(STANDBY_WINDOW, MAX_WINDOW);
+        self.fill_window();
     }
 
     /// Returns the next segment, or `None` after the last one. Drop the stream after a cancellation.
@@ -117,6 +121,7 @@ impl SegmentStream {
         while self.ready.as_slice().is_empty()
             && let Some(RunningBatch { segments, task }) = self.in_flight.pop_front()
         {
+            let is_waiting = !task.is_finished();
             let (result, duration) = match task.await {
                 Ok(output) => output,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -128,16 +133,30 @@ impl SegmentStream {
                 }
                 continue;
             }
-            self.ready = result.inspect_err(|_| self.fill_window(MIN_WINDOW))?.into_iter();
-            self.round_trip = Some(self.round_trip.map_or(duration, |shortest| shortest.min(duration)));
-            self.fill_window(if duration < FAST_RESPONSE_TIME { FAST_LINK_WINDOW } else { MIN_WINDOW });
+            self.ready = result.inspect_err(|_| self.fill_window())?.into_iter();
+            self.adjust_window(duration, is_waiting);
+            self.fill_window();
         }
         Ok(self.ready.next())
     }
 
-    fn fill_window(&mut self, min_window: usize) {
-        let window = self.round_trip.unwrap_or_default().div_duration_f32(REQUEST_SPACING) as usize;
-        while self.in_flight.len() < window.clamp(min_window, MAX_WINDOW) && !self.unrequested.is_empty() {
+    /// Widens the window while the reader `is_waiting` for responses, unless they queue at their sources or here.
+    fn adjust_window(&mut self, duration: Duration, is_waiting: bool) {
+        self.min_duration = self.min_duration.min(duration);
+        let link_duration = self.source.find_round_trip_range().unwrap_or_default().1.max(self.min_duration);
+        let is_reader_behind =
+            self.in_flight.len() >= MIN_WINDOW && self.in_flight.iter().all(|it| it.task.is_finished());
+        self.window = match (duration > link_duration + MAX_QUEUE_DELAY, is_waiting) {
+            (true, _) => self.window - 1,
+            // The responses of one round trip arrive together, so the reader waits only about once for each window.
+            (false, true) => self.window + self.window.div_ceil(2),
+            (false, false) => self.window - usize::from(is_reader_behind && self.window > STANDBY_WINDOW),
+        }
+        .clamp(MIN_WINDOW, MAX_WINDOW);
+    }
+
+    fn fill_window(&mut self) {
+        while self.in_flight.len() < self.window && !self.unrequested.is_empty() {
             let batch = self.take_batch();
             self.in_flight.push_back(self.start_batch(batch));
         }

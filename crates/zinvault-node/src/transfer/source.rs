@@ -36,6 +36,11 @@ const PAGE_WINDOW: usize = 8;
 const DIAL_WAIT_DIVISOR: u32 = 8;
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The assumed time in which a holder sends one full response, which is about 40 MB/s.
+pub(super) const REQUEST_SPACING: Duration = Duration::from_millis(25);
+/// Makes equally near holders share the requests.
+const MIN_SERVICE_TIME: Duration = Duration::from_millis(1);
+
 const NOT_STORED: PeerError = PeerError::Refused(Refusal::NotStored);
 
 /// Why no holder supplied the requested data.
@@ -277,10 +282,24 @@ impl VolumeSource {
         }
     }
 
+    fn find_round_trip(&self, peer: &Peer) -> Option<Duration> {
+        let Origin::Remote(key) = &peer.origin else { return None };
+        self.network.get_round_trip(key)
+    }
+
+    /// Returns the round trips of the nearest and of the farthest holder whose link has been measured.
+    pub(super) fn find_round_trip_range(&self) -> Option<(Duration, Duration)> {
+        let round_trips = Vec::from_iter(self.peers.lock().iter().filter_map(|peer| self.find_round_trip(peer)));
+        round_trips.iter().copied().min().zip(round_trips.iter().copied().max())
+    }
+
     fn select_peer(&self, tried_indices: &[usize]) -> Option<(usize, Arc<()>)> {
         let estimate_cost = |peer: &Peer| {
             let queue_length = Arc::strong_count(&peer.in_flight) as u32;
-            (self.rank_origin(&peer.origin), peer.latency.unwrap_or(Duration::from_millis(1)) * queue_length)
+            // Requests overlap on the link, so only the rest of the response time grows with their number.
+            let round_trip = self.find_round_trip(peer).unwrap_or_default();
+            let service_time = peer.latency.map_or(REQUEST_SPACING, |latency| latency.saturating_sub(round_trip));
+            (self.rank_origin(&peer.origin), round_trip + service_time.max(MIN_SERVICE_TIME) * queue_length)
         };
         let peers = self.peers.lock();
         let untried = peers.iter().enumerate().filter(|(index, _)| !tried_indices.contains(index));

@@ -36,6 +36,10 @@ pub(in crate::world) struct OfferRequest {
     offer: Arc<DealOffer>,
 }
 
+fn count_offer_bytes(offer: &DealOffer) -> u64 {
+    offer.deals.iter().map(|keyed| keyed.deal.size + RECORD_BYTES).sum()
+}
+
 impl World {
     /// Gives an `AdmissionRequest` to node `index`.
     pub fn ask_admission(
@@ -134,9 +138,8 @@ impl World {
     /// The sender always gets a timeout, which its holder ignores after an answer.
     fn send_offer(&mut self, receiver: NodeIndex, request: OfferRequest) {
         let OfferRequest { sender, offer_id, .. } = request;
-        let byte_count = request.offer.deals.iter().map(|keyed| keyed.deal.size + RECORD_BYTES).sum();
         let mut timeout_ms = get_request_timeout_ms(&self.config.parameters);
-        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, StreamKind::Ingest, byte_count) {
+        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, StreamKind::Ingest, count_offer_bytes(&request.offer)) {
             // The receiver fetches a large file, which takes another round trip and times out only without progress.
             if request.offer.deals[0].deal.size > get_max_inline_size(&self.final_state) {
                 delay_ms += 2 * self.network.get_delay_ms(sender, receiver);
@@ -146,6 +149,29 @@ impl World {
         }
         let result = Err(OfferRefusal { is_busy: false, reason: "the request timed out".to_owned() });
         self.schedule_holder_event(sender, timeout_ms, Event::Ingest(IngestEvent::OfferAnswered { offer_id, result }));
+    }
+
+    fn forward_to_standbys(&mut self, index: NodeIndex, entry_holder_key: &PublicKey, offer: &DealOffer) {
+        let standbys = self.call_holder(index, |holder, now_ms| {
+            holder.access_ingest(now_ms).list_supplied_standbys(entry_holder_key, offer.volume_id)
+        });
+        for standby in standbys.into_iter().flatten() {
+            let receiver = self.get_operator_index(&standby.id);
+            if let Some(delay_ms) = self.send_bytes(index, receiver, StreamKind::Ingest, count_offer_bytes(offer)) {
+                let input = HolderInput::StandbyCopy { sender: index, offer: offer.clone() };
+                self.schedule_holder_input(receiver, delay_ms + STAGING_DURATION_MS, input);
+            }
+        }
+    }
+
+    pub(super) fn receive_standby_copy(&mut self, index: NodeIndex, sender: NodeIndex, offer: &DealOffer) {
+        let sender_key = self.nodes[sender].peer_id;
+        let accepted = self.call_holder(index, |holder, now_ms| {
+            holder.access_ingest(now_ms).reserve_standby_copies(&sender_key, offer)
+        });
+        let deals =
+            offer.deals.iter().zip(accepted.flatten().unwrap_or_default()).filter(|(_, is_accepted)| *is_accepted);
+        self.nodes[index].disk.files.staged_deals.extend(deals.map(|(keyed, _)| keyed.deal.sequence));
     }
 
     pub(super) fn receive_offer(&mut self, index: NodeIndex, request: OfferRequest) {
@@ -161,7 +187,9 @@ impl World {
         let Some(result) = result else { return };
         if let Ok(acknowledgement) = &result {
             let accepted = offer.deals.iter().enumerate().filter(|(index, _)| acknowledgement.is_accepted(*index));
-            self.nodes[index].disk.files.staged_deals.extend(accepted.map(|(_, keyed)| keyed.deal.sequence));
+            let accepted = DealOffer { deals: accepted.map(|(_, keyed)| *keyed).collect(), ..*offer };
+            self.nodes[index].disk.files.staged_deals.extend(accepted.deals.iter().map(|keyed| keyed.deal.sequence));
+            self.forward_to_standbys(index, &sender_key, &accepted);
         }
         if let Some(delay_ms) = self.send_bytes(index, sender, StreamKind::Ingest, RECORD_BYTES) {
             let input = HolderInput::Event(Box::new(Event::Ingest(IngestEvent::OfferAnswered { offer_id, result })));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use zinvault_consensus::ChainView;
-use zinvault_holder::ingest::UploadId;
+use zinvault_holder::ingest::{DealOffer, UploadId};
 use zinvault_holder::{Action, Event as HolderEvent, Holder, HolderConfig, Signer};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::{PublicKey, SigningDigest};
@@ -44,6 +44,11 @@ pub(super) enum HolderInput {
     Timeout,
     PoolStep,
     Offer(Box<OfferRequest>),
+    /// Files that a co-holder forwards to a standby.
+    StandbyCopy {
+        sender: NodeIndex,
+        offer: DealOffer,
+    },
     Event(Box<HolderEvent>),
 }
 
@@ -99,6 +104,7 @@ impl World {
             }
             HolderInput::PoolStep => self.handle_pool_step(index),
             HolderInput::Offer(request) => self.receive_offer(index, *request),
+            HolderInput::StandbyCopy { sender, offer } => self.receive_standby_copy(index, sender, &offer),
             HolderInput::Event(event) => self.deliver_holder_event(index, *event),
         }
     }

@@ -93,10 +93,11 @@ impl World {
     ) {
         let sources = fetch_plan.as_ref().map_or(&[][..], |plan| &plan.peers);
         let link_delay_ms = sources.iter().map(|&source| self.network.get_delay_ms(index, source)).min();
-        // A standby has the deal entries from the block, and asks its first holder for the files.
+        // A standby has the deal entries from the block, and asks its nearest holder for the files.
         let response_bytes = (template.target.chunk_count.saturating_sub(first_chunk) * CHUNK_BYTES)
             .min(self.config.initial_window_bytes.map_or(MAX_RESPONSE_BYTES, |_| u64::MAX));
-        let standby_delay_ms = sources.first().filter(|_| kind == TaskKind::Standby).and_then(|&source| {
+        let nearest_source = sources.iter().min_by_key(|&&source| self.network.get_delay_ms(index, source));
+        let standby_delay_ms = nearest_source.filter(|_| kind == TaskKind::Standby).and_then(|&source| {
             Some(
                 self.network.get_delay_ms(index, source)
                     + self.send_bytes(source, index, StreamKind::Replica, response_bytes)?,
