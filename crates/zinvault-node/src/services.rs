@@ -20,7 +20,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     };
     let holder = crate::holder_driver::create_holder(context, operator_id);
     let sealer = crate::sealer::start(context, operator_id, &holder)?;
-    let (ingest, upload_router) = crate::ingest::start(context, holder.clone());
+    let (ingest, upload_router) = crate::ingest::start(context, holder.clone(), sealer.clone());
     crate::holder_driver::spawn(context, holder.clone(), ingest, sealer, crate::audit::start(context, &holder));
     Ok(router.merge(upload_router))
 }

@@ -5,6 +5,7 @@
 
 mod decoding;
 mod plan;
+mod presealing;
 mod records;
 mod refresh;
 mod repair_progress;
@@ -22,6 +23,7 @@ pub use self::decoding::list_decoding_peers;
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
 };
+pub use self::presealing::{PRESEALING_SALT, SealerRole, should_preseal};
 use self::records::SealRecords;
 pub(crate) use self::records::{NewRecord, sign_seal_batch};
 pub use self::records::{SealedVersion, TicketOffer, UploadTicket};

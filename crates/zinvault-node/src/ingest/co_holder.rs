@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_holder::ingest::{DealOffer, OfferRefusal};
+use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
 use zinvault_ledger::ids::NetworkId;
@@ -64,6 +65,7 @@ async fn acknowledge_deals(
     if let Some(accepted) = ingest.holder.call_ingest(|mut holder| holder.reserve_standby_copies(&peer, &offer)) {
         if !is_streamed {
             let (_, files) = run_blocking(move || verify_deals(&network_id, &request, false, &accepted)).await?;
+            ingest.sealer.preseal_small_files(SealerRole::Standby, &files);
             ingest.stage_small_files(files).await?;
         }
         return Err(WireError::new(ErrorCode::Busy, "the node is a standby of the volume, and acknowledges no deal"));
@@ -77,6 +79,7 @@ async fn acknowledge_deals(
     if !is_streamed {
         forward_to_standbys(ingest, peer, DealOffer { deals: verified_deals, ..*offer }, &small_files);
     }
+    ingest.sealer.preseal_small_files(SealerRole::Holder, &small_files);
     ingest.stage_small_files(small_files).await?;
     if is_streamed {
         drop(byte_permit);

@@ -35,6 +35,7 @@ use self::replication::PendingUploads;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
+use crate::sealer::Sealer;
 
 /// The memory for small files between the start of their request and their acknowledgement. One account gets half.
 const MAX_BUFFERED_BYTES: u64 = 128 << 20;
@@ -49,6 +50,7 @@ const MAX_FORWARDED_BYTES: usize = 64 << 20;
 pub(crate) struct Ingest {
     context: Arc<NodeContext>,
     holder: Arc<HolderHandle>,
+    sealer: Arc<Sealer>,
     range_activity: RangeActivity,
     buffer_quota: Arc<Quota>,
     stream_quota: Arc<Quota>,
@@ -86,11 +88,16 @@ pub(crate) fn build_observer_router() -> Router {
 }
 
 /// Starts the tasks of the upload path and returns its route.
-pub(crate) fn start(context: &Arc<NodeContext>, holder: Arc<HolderHandle>) -> (Arc<Ingest>, Router) {
+pub(crate) fn start(
+    context: &Arc<NodeContext>,
+    holder: Arc<HolderHandle>,
+    sealer: Arc<Sealer>,
+) -> (Arc<Ingest>, Router) {
     let metrics = &context.metrics;
     let ingest = Arc::new(Ingest {
         context: context.clone(),
         holder,
+        sealer,
         range_activity: RangeActivity::default(),
         buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
         stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),

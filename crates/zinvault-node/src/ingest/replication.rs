@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use zinvault_holder::Event;
 use zinvault_holder::ingest::{CoHolder, DealOffer, IngestAction, IngestEvent, OfferRefusal, UploadId};
+use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::verify_signatures;
 use zinvault_ledger::deal::Deal;
@@ -57,6 +58,7 @@ impl Ingest {
         match action {
             IngestAction::StageUploads { group_id, upload_ids } => {
                 let files = self.list_small_files(&upload_ids);
+                self.sealer.preseal_small_files(SealerRole::Holder, &files);
                 let staging = async move { self.stage_small_files(files).await };
                 vec![staging.map(move |result| Some(IngestEvent::UploadsStaged { group_id, result })).boxed()]
             }

@@ -1,14 +1,16 @@
 //! Seals what the operator's holder asks for, and proves the lottery tickets of that work.
 //!
 //! A [`sealing_job`] extends one replica, and [`refresh`] seals one anew. Their chunks are sealed on the [`pool`].
-//! [`maintenance`] deletes what finality has made unnecessary.
+//! [`presealing`] does most of that work before the block. [`maintenance`] deletes what finality has made unnecessary.
 
 mod actions;
 mod deal_entries;
 mod disk_monitor;
 mod maintenance;
+mod part;
 mod plaintext;
 mod pool;
+mod presealing;
 mod refresh;
 mod salvage;
 #[cfg(test)]
@@ -29,7 +31,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use zinvault_holder::sealing::list_sources;
 use zinvault_ledger::chunk_proof::derive_seal_key;
-use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::deal::{Deal, DealEntry};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
@@ -37,6 +39,7 @@ use zinvault_ledger::volume::Volume;
 use zinvault_seal::SealKey;
 
 use self::pool::SealingPool;
+use self::presealing::PresealedPieces;
 pub(crate) use self::sealing_job::Progress;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
@@ -49,12 +52,14 @@ pub(crate) struct Sealer {
     operator_id: OperatorId,
     holder: Arc<HolderHandle>,
     pool: SealingPool,
+    presealed_pieces: Mutex<PresealedPieces>,
     /// One token for each running job.
     cancellations: Mutex<BTreeMap<VolumeId, CancellationToken>>,
     encoding_cancellation: Mutex<CancellationToken>,
     /// For volumes with work since the last maintenance pass, the highest tip of that work.
     active_heights: Mutex<BTreeMap<VolumeId, Height>>,
     sealed_bytes: Counter,
+    presealed_bytes: Counter,
     sealing_seconds: Histogram,
 }
 
@@ -70,10 +75,13 @@ impl Sealer {
             operator_id,
             pool: SealingPool::start(context.config.threads.sealing.get())?,
             holder,
+            presealed_pieces: Mutex::default(),
             cancellations: Mutex::default(),
             encoding_cancellation: Mutex::default(),
             active_heights: Mutex::default(),
             sealed_bytes: metrics.register_counter("sealed_bytes", "Bytes sealed for uploads and repairs"),
+            presealed_bytes: metrics
+                .register_counter("presealed_bytes", "Stored bytes that were sealed before their block"),
             sealing_seconds: metrics.register_histogram("sealing_seconds", "Time to seal one block's part of a volume"),
         }))
     }
@@ -84,6 +92,11 @@ impl Sealer {
 
     fn derive_seal_key(&self, entry: &DealEntry) -> SealKey {
         derive_seal_key(&self.context.network_id, &self.operator_id, entry)
+    }
+
+    /// Derives the key that [`Self::derive_seal_key`] will return for the entry of `deal`.
+    fn derive_deal_key(&self, deal: &Deal) -> SealKey {
+        SealKey::new(&self.context.network_id, &self.operator_id.0, &deal.compute_id().0, &deal.file_id)
     }
 
     /// Protects the versions of a volume from maintenance for as long as a record signed at `tip_height` is valid.
@@ -119,6 +132,7 @@ pub(crate) fn start(
     holder: &Arc<HolderHandle>,
 ) -> anyhow::Result<Arc<Sealer>> {
     let sealer = Sealer::new(context, operator_id, holder.clone())?;
+    context.spawn_service("presealing", presealing::remove_stale_pieces(sealer.clone()));
     context.spawn_service("storage maintenance", maintenance::run_maintenance(sealer.clone()));
     context.spawn_service("disk monitor", disk_monitor::monitor_disk(sealer.clone()));
     Ok(sealer)

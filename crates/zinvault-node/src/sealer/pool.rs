@@ -13,22 +13,30 @@ const NICENESS_INCREMENT: i32 = 5;
 
 type Work = Box<dyn FnOnce() + Send>;
 
+/// A queue that is served only while those of every [`WorkClass`], and those before it, are empty.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum IdleClass {
+    SmallFiles,
+}
+
 /// Each job limits its own outstanding work, which bounds the queues.
 #[derive(Default)]
 struct Queues {
     by_class: [VecDeque<Work>; 4],
+    by_idle_class: [VecDeque<Work>; 1],
     cycle_index: usize,
     is_closed: bool,
 }
 
 impl Queues {
     fn pop_work(&mut self) -> Option<Work> {
-        (0..WorkClass::SERVICE_CYCLE.len()).find_map(|_| {
+        let work = (0..WorkClass::SERVICE_CYCLE.len()).find_map(|_| {
             self.cycle_index = (self.cycle_index + 1) % WorkClass::SERVICE_CYCLE.len();
             let has_work = |class: &WorkClass| !self.by_class[*class as usize].is_empty();
             let class = WorkClass::SERVICE_CYCLE[self.cycle_index].find_served_class(has_work)?;
             self.by_class[class as usize].pop_front()
-        })
+        });
+        work.or_else(|| self.by_idle_class.iter_mut().find_map(VecDeque::pop_front))
     }
 }
 
@@ -56,6 +64,13 @@ impl SealingPool {
 
     pub fn thread_count(&self) -> usize {
         self.thread_count
+    }
+
+    /// Queues `work` for a thread that has nothing else to do. Its panic only loses its result.
+    pub fn queue_idle_work(&self, class: IdleClass, work: impl FnOnce() + Send + 'static) {
+        let work = Box::new(move || drop(catch_unwind(AssertUnwindSafe(work))));
+        self.shared.queues.lock().by_idle_class[class as usize].push_back(work);
+        self.shared.work_added.notify_one();
     }
 
     /// Queues `work` at once. It is skipped if the future is dropped first, and its panic resumes in the caller.

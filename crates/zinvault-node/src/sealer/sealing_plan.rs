@@ -71,6 +71,8 @@ pub(super) struct PlannedSegment {
     pub entry: DealEntry,
     pub segment_index: u64,
     pub source: SegmentSource,
+    /// How many of the file's first chunks are tickets.
+    pub ticket_count: u64,
 }
 
 impl PlannedSegment {
@@ -151,10 +153,11 @@ pub(super) fn plan_segments(
             None => (entry.file_id == context.genesis.founding_file.file_id).then_some(LocalContent::Founding),
         };
         let first_segment_index = base.chunk_count.saturating_sub(entry.first_chunk) / SEGMENT_CHUNK_COUNT;
+        let ticket_count = if tickets.contains(&entry.first_chunk) { tickets.end - entry.first_chunk } else { 0 };
         for segment_index in first_segment_index..count_segments(entry.size) {
-            let mut segment = PlannedSegment { deal_index, entry, segment_index, source: SegmentSource::Peers };
-            let positions = segment.get_positions(entry.first_chunk);
-            let has_tickets = positions.start < tickets.end && tickets.start < positions.end;
+            let mut segment =
+                PlannedSegment { deal_index, entry, segment_index, source: SegmentSource::Peers, ticket_count };
+            let has_tickets = segment.get_chunk_indices().start < ticket_count;
             let end_index = segment.get_chunk_indices().end;
             let stored = stored_files.get(&deal_id).filter(|file| {
                 file.sealed_chunk_count >= end_index && !file.version.has_gap(segment.get_positions(file.first_chunk))

@@ -1,9 +1,12 @@
 //! Runs copy jobs on real stores, for forks that a test chain builds.
 
-use zinvault_ledger::batch::VerifiedBatch;
+use bytes::Bytes;
+use zinvault_holder::sealing::{PRESEALING_SALT, SealerRole};
+use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_seal::Hash;
-use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH};
+use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH, count_segments};
+use zinvault_store::staging::VerifiedSmallFile;
 
 use super::plaintext::restore_orphaned_files;
 use super::sealing_job::Progress;
@@ -69,6 +72,30 @@ async fn a_reorg_seals_only_the_segments_with_tickets_again() {
     let (shortened, sealed_count) = fixture.seal_fork(&[&empty, &small], Hash([1; 32])).await;
     assert_eq!((shortened.version.chunk_count(), sealed_count.unwrap()), (21, 0));
     fixture.assert_provable(&first, Hash([1; 32]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_pieces_with_tickets_are_sealed_after_the_block() {
+    let mut fixture = start_fixture();
+    let (mut uploads, mut files) = (Vec::new(), Vec::new());
+    for size in [0, 20_000, 2 * SEGMENT_LENGTH + 1, 300_000, 5_000, 1] {
+        let content = Bytes::from_iter((0..size).map(|offset| (offset % 251) as u8));
+        let upload = fixture.stage_content(&content);
+        let Batch::Deals(batch) = upload.batch() else { panic!("expected a deal batch") };
+        files.extend((size != 5_000).then(|| VerifiedSmallFile::new(batch.deals[0].deal, content).unwrap()));
+        uploads.push(upload);
+    }
+    fixture.sealer.preseal_small_files(SealerRole::Holder, &files);
+    fixture.sealer.wait_for_presealing().await;
+    let challenge = Hash([1; 32]);
+    let (Progress { version, .. }, sealed_count) = fixture.seal_fork(&Vec::from_iter(&uploads), challenge).await;
+    // The 512 tickets end in the third file's fourth piece, and the file of five chunks was not presealed.
+    assert_eq!(sealed_count.unwrap(), 1 + 20 + 4 * 128 + 5);
+    assert!((0..512).all(|position| version.get_salt(position) == Some(challenge)));
+    assert_eq!(version.get_salt(1 + 20 + 4 * 128), Some(PRESEALING_SALT));
+    for (deal_index, entry) in version.deals().iter_from(0) {
+        (0..count_segments(entry.size)).for_each(|index| drop(version.read_segment(deal_index, index).unwrap()));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

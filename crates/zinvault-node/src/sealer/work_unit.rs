@@ -5,18 +5,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinvault_holder::sealing::WorkClass;
-use zinvault_seal::{CHUNK_LENGTH, Chunk, ChunkRun, Hash, SealKey, seal_runs};
+use zinvault_holder::sealing::{PRESEALING_SALT, WorkClass};
+use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash};
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{SealedChunks, VersionWriter};
 
 use super::Sealer;
+use super::part::Part;
+use super::presealing::{PIECE_CHUNK_COUNT, PIECE_LENGTH};
 use super::sealing_plan::{PlannedSegment, SegmentSource};
 
 /// A unit ends once it has this many chunks. Fewer would leave more of the kernel's vector lanes empty.
 const MIN_UNIT_CHUNK_COUNT: u64 = 512;
-/// The chunks of one call of the kernel. They fill its lanes, and take 5 to 25 ms at four rounds.
-const PART_CHUNK_COUNT: usize = 128;
 
 /// Splits `segments` into the index ranges of units. All segments of a unit have the same kind of source.
 pub(super) fn split_into_units(segments: &[PlannedSegment]) -> Vec<Range<usize>> {
@@ -52,55 +52,24 @@ pub(super) struct WorkUnit {
 
 pub(super) struct SealedUnit {
     unit: WorkUnit,
-    salt: Hash,
+    /// The salt and the number of chunks of each piece.
+    salts: Vec<(Hash, usize)>,
     chunks: Vec<Chunk>,
     leaves: Vec<Hash>,
 }
 
-/// The input of one call of the kernel.
-struct Part {
-    chunks: Vec<Chunk>,
-    /// Each file's key, and the indices in that file of its chunks.
-    runs: Vec<(SealKey, Range<u64>)>,
-}
-
-impl Part {
-    /// Appends the plaintext `bytes`, which start at chunk `first_index` of their file, to the last of `parts`.
-    fn append_bytes(parts: &mut Vec<Self>, key: SealKey, mut first_index: u64, mut bytes: &[u8]) {
-        loop {
-            let last_part = parts.pop_if(|part| part.chunks.len() < PART_CHUNK_COUNT);
-            let mut part =
-                last_part.unwrap_or_else(|| Self { chunks: Vec::with_capacity(PART_CHUNK_COUNT), runs: Vec::new() });
-            let start = part.chunks.len();
-            let head;
-            (head, bytes) = bytes.split_at(bytes.len().min((PART_CHUNK_COUNT - start) * CHUNK_LENGTH));
-            let chunk_count = zinvault_seal::count_chunks(head.len() as u64);
-            part.chunks.resize(start + chunk_count as usize, [0; CHUNK_LENGTH]);
-            part.chunks[start..].as_flattened_mut()[..head.len()].copy_from_slice(head);
-            part.runs.push((key, first_index..first_index + chunk_count));
-            first_index += chunk_count;
-            parts.push(part);
-            if bytes.is_empty() {
-                return;
-            }
-        }
-    }
-
-    fn seal(mut self, sealer: &Sealer, salt: Hash) -> SealedChunks {
-        let (mut runs, mut remaining_chunks) = (Vec::new(), &mut self.chunks[..]);
-        for (key, indices) in self.runs {
-            let chunks;
-            (chunks, remaining_chunks) = remaining_chunks.split_at_mut(indices.clone().count());
-            runs.push(ChunkRun { key, salt, first_index: indices.start, chunks });
-        }
-        let leaves = seal_runs(&mut runs, sealer.parameters().seal_rounds());
-        sealer.sealed_bytes.inc_by((leaves.len() * CHUNK_LENGTH) as u64);
-        SealedChunks { chunks: self.chunks, leaves }
-    }
+/// Where the sealed chunks of one piece come from.
+enum Piece {
+    Presealed(SealedChunks),
+    /// The next chunks of the unit's parts.
+    Unsealed {
+        chunk_count: usize,
+    },
 }
 
 impl WorkUnit {
-    /// Queues the work of reading the local segments, and of sealing all that are not reused. It needs no polling.
+    /// Queues the work of reading the local segments, and of sealing under `salt` all that is neither reused nor
+    /// presealed. It needs no polling.
     pub fn start_sealing(
         mut self,
         sealer: &Arc<Sealer>,
@@ -109,55 +78,103 @@ impl WorkUnit {
     ) -> impl Future<Output = anyhow::Result<SealedUnit>> + use<> {
         let shared = sealer.clone();
         let loading = sealer.pool.submit_work(class, move || {
-            let parts = self.load_parts(&shared)?.into_iter().map(|part| {
+            let (parts, pieces) = self.load_parts(&shared)?;
+            let parts = parts.into_iter().map(|part| {
                 let sealer = shared.clone();
                 shared.pool.submit_work(class, move || part.seal(&sealer, salt))
             });
-            StoreResult::Ok((Vec::from_iter(parts), self))
+            StoreResult::Ok((Vec::from_iter(parts), pieces, self))
         });
         async move {
-            let (parts, unit) = loading.await?;
-            let (mut chunks, mut leaves) = (Vec::with_capacity(parts.len() * PART_CHUNK_COUNT), Vec::new());
+            let (parts, pieces, unit) = loading.await?;
             // The last part usually ends last, so this task wakes about once.
             let mut sealed_parts = Vec::new();
             for part in parts.into_iter().rev() {
                 sealed_parts.push(part.await);
             }
-            for sealed in sealed_parts.into_iter().rev() {
-                chunks.extend(sealed.chunks);
-                leaves.extend(sealed.leaves);
-            }
-            Ok(SealedUnit { unit, salt, chunks, leaves })
+            sealed_parts.reverse();
+            Ok(SealedUnit::new(unit, salt, &pieces, &sealed_parts))
         }
     }
 
-    fn load_parts(&mut self, sealer: &Sealer) -> StoreResult<Vec<Part>> {
-        let segments = &self.plan[self.segment_indices.clone()];
+    fn load_parts(&mut self, sealer: &Sealer) -> StoreResult<(Vec<Part>, Vec<Piece>)> {
+        let (context, segments) = (&sealer.context, &self.plan[self.segment_indices.clone()]);
         self.buffers.resize_with(segments.len(), SegmentBuffer::default);
-        let mut parts = Vec::new();
+        let (mut parts, mut pieces) = (Vec::new(), Vec::new());
         for (segment, buffer) in segments.iter().zip(&mut self.buffers) {
-            load_segment(sealer, segment, buffer)?;
-            if !matches!(segment.source, SegmentSource::Reused(_)) {
-                let (key, bytes) = (sealer.derive_seal_key(&segment.entry), std::mem::take(&mut buffer.bytes));
-                Part::append_bytes(&mut parts, key, segment.get_chunk_indices().start, &bytes);
+            if segment.segment_index == 0 && buffer.outboard.is_none() {
+                buffer.outboard = segment.read_local_outboard(context)?;
+            }
+            if matches!(segment.source, SegmentSource::Reused(_)) {
+                continue;
+            }
+            let (mut bytes, presealed_pieces) = (std::mem::take(&mut buffer.bytes), take_presealed(sealer, segment));
+            if let SegmentSource::Local(content) = &segment.source
+                && presealed_pieces.iter().any(Option::is_none)
+            {
+                bytes = segment.discard_damaged_file(context, content.read_segment(context, segment.segment_index))?;
+            }
+            let key = sealer.derive_seal_key(&segment.entry);
+            for (index, (indices, presealed)) in list_pieces(segment).zip(presealed_pieces).enumerate() {
+                pieces.push(presealed.map(Piece::Presealed).unwrap_or_else(|| {
+                    let piece_bytes = &bytes[index * PIECE_LENGTH..bytes.len().min((index + 1) * PIECE_LENGTH)];
+                    Part::append_bytes(&mut parts, key, indices.start, piece_bytes);
+                    Piece::Unsealed { chunk_count: indices.count() }
+                }));
             }
         }
-        Ok(parts)
+        Ok((parts, pieces))
     }
 }
 
-fn load_segment(sealer: &Sealer, segment: &PlannedSegment, buffer: &mut SegmentBuffer) -> StoreResult<()> {
-    let context = &sealer.context;
-    if let SegmentSource::Local(content) = &segment.source {
-        buffer.bytes = segment.discard_damaged_file(context, content.read_segment(context, segment.segment_index))?;
-    }
-    if segment.segment_index == 0 && buffer.outboard.is_none() {
-        buffer.outboard = segment.read_local_outboard(context)?;
-    }
-    Ok(())
+/// Lists, for each piece of `segment`, the indices of its chunks in the file.
+fn list_pieces(segment: &PlannedSegment) -> impl Iterator<Item = Range<u64>> + use<> {
+    let indices = segment.get_chunk_indices();
+    indices
+        .clone()
+        .step_by(PIECE_CHUNK_COUNT as usize)
+        .map(move |start| start..indices.end.min(start + PIECE_CHUNK_COUNT))
+}
+
+/// Takes what is presealed of each piece of `segment`. A piece with a ticket has to be sealed under the challenge.
+fn take_presealed(sealer: &Sealer, segment: &PlannedSegment) -> Vec<Option<SealedChunks>> {
+    let (deal_id, mut presealed) = (segment.entry.compute_deal_id(), sealer.presealed_pieces.lock());
+    let take_piece = |indices: Range<u64>| {
+        let sealed =
+            presealed.take_piece(&(deal_id, indices.start)).filter(|_| indices.start >= segment.ticket_count)?;
+        sealer.presealed_bytes.inc_by((sealed.chunks.len() * CHUNK_LENGTH) as u64);
+        Some(sealed)
+    };
+    list_pieces(segment).map(take_piece).collect()
 }
 
 impl SealedUnit {
+    /// Puts the chunks of `pieces` in order. `sealed_parts` have those that were not presealed, under `salt`.
+    fn new(unit: WorkUnit, salt: Hash, pieces: &[Piece], sealed_parts: &[SealedChunks]) -> Self {
+        let get_salt = |piece: &Piece| match piece {
+            Piece::Presealed(sealed) => (PRESEALING_SALT, sealed.chunks.len()),
+            Piece::Unsealed { chunk_count } => (salt, *chunk_count),
+        };
+        let salts = Vec::from_iter(pieces.iter().map(get_salt));
+        let chunk_count = salts.iter().map(|(_, chunk_count)| chunk_count).sum();
+        let (mut chunks, mut leaves) = (Vec::with_capacity(chunk_count), Vec::with_capacity(chunk_count));
+        let mut new_chunks = sealed_parts.iter().flat_map(|part| &part.chunks);
+        let mut new_leaves = sealed_parts.iter().flat_map(|part| &part.leaves);
+        for piece in pieces {
+            match piece {
+                Piece::Presealed(sealed) => {
+                    chunks.extend(&sealed.chunks);
+                    leaves.extend(&sealed.leaves);
+                }
+                Piece::Unsealed { chunk_count } => {
+                    chunks.extend(new_chunks.by_ref().take(*chunk_count));
+                    leaves.extend(new_leaves.by_ref().take(*chunk_count));
+                }
+            }
+        }
+        Self { unit, salts, chunks, leaves }
+    }
+
     /// Returns the index in the plan of the segment after this unit.
     pub fn get_end_index(&self) -> usize {
         self.unit.segment_indices.end
@@ -171,7 +188,7 @@ impl SealedUnit {
 
     /// Appends the unit's chunks, and those of its deals that `writer` lacks.
     pub fn write_to(&self, writer: &mut VersionWriter) -> StoreResult<()> {
-        let mut start = 0;
+        let (mut start, mut remaining_salts) = (0, &self.salts[..]);
         for (segment, buffer) in self.unit.plan[self.unit.segment_indices.clone()].iter().zip(&self.unit.buffers) {
             if segment.deal_index == writer.deal_count() {
                 writer.push_deal(segment.entry, buffer.outboard.as_deref().unwrap_or_default())?;
@@ -179,9 +196,13 @@ impl SealedUnit {
             if let SegmentSource::Reused(file) = &segment.source {
                 writer.reuse_chunks(&file.version, segment.get_positions(file.first_chunk))?;
             } else {
-                let end = start + segment.get_chunk_indices().count();
-                writer.append_sealed(self.salt, &self.chunks[start..end], &self.leaves[start..end])?;
-                start = end;
+                let salts;
+                (salts, remaining_salts) = remaining_salts.split_at(list_pieces(segment).count());
+                for run in salts.chunk_by(|left, right| left.0 == right.0) {
+                    let end = start + run.iter().map(|(_, chunk_count)| chunk_count).sum::<usize>();
+                    writer.append_sealed(run[0].0, &self.chunks[start..end], &self.leaves[start..end])?;
+                    start = end;
+                }
             }
         }
         Ok(())

@@ -79,6 +79,11 @@ impl VerifiedSmallFile {
         Ok(Self { deal, content, outboard: digest.outboard.into() })
     }
 
+    /// Returns the deal that the bytes match.
+    pub fn deal(&self) -> &Deal {
+        &self.deal
+    }
+
     /// Returns the file's bytes.
     pub fn content(&self) -> &Bytes {
         &self.content

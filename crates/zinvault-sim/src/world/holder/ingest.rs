@@ -7,6 +7,7 @@ use zinvault_holder::ingest::{
     DealOffer, Destination, Ingest, IngestAction, IngestEvent, OfferId, OfferRefusal, UploadId, get_max_inline_size,
     get_request_timeout_ms,
 };
+use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{DealId, VolumeId};
 use zinvault_ledger::records::KeyedDeal;
@@ -107,6 +108,7 @@ impl World {
             }
             IngestAction::SendOffer { offer, requests, .. } => {
                 let sender_process_id = process.id;
+                self.preseal_files(index, SealerRole::Holder, &offer.deals);
                 for (offer_id, co_holder) in requests {
                     let request = OfferRequest { sender: index, sender_process_id, offer_id, offer: offer.clone() };
                     self.send_offer(self.get_operator_index(&co_holder.id), request);
@@ -171,7 +173,9 @@ impl World {
         });
         let deals =
             offer.deals.iter().zip(accepted.flatten().unwrap_or_default()).filter(|(_, is_accepted)| *is_accepted);
-        self.nodes[index].disk.files.staged_deals.extend(deals.map(|(keyed, _)| keyed.deal.sequence));
+        let deals = Vec::from_iter(deals.map(|(keyed, _)| *keyed));
+        self.nodes[index].disk.files.staged_deals.extend(deals.iter().map(|keyed| keyed.deal.sequence));
+        self.preseal_files(index, SealerRole::Standby, &deals);
     }
 
     pub(super) fn receive_offer(&mut self, index: NodeIndex, request: OfferRequest) {
@@ -189,6 +193,7 @@ impl World {
             let accepted = offer.deals.iter().enumerate().filter(|(index, _)| acknowledgement.is_accepted(*index));
             let accepted = DealOffer { deals: accepted.map(|(_, keyed)| *keyed).collect(), ..*offer };
             self.nodes[index].disk.files.staged_deals.extend(accepted.deals.iter().map(|keyed| keyed.deal.sequence));
+            self.preseal_files(index, SealerRole::Holder, &accepted.deals);
             self.forward_to_standbys(index, &sender_key, &accepted);
         }
         if let Some(delay_ms) = self.send_bytes(index, sender, StreamKind::Ingest, RECORD_BYTES) {

@@ -4,6 +4,7 @@ mod audits;
 mod ingest;
 mod parity;
 mod pool;
+mod presealing;
 mod sealing;
 mod tickets;
 
@@ -20,6 +21,7 @@ use zinvault_ledger::records::KeyedSignature;
 
 use self::ingest::{OfferRequest, PendingUpload};
 use self::pool::SealingPool;
+use self::presealing::Presealing;
 pub(super) use self::tickets::TicketCache;
 pub(crate) use self::tickets::commit_to_ticket;
 use super::events::Event;
@@ -36,6 +38,7 @@ pub(super) struct HolderProcess {
     /// The time of the one timeout event that is not obsolete.
     timeout_ms: Option<u64>,
     pool: SealingPool,
+    presealing: Presealing,
     uploads: BTreeMap<UploadId, PendingUpload>,
 }
 
@@ -124,6 +127,7 @@ impl World {
                 holder,
                 timeout_ms: None,
                 pool: SealingPool::default(),
+                presealing: Presealing::new(now_ms, node.sealing_rate / 1_000),
                 uploads: BTreeMap::new(),
             }
         });

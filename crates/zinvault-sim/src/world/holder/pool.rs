@@ -81,14 +81,14 @@ fn divide_sealing_rate(jobs: &mut [Job], now_ms: u64, mut total_bytes_per_ms: u6
 }
 
 impl World {
-    /// Starts sealing the template's target from `first_chunk` on.
+    /// Starts sealing the template's target from `first_chunk` on, of which `presealed_bytes` need no more work.
     pub(super) fn add_pool_job(
         &mut self,
         index: NodeIndex,
         template: VersionTemplate,
         kind: TaskKind,
         class: WorkClass,
-        first_chunk: u64,
+        (first_chunk, presealed_bytes): (u64, u64),
         fetch_plan: Option<FetchPlan>,
     ) {
         let sources = fetch_plan.as_ref().map_or(&[][..], |plan| &plan.peers);
@@ -112,7 +112,7 @@ impl World {
             fetch_plan,
             supply: Supply::Local,
             committed_chunk_count: first_chunk,
-            sealed_bytes: first_chunk * CHUNK_BYTES,
+            sealed_bytes: first_chunk * CHUNK_BYTES + presealed_bytes,
             rate_start_ms,
             bytes_per_ms: 0,
             commit_ms: rate_start_ms + get_commit_interval_ms(&self.final_state, kind),
@@ -166,7 +166,11 @@ impl World {
         if let Some(step_ms) = step_ms.filter(|_| step_ms != previous_step_ms) {
             self.schedule_holder_input(index, step_ms - self.now_ms(), HolderInput::PoolStep);
         }
-        self.get_holder_process(index).expect("a step stops no process").pool = SealingPool { jobs, step_ms };
+        let (now_ms, used_rate) = (self.now_ms(), jobs.iter().map(|job| job.bytes_per_ms).sum());
+        let idle_rate = (self.nodes[index].sealing_rate / 1_000).saturating_sub(used_rate);
+        let process = self.get_holder_process(index).expect("a step stops no process");
+        process.presealing.count_progress(now_ms);
+        (process.presealing.bytes_per_ms, process.pool) = (idle_rate, SealingPool { jobs, step_ms });
     }
 
     /// Returns how the job's files arrive until its next commit, or `None` if it has no source.

@@ -10,7 +10,7 @@ use zinvault_holder::sealing::{
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::deal::VolumePrefix;
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_seal::Hash;
 
 use super::pool::FetchPlan;
@@ -36,6 +36,8 @@ pub(super) struct MissingPart {
     /// Whether the node has all of it in plain form.
     pub is_staged: bool,
     max_file_bytes: u64,
+    /// The `sequence` of each of its deals.
+    sequences: Vec<u32>,
 }
 
 impl World {
@@ -43,12 +45,14 @@ impl World {
         let files = &self.nodes[index].disk.files;
         let is_sealed = |prefix: &VolumePrefix| files.sealed_prefixes.contains(&prefix.deal_root);
         let (mut base, mut is_staged, mut max_file_bytes) = (*prefix, true, 0);
+        let mut sequences = Vec::new();
         for append in self.content.list_appends(prefix).take_while(|append| !is_sealed(&append.prefix)) {
             base = append.previous;
             for entry in &append.entries {
                 is_staged &=
                     entry.height == 0 || entry.is_attached_entry() || files.staged_deals.contains(&entry.sequence);
                 max_file_bytes = entry.size.max(max_file_bytes);
+                sequences.push(entry.sequence);
             }
         }
         let has_base = base.chunk_count == 0 || is_sealed(&base);
@@ -56,6 +60,7 @@ impl World {
             first_chunk: base.chunk_count * u64::from(has_base),
             is_staged: is_staged && has_base,
             max_file_bytes,
+            sequences,
         }
     }
 
@@ -73,7 +78,8 @@ impl World {
         let prefixes = prefixes.filter(|prefix| prefix.deal_count <= target.deal_count).collect();
         let template = VersionTemplate { volume_id, target, prefixes, salt, ticket };
 
-        let MissingPart { mut first_chunk, is_staged, max_file_bytes } = self.find_missing_part(index, &target);
+        let MissingPart { mut first_chunk, is_staged, max_file_bytes, sequences } =
+            self.find_missing_part(index, &target);
         let latest = self.nodes[index].disk.files.latest_versions.get(&volume_id).copied();
         let is_start_of_target =
             |prefix| prefix == target || self.content.list_appends(&target).any(|append| append.previous == prefix);
@@ -105,7 +111,9 @@ impl World {
         });
         let fetch_plan =
             (!is_staged && !self.has_staged_shard(index, volume)).then_some(FetchPlan { peers, decoding_peers });
-        self.add_pool_job(index, template, task.kind, class, first_chunk, fetch_plan);
+        let ticket_bytes = (task.ticket_positions.end - task.ticket_positions.start) * CHUNK_BYTES;
+        let presealed_bytes = self.take_presealed_bytes(index, &sequences).saturating_sub(ticket_bytes);
+        self.add_pool_job(index, template, task.kind, class, (first_chunk, presealed_bytes), fetch_plan);
     }
 
     pub(super) fn finish_refresh(
