@@ -20,6 +20,9 @@ use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch}
 const INCLUSION_INTERVAL_COUNT: u64 = 2;
 /// A batch that is due waits at most this fraction of the sealing window for the uploads of other volumes.
 const GROUPING_DIVISOR: u64 = 2;
+/// A node whose inputs wait spaces its batches by this multiple of their delay, so that it causes less work.
+const QUEUE_DELAY_FACTOR: u64 = 8;
+const MAX_OVERLOAD_SPACING_MS: u64 = 2_000;
 /// Beyond this many pending batches, the oldest is forgotten, and its contents may be signed again.
 const MAX_PENDING_BATCHES: usize = 64;
 
@@ -38,6 +41,8 @@ pub(crate) struct SealBatcher {
     attestations: BTreeSet<Attestation>,
     /// Since when the next batch has been due.
     due_ms: Option<u64>,
+    /// A node whose inputs wait sends no batch before this time, unless it completes an upload.
+    overload_end_ms: u64,
     /// Oldest first.
     pending_batches: VecDeque<PendingBatch>,
 }
@@ -94,7 +99,7 @@ impl SealBatcher {
             return;
         }
         let previous_end_ms = self.pending_batches.back().map_or(0, |pending| pending.inclusion_timeout_ms);
-        if self.due_ms.is_none() && !context.is_due(previous_end_ms) {
+        if self.due_ms.is_none() && !context.is_due(previous_end_ms.max(self.overload_end_ms)) {
             return;
         }
         let due_ms = *self.due_ms.get_or_insert(context.now_ms);
@@ -122,7 +127,8 @@ impl SealBatcher {
     }
 
     fn submit_batches(&mut self, context: &mut Context) {
-        self.due_ms = None;
+        let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
+        (self.due_ms, self.overload_end_ms) = (None, context.now_ms.saturating_add(overload_ms));
         let (final_height, interval_ms) =
             (context.view.finalized.block.height, context.tip().pace().block_interval_ms());
         let inclusion_timeout_ms = context.add_delay(interval_ms.saturating_mul(INCLUSION_INTERVAL_COUNT));

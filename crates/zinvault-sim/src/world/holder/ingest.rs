@@ -141,7 +141,9 @@ impl World {
     fn send_offer(&mut self, receiver: NodeIndex, request: OfferRequest) {
         let OfferRequest { sender, offer_id, .. } = request;
         let mut timeout_ms = get_request_timeout_ms(&self.config.parameters);
-        if let Some(mut delay_ms) = self.send_bytes(sender, receiver, StreamKind::Ingest, count_offer_bytes(&request.offer)) {
+        if let Some(mut delay_ms) =
+            self.send_bytes(sender, receiver, StreamKind::Ingest, count_offer_bytes(&request.offer))
+        {
             // The receiver fetches a large file, which takes another round trip and times out only without progress.
             if request.offer.deals[0].deal.size > get_max_inline_size(&self.final_state) {
                 delay_ms += 2 * self.network.get_delay_ms(sender, receiver);
