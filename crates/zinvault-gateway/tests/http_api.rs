@@ -1,5 +1,7 @@
 //! The HTTP API as a plain HTTP client sees it, in front of mock operators.
 
+#[path = "http_api/compact_receipts.rs"]
+mod compact_receipts;
 #[path = "../../zinvault-client/tests/mock_network/mod.rs"]
 mod mock_network;
 #[path = "http_api/read_cache.rs"]

@@ -11,9 +11,11 @@ use super::{RECEIPT_VERSION, Receipt};
 use crate::time::format_timestamp;
 
 /// Whether a receipt's JSON form embeds the chain proof.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ReceiptForm {
     /// The document and the genesis file are all that a verifier needs.
+    #[default]
     Standalone,
     /// The document names the chain proof by its hash.
     Compact,

@@ -5,6 +5,7 @@ mod body;
 mod catalog;
 mod extract;
 mod privacy;
+mod proofs;
 mod range;
 mod read;
 mod receipt;
@@ -44,6 +45,7 @@ pub(crate) struct Services {
     pub uploads: Arc<Uploads>,
     pub renewal: RenewalService,
     pub activity: ActivityLog,
+    recent_proofs: proofs::RecentProofs,
     buffer_quota: Arc<Quota>,
     verification_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
@@ -58,6 +60,7 @@ impl Services {
             uploads,
             renewal,
             activity: ActivityLog::default(),
+            recent_proofs: Default::default(),
             buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
             verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),
             read_permits: Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS)),
@@ -75,6 +78,7 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
         .route("/v1/network", get(status::get_network_activity))
+        .route("/v1/proofs/{chain_hash}", get(proofs::get_proof))
         .route("/v1/receipts/verify", post(verify::verify_receipt))
         .merge(assets::build_router())
         .route_layer(map_request(extract::check_empty_query))

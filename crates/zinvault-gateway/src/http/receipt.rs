@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{Client, ClientError, Progress, SERVER_TIMING_HEADER};
+use zinvault_client::{Client, ClientError, Progress, StageDurations};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::Services;
@@ -31,24 +31,25 @@ struct Parameters {
     latest: bool,
     /// Selects one request's name, which must have succeeded too.
     name_id: Option<NameId>,
+    #[serde(default)]
+    form: ReceiptForm,
 }
 
-pub(super) fn build_receipt_response(receipt: &Receipt) -> Response {
-    Json(receipt.to_document(ReceiptForm::Standalone)).into_response()
+/// What a request finds.
+enum Finding {
+    /// With the time that each stage took, if one of this gateway's uploads has ended in it.
+    Receipt(Receipt, Option<StageDurations>),
+    Pending(Progress),
 }
 
-/// Responds with the `receipt` that `upload` has ended in, and the time that each of its stages took.
-pub(super) fn build_timed_response(upload: &Upload, receipt: &Receipt) -> Response {
-    let timing = [(SERVER_TIMING_HEADER, upload.get_stage_durations().to_header())];
-    (timing, build_receipt_response(receipt)).into_response()
+impl From<&Receipt> for Finding {
+    fn from(receipt: &Receipt) -> Self {
+        Self::Receipt(receipt.clone(), None)
+    }
 }
 
 pub(super) fn build_pending_body(file_id: FileId, progress: Progress) -> Json<Value> {
     Json(json!({"file_id": file_id, "state": "pending", "progress": progress}))
-}
-
-fn build_pending_response(file_id: FileId, progress: Progress) -> Response {
-    (StatusCode::ACCEPTED, build_pending_body(file_id, progress)).into_response()
 }
 
 /// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
@@ -60,13 +61,27 @@ pub(super) async fn get_receipt(
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
     let parameters: Parameters = parse_query(&uri)?;
+    Ok(match find_receipt(&services, file_id, &parameters, &headers).await? {
+        Finding::Receipt(receipt, durations) => {
+            services.recent_proofs.build_response(&receipt, parameters.form, durations)
+        }
+        Finding::Pending(progress) => (StatusCode::ACCEPTED, build_pending_body(file_id, progress)).into_response(),
+    })
+}
+
+async fn find_receipt(
+    services: &Services,
+    file_id: FileId,
+    parameters: &Parameters,
+    headers: &HeaderMap,
+) -> Result<Finding, WireError> {
     let deadline = compute_deadline(parameters.wait_ms);
     if let Some(name_id) = &parameters.name_id {
         if timeout_at(deadline, services.uploads.pending_names.wait_for_name(name_id)).await.is_err() {
             let is_selected = |upload: &&Arc<Upload>| parameters.account_id.is_none_or(|id| id == upload.account_id);
             let progress =
                 services.uploads.list_uploads(&file_id).iter().rfind(is_selected).map(|it| it.get_progress());
-            return Ok(build_pending_response(file_id, progress.unwrap_or_default()));
+            return Ok(Finding::Pending(progress.unwrap_or_default()));
         }
         if let Some(failure) =
             services.uploads.list_uploads(name_id).iter().find(|it| matches!(it.result.get(), Some(Err(_))))
@@ -74,11 +89,11 @@ pub(super) async fn get_receipt(
             return wait_for_upload(failure, deadline).await;
         }
     }
-    let response = wait_for_file(&services, file_id, &parameters, &headers, deadline).await?;
-    if let Some(name_id) = parameters.name_id.filter(|_| response.status() == StatusCode::OK) {
+    let finding = wait_for_file(services, file_id, parameters, headers, deadline).await?;
+    if let Some(name_id) = parameters.name_id.filter(|_| matches!(finding, Finding::Receipt(..))) {
         Box::pin(services.uploads.check_name_listed(name_id, &file_id, parameters.account_id)).await?;
     }
-    Ok(response)
+    Ok(finding)
 }
 
 async fn wait_for_file(
@@ -87,7 +102,7 @@ async fn wait_for_file(
     parameters: &Parameters,
     headers: &HeaderMap,
     deadline: Instant,
-) -> Result<Response, WireError> {
+) -> Result<Finding, WireError> {
     let list_uploads = || match &parameters.name_id {
         Some(name_id) => services.uploads.list_name_uploads(name_id, &file_id),
         None => services.uploads.list_uploads(&file_id),
@@ -99,18 +114,18 @@ async fn wait_for_file(
         if let Some(upload) = list_uploads().into_iter().find(|upload| upload.account_id == account_id) {
             if parameters.name_id.is_none() && timeout_at(deadline, upload.pending_names.closed()).await.is_err() {
                 services.uploads.pending_names.check_names_paid(&file_id, &account_id)?;
-                return Ok(build_pending_response(file_id, upload.get_progress()));
+                return Ok(Finding::Pending(upload.get_progress()));
             }
             return match upload.result.get() {
                 // Another client may have renewed the file since.
                 Some(Ok(receipt)) if parameters.latest => {
                     let search = Box::pin(services.client.get_latest_receipt(file_id, Some(account_id))).await;
                     let later_receipt = ignore_absence(search)?.filter(|it| it.entry().height > receipt.entry().height);
-                    Ok(build_receipt_response(later_receipt.as_ref().unwrap_or(receipt)))
+                    Ok(Finding::from(later_receipt.as_ref().unwrap_or(receipt)))
                 }
                 Some(Ok(receipt)) if receipt.entry().sequence > 0 => {
                     let earlier_receipt = find_earlier_receipt(&services.client, receipt, Some(account_id)).await?;
-                    Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(receipt)))
+                    Ok(Finding::from(earlier_receipt.as_ref().unwrap_or(receipt)))
                 }
                 // The account may have stored the file through another client since.
                 Some(Err(_)) => match Box::pin(search_network()).await {
@@ -139,13 +154,13 @@ async fn wait_for_any_account(
     file_id: FileId,
     uploads: &[Arc<Upload>],
     deadline: Instant,
-) -> Result<Response, WireError> {
+) -> Result<Finding, WireError> {
     loop {
         let pending_uploads = Vec::from_iter(uploads.iter().filter(|upload| upload.result.get().is_none()));
         let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
         if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
             let earlier_receipt = find_earlier_receipt(client, receipt, None).await?;
-            return Ok(build_receipt_response(earlier_receipt.as_ref().unwrap_or(receipt)));
+            return Ok(Finding::from(earlier_receipt.as_ref().unwrap_or(receipt)));
         }
         let Some(last_upload) = pending_uploads.last() else {
             return match (wait_for_network(client, file_id, None, false, deadline).await, uploads.last()) {
@@ -159,7 +174,7 @@ async fn wait_for_any_account(
         let is_search_final = match timeout(get_search_timeout(client), client.find_receipt(file_id, None)).await {
             // An account that sends a saved file again may be replacing lost copies, so it waits for that upload.
             Ok(Ok(Some(receipt))) if pending_uploads.iter().all(|it| it.account_id != receipt.entry().account_id) => {
-                return Ok(build_receipt_response(&receipt));
+                return Ok(Finding::from(&receipt));
             }
             Ok(Ok(Some(_)) | Err(ClientError::NotFound { .. })) => true,
             _ => false,
@@ -169,11 +184,11 @@ async fn wait_for_any_account(
             biased;
             (result, index, _) = results => if let Ok(receipt) = result {
                 if !is_search_final && let Some(earlier_receipt) = find_earlier_receipt(client, receipt, None).await? {
-                    return Ok(build_receipt_response(&earlier_receipt));
+                    return Ok(Finding::from(&earlier_receipt));
                 }
-                return Ok(build_timed_response(pending_uploads[index], receipt));
+                return Ok(Finding::Receipt(receipt.clone(), Some(pending_uploads[index].get_stage_durations())));
             },
-            () = sleep_until(deadline) => return Ok(build_pending_response(file_id, last_upload.get_progress())),
+            () = sleep_until(deadline) => return Ok(Finding::Pending(last_upload.get_progress())),
             _ = client.wait_for_chain_change(position), if !is_search_final => {}
         }
     }
@@ -207,14 +222,14 @@ fn ignore_absence(search: Result<Receipt, ClientError>) -> Result<Option<Receipt
     }
 }
 
-async fn wait_for_upload(upload: &Upload, deadline: Instant) -> Result<Response, WireError> {
+async fn wait_for_upload(upload: &Upload, deadline: Instant) -> Result<Finding, WireError> {
     match timeout_at(deadline, upload.result.wait()).await {
-        Ok(Ok(receipt)) => Ok(build_timed_response(upload, receipt)),
+        Ok(Ok(receipt)) => Ok(Finding::Receipt(receipt.clone(), Some(upload.get_stage_durations()))),
         Ok(Err(error)) if error.code == ErrorCode::NameTaken => Err(error.clone()),
         Ok(Err(error)) => {
             Err(WireError::new(ErrorCode::UploadFailed, format!("the upload failed at no charge: {error}")))
         }
-        Err(_) => Ok(build_pending_response(upload.file_id, upload.get_progress())),
+        Err(_) => Ok(Finding::Pending(upload.get_progress())),
     }
 }
 
@@ -225,7 +240,7 @@ async fn wait_for_network(
     account_id: Option<AccountId>,
     is_latest: bool,
     deadline: Instant,
-) -> Result<Response, ClientError> {
+) -> Result<Finding, ClientError> {
     loop {
         let position = client.get_chain_position();
         let receipt = match is_latest {
@@ -233,10 +248,10 @@ async fn wait_for_network(
             false => client.find_receipt(file_id, account_id).await?,
         };
         if let Some(receipt) = receipt {
-            return Ok(build_receipt_response(&receipt));
+            return Ok(Finding::from(&receipt));
         }
         if Instant::now() >= deadline || timeout_at(deadline, client.wait_for_chain_change(position)).await.is_err() {
-            return Ok(build_pending_response(file_id, Progress::Recorded));
+            return Ok(Finding::Pending(Progress::Recorded));
         }
     }
 }

@@ -11,6 +11,7 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::time::Instant;
 use zinvault_catalog::{ArchivePath, Catalog, Guard, View, Write};
+use zinvault_client::receipt::ReceiptForm;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_http::{convert_body_error, discard_body};
@@ -20,7 +21,7 @@ use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_account, compute_deadline, parse_query};
 use super::privacy::check_privacy_headers;
-use super::receipt::{build_pending_body, build_timed_response};
+use super::receipt::build_pending_body;
 use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::uploads::{
@@ -40,11 +41,12 @@ struct Parameters {
     name: Option<String>,
     /// The id of the file that `name` must have now, or `none`.
     replaces: Option<String>,
+    form: ReceiptForm,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { wait: true, wait_ms: 50_000, name: None, replaces: None }
+        Self { wait: true, wait_ms: 50_000, name: None, replaces: None, form: ReceiptForm::Standalone }
     }
 }
 
@@ -55,7 +57,7 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (deadline, Submission { upload, name_id, has_separate_name }, listing_receiver) =
+    let (deadline, form, Submission { upload, name_id, has_separate_name }, listing_receiver) =
         match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -75,7 +77,8 @@ pub(super) async fn post_file(
         && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
     {
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
-        return Ok((StatusCode::CREATED, location, build_timed_response(&upload, &result?)).into_response());
+        let response = services.recent_proofs.build_response(&result?, form, Some(upload.get_stage_durations()));
+        return Ok((StatusCode::CREATED, location, response).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
     if has_separate_name && name_id.is_some()
@@ -84,6 +87,9 @@ pub(super) async fn post_file(
     {
         location += &format!("?account_id={}", upload.account_id);
         location.extend(name_id.map(|name_id| format!("&name_id={name_id}")));
+    }
+    if form == ReceiptForm::Compact {
+        location += if location.contains('?') { "&form=compact" } else { "?form=compact" };
     }
     let mut body = build_pending_body(file_id, upload.get_progress());
     if let Some(name_id) = name_id {
@@ -100,7 +106,7 @@ async fn accept_upload(
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Option<Instant>, Submission, ListingReceiver), WireError> {
+) -> Result<(Option<Instant>, ReceiptForm, Submission, ListingReceiver), WireError> {
     let account = authenticate_account(&services.accounts, headers)?;
     let parameters: Parameters = parse_query(uri)?;
     check_privacy_headers(headers)?;
@@ -133,7 +139,12 @@ async fn accept_upload(
     listing.is_exclusive = parameters.replaces.is_some();
     let deadline = parameters.wait.then(|| compute_deadline(parameters.wait_ms));
     let probe_timeout = deadline.map_or(QUOTE_TIMEOUT, |deadline| QUOTE_TIMEOUT.max(deadline - Instant::now()));
-    Ok((deadline, services.uploads.submit_upload(&account, received, listing, probe_timeout).await?, listing_receiver))
+    Ok((
+        deadline,
+        parameters.form,
+        services.uploads.submit_upload(&account, received, listing, probe_timeout).await?,
+        listing_receiver,
+    ))
 }
 
 /// Returns the guard for `replaces`, and the name's current file if that is another one.

@@ -26,7 +26,9 @@ pub(super) async fn verify_receipt(
     let verification = tokio::task::spawn_blocking(move || {
         let _permit = permit;
         let json = zinvault_fs::decode_text(&json).map_err(|error| error.to_string())?;
-        services.client.network().create_verifier().verify_json(json.as_bytes()).map_err(|error| error.to_string())
+        let read_proof = |chain_hash: &_| services.recent_proofs.read_proof(chain_hash).map_err(std::io::Error::other);
+        let verifier = services.client.network().create_verifier();
+        verifier.verify_json_with(json.as_bytes(), read_proof).map_err(|error| error.to_string())
     });
     let result = verification.await.map_err(|error| WireError::new(ErrorCode::Unavailable, error))?;
     let receipt = result.map_err(|error| WireError::new(ErrorCode::InvalidReceipt, error))?;

@@ -50,6 +50,8 @@ impl Checker {
         let mut segments: Vec<_> = response.url().path().split('/').collect();
         if let [_, _, "files", file_id, ..] = &mut segments[..] {
             *file_id = "{file_id}";
+        } else if let [_, _, "proofs", chain_hash] = &mut segments[..] {
+            *chain_hash = "{chain_hash}";
         }
         let pointer = self.locate_response(&segments.join("/"), &method, response.status().as_str());
         let description = self.document.pointer(&pointer).unwrap();
@@ -100,7 +102,11 @@ fn gateway_responds_as_its_openapi_document_says() {
     checker.check_request(build_read("/receipt"), 202);
     assert_eq!(checker.check_request(build_read("/status"), 200)["state"], "pending");
     let receipt = checker.check_request(build_post("/v1/files?wait_ms=90000", "content").bearer_auth(token), 201);
+    let compact_receipt = checker.check_request(build_read("/receipt?form=compact"), 200);
+    let proof_path = format!("/v1/proofs/{}", compact_receipt["proofs"]["chain_hash"].as_str().unwrap());
     for (request, expected_status) in [
+        (devnet.build_get(&proof_path), 200),
+        (build_post("/v1/receipts/verify", &compact_receipt.to_string()), 200),
         (build_read(""), 200),
         (build_read("").header("range", "bytes=1-2"), 206),
         (build_read("").header("if-none-match", "*"), 304),
