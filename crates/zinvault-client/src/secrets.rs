@@ -101,7 +101,9 @@ impl SecretScanner {
         let has_tokens = |text: &str| {
             text.contains("key_file") && toml::from_str(text).is_ok_and(|it: GatewayConfig| !it.accounts.is_empty())
         };
+        // Decoding is slow, above all for binary content.
         self.length <= MAX_CONFIG_LENGTH
+            && ACCOUNT_FIELD_NAMES.iter().any(|name| memmem::find(&self.kept_bytes, name).is_some())
             && zinvault_fs::decode_text(&self.kept_bytes).is_ok_and(|text| has_tokens(&text))
     }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ipnet::IpNet;
-use tokio::net::lookup_host;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use url::Url;
+
+use crate::resolver::Resolver;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the resolved addresses of the founders and the configured nodes are used.
@@ -78,6 +79,7 @@ pub fn to_host_and_port(url: &str) -> Option<String> {
 pub struct AddressPolicy {
     founder_addresses: Vec<String>,
     configured_addresses: Vec<String>,
+    resolver: Resolver,
     /// The allowed ranges that are not public, and when they expire.
     allowed_ranges: Mutex<Option<(Vec<IpNet>, Instant)>>,
 }
@@ -85,13 +87,13 @@ pub struct AddressPolicy {
 impl AddressPolicy {
     /// Creates the policy for the `host:port` addresses in a genesis document and in the local configuration.
     pub fn new(founder_addresses: Vec<String>, configured_addresses: Vec<String>) -> Self {
-        Self { founder_addresses, configured_addresses, allowed_ranges: Mutex::default() }
+        Self { founder_addresses, configured_addresses, ..Self::default() }
     }
 
     /// Resolves `host_and_port` to its allowed addresses. Fails with `PermissionDenied` if it has only others.
     pub async fn resolve_address(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
         let mut allowed_addresses = Vec::new();
-        for address in lookup_host(host_and_port).await? {
+        for address in self.resolver.resolve_address(host_and_port).await? {
             if self.is_allowed(address.ip()).await {
                 allowed_addresses.push(address);
             }
@@ -122,19 +124,20 @@ impl AddressPolicy {
         let mut addresses: Vec<_> = literals.map(|address| address.ip()).filter(|&ip| !is_public(ip)).collect();
         // A founder controls what its name resolves to, so names count only as a majority.
         let is_private_network = !addresses.is_empty()
-            || 2 * resolve_private_hosts(&self.founder_addresses).await.len() > self.founder_addresses.len();
-        addresses.extend(resolve_private_hosts(&self.configured_addresses).await.concat());
+            || 2 * resolve_private_hosts(&self.resolver, &self.founder_addresses).await.len()
+                > self.founder_addresses.len();
+        addresses.extend(resolve_private_hosts(&self.resolver, &self.configured_addresses).await.concat());
         let subnets = addresses.into_iter().map(|address| to_subnet(address, 24));
         subnets.chain(PRIVATE_RANGES.iter().copied().filter(|_| is_private_network)).collect()
     }
 }
 
 /// Lists the addresses that are not public, for each of `hosts` that has any.
-async fn resolve_private_hosts(hosts: &[String]) -> Vec<Vec<IpAddr>> {
-    let results = join_all(hosts.iter().map(|host| timeout(LOOKUP_TIMEOUT, lookup_host(host.clone())))).await;
+async fn resolve_private_hosts(resolver: &Resolver, hosts: &[String]) -> Vec<Vec<IpAddr>> {
+    let results = join_all(hosts.iter().map(|host| timeout(LOOKUP_TIMEOUT, resolver.resolve_address(host)))).await;
     let resolved_hosts = results.into_iter().flatten().flatten();
     resolved_hosts
-        .map(|addresses| addresses.map(|address| address.ip()).filter(|&ip| !is_public(ip)).collect::<Vec<_>>())
+        .map(|addresses| addresses.iter().map(|address| address.ip()).filter(|&ip| !is_public(ip)).collect::<Vec<_>>())
         .filter(|addresses| !addresses.is_empty())
         .collect()
 }

@@ -4,6 +4,7 @@ pub mod address;
 mod file_limit;
 pub mod key_file;
 pub mod parameters;
+mod resolver;
 mod toml_file;
 mod trust_files;
 

@@ -45,6 +45,9 @@ pub struct Chain {
     pub sealed_copies: Vec<SealedCopy>,
     /// Gives volume 0 a parity group in that state. The operator with this index holds the second shard.
     pub shard_holder_index: Option<usize>,
+    /// The state of every block, if the genesis document has accounts.
+    pub fixed_state: Option<State>,
+    founder_keyrings: Vec<Keyring>,
     volume_states: HashMap<Height, State>,
     /// Gives every voter a new key in each epoch.
     rotates_keys: bool,
@@ -72,6 +75,8 @@ impl Chain {
             state_version: None,
             sealed_copies: Vec::new(),
             shard_holder_index: None,
+            fixed_state: (!genesis.accounts.is_empty()).then(|| State::from_genesis(genesis).unwrap()),
+            founder_keyrings: (0..genesis.founders.len()).map(|index| make_keyring(0, index)).collect(),
             volume_states: HashMap::new(),
             files: HashMap::new(),
             pool: Vec::new(),
@@ -97,7 +102,10 @@ impl Chain {
     }
 
     fn get_keyring(&self, set_id: u64, operator_index: usize) -> Keyring {
-        make_keyring(if self.rotates_keys { set_id } else { 0 }, operator_index)
+        match self.rotates_keys {
+            true => make_keyring(set_id, operator_index),
+            false => self.founder_keyrings[operator_index].clone(),
+        }
     }
 
     fn get_operator_id(&self, operator_index: usize) -> OperatorId {
@@ -121,7 +129,7 @@ impl Chain {
         };
         match self.rotates_keys {
             true => self.key_states.entry(set_id).or_insert_with(build_state).compute_root(),
-            false => Hash::ZERO,
+            false => self.fixed_state.as_ref().map_or(Hash::ZERO, State::compute_root),
         }
     }
 
@@ -186,7 +194,10 @@ impl Chain {
         let voters = self.build_voters(set_id);
         let mut header = Header {
             height,
-            tick: height,
+            tick: match self.fixed_state {
+                Some(_) => height * super::FULL_SIZE_BLOCK_INTERVAL_MS / self.genesis.parameters.time_unit_ms(),
+                None => height,
+            },
             state_root: self.compute_state_root(set_id),
             parent_hash,
             timestamp_ms: get_current_time_ms(),
@@ -295,6 +306,14 @@ impl Chain {
         response
     }
 
+    pub fn build_state_anchor(&self, known_hash: Hash) -> StateAnchor {
+        let header = &self.headers[self.get_finalized_height() as usize - 1].header;
+        match header.compute_hash() == known_hash {
+            true => StateAnchor::Known(header.clone().into()),
+            false => StateAnchor::New(self.prove_finality(None).into()),
+        }
+    }
+
     pub fn prove_finality(&self, set_id: Option<u64>) -> FinalityProof {
         let height = get_handover_height(set_id.unwrap_or(u64::MAX), EPOCH_LENGTH).min(self.get_finalized_height());
         self.certify_block(height)
@@ -305,8 +324,9 @@ impl Chain {
         let (target, voters) = (BlockRef::from(&header), self.build_voters(set_id));
         let digest =
             compute_vote_digest(&self.founders.network_id, &voters.compute_hash(), 0, VoteKind::Precommit, &target);
-        let signatures =
-            (0..voters.voters.len()).map(|index| (index as u16, self.get_keyring(set_id, index).sign(&digest)));
+        let voter_count = voters.voters.len();
+        let signer_count = if self.fixed_state.is_some() { 2 * voter_count / 3 + 1 } else { voter_count };
+        let signatures = (0..signer_count).map(|index| (index as u16, self.get_keyring(set_id, index).sign(&digest)));
         let groups = vec![PrecommitGroup { target, signatures: signatures.collect() }];
         FinalityProof {
             header,

@@ -4,6 +4,7 @@
 
 mod chain;
 mod early_uploads;
+mod full_size;
 mod operator;
 mod sealed_copy;
 mod subscriptions;
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use zinvault_client::{Client, Network};
-use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, Treasury};
+use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
 use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::parameters::Parameters;
 
@@ -27,6 +28,7 @@ pub const OPERATOR_COUNT: usize = 7;
 pub const HOLDERS: std::ops::Range<usize> = 0..3;
 
 const BLOCK_INTERVAL_MS: u64 = 50;
+const FULL_SIZE_BLOCK_INTERVAL_MS: u64 = 450;
 
 pub struct MockNetwork {
     pub genesis: Genesis,
@@ -68,11 +70,25 @@ impl MockNetwork {
     }
 
     pub async fn start_operators(operator_count: usize, rotates_keys: bool, time_unit_ms: u64) -> Arc<Self> {
+        Self::start_with_account(operator_count, rotates_keys, time_unit_ms, None).await
+    }
+
+    /// Starts a network with production's pace, whose state has `account` and whose certificates have only a quorum.
+    pub async fn start_full_size(operator_count: usize, account: GenesisAccount) -> Arc<Self> {
+        Self::start_with_account(operator_count, false, 10_000, Some(account)).await
+    }
+
+    async fn start_with_account(
+        operator_count: usize,
+        rotates_keys: bool,
+        time_unit_ms: u64,
+        account: Option<GenesisAccount>,
+    ) -> Arc<Self> {
         let mut listeners = Vec::new();
         for _ in 0..operator_count {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
-        let genesis = make_genesis(&listeners, time_unit_ms);
+        let genesis = Genesis { accounts: Vec::from_iter(account), ..make_genesis(&listeners, time_unit_ms) };
         let network = Arc::new(Self {
             chain: Mutex::new(Chain::new(&genesis, rotates_keys)),
             genesis,
@@ -96,6 +112,7 @@ impl MockNetwork {
             let router = router.merge(sealed_copy::build_router(network.clone(), index));
             let router = router.merge(subscriptions::build_router(network.clone(), index));
             let router = router.merge(early_uploads::build_router(network.clone()));
+            let router = router.merge(full_size::build_router(network.clone()));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         tokio::spawn(network.clone().produce_blocks());
@@ -103,8 +120,10 @@ impl MockNetwork {
     }
 
     async fn produce_blocks(self: Arc<Self>) {
+        let interval_ms =
+            if self.genesis.accounts.is_empty() { BLOCK_INTERVAL_MS } else { FULL_SIZE_BLOCK_INTERVAL_MS };
         loop {
-            tokio::time::sleep(std::time::Duration::from_millis(BLOCK_INTERVAL_MS)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(interval_ms)).await;
             if !self.is_paused.load(Ordering::SeqCst) {
                 self.chain.lock().add_block();
             }

@@ -207,6 +207,15 @@ async fn get_events(operator: Operator, request: EventsRequest) -> Result<Vec<Bl
 
 async fn get_state(operator: Operator, request: StateRequest) -> Result<StateResponse, WireError> {
     let chain = operator.network.chain.lock();
+    if let Some(state) = &chain.fixed_state {
+        let operators = state.list_operators().filter(|_| request.include_all_operators);
+        return Ok(StateResponse {
+            anchor: chain.build_state_anchor(request.known_anchor_hash),
+            accounts: request.account_ids.iter().map(|id| state.prove_account(id)).collect(),
+            volumes: Vec::new(),
+            operators: operators.map(|it| (it.id, state.prove_operator(&it.id))).collect(),
+        });
+    }
     let response =
         if request.include_all_operators { chain.prove_directory() } else { chain.prove_volumes(&request.volume_ids) };
     response.ok_or(WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))

@@ -72,14 +72,18 @@ async fn get_receipts(operator: Operator, request: ReceiptsRequest) -> Result<Re
         position = ProofPosition { certified_height: known.certified_height + 1, ..known };
     }
     let mut groups = Vec::new();
-    for entry in chain.entries.iter().filter(|it| request.account_ids.contains(&it.account_id)) {
+    for entry in
+        chain.entries.iter().filter(|it| !it.is_attached_entry() && request.account_ids.contains(&it.account_id))
+    {
         let key = ChainProofRequest { seal_height: entry.height + 1, outcome_height: entry.height + 3 };
         let is_omitted = matches!(behavior, PushBehavior::OmitsDeals | PushBehavior::InventsPositions);
         if is_omitted || !position.can_prove(key, depth) || known.can_prove(key, depth) {
             continue;
         }
         let mut deals = chain.find_deals(&[DealQuery { volume_id: 0, file_id: entry.file_id, account_id: None }]);
-        let Some(StoredDeal::Saved { mut proof, .. }) = deals.results.remove(0).unwrap().pop() else { continue };
+        let mut proofs = deals.results.remove(0).unwrap().into_iter();
+        let Some(StoredDeal::Saved { mut proof, .. }) = proofs.next() else { continue };
+        let catalog_entry = if let Some(StoredDeal::AttachedEntry(proof)) = proofs.next() { Some(proof) } else { None };
         let mut chain_proof = chain.prove_burial(key).unwrap();
         let (mut voters, steps) =
             (std::mem::take(&mut chain_proof.anchor.voters), std::mem::take(&mut chain_proof.trust_steps));
@@ -93,7 +97,7 @@ async fn get_receipts(operator: Operator, request: ReceiptsRequest) -> Result<Re
         network.push_counts.voter_set_count.fetch_add(voters.is_some().into(), Ordering::SeqCst);
         let has_newer_steps = steps.last().is_none_or(|step| step.voters.set_id > request.trusted_set_id);
         let outcome =
-            SavedDeals { proof: deals.saved_proofs.remove(0), deals: vec![SavedDeal { proof, catalog_entry: None }] };
+            SavedDeals { proof: deals.saved_proofs.remove(0), deals: vec![SavedDeal { proof, catalog_entry }] };
         groups.push(ReceiptGroup {
             partial_chain_proof: codec::encode(&chain_proof),
             voters,
