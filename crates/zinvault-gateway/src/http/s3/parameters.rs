@@ -21,8 +21,10 @@ const SIGNIFICANT_HEADERS: &str = "x-amz- if- range content-digest content-range
 /// The headers that every operation accepts.
 const COMMON_HEADERS: &str = "x-amz-api-version x-amz-checksum-mode x-amz-content-sha256 x-amz-date \
     x-amz-decoded-content-length x-amz-sdk-checksum-algorithm x-amz-te x-amz-user-agent";
-/// The headers that every operation accepts with these values.
-const COMMON_VALUES: [(&str, &str); 4] = [
+/// The headers that every operation accepts with these values. The ACL `private` is S3's default, which rclone and
+/// other clients send unasked, so it says no more than a request without the header.
+const COMMON_VALUES: [(&str, &str); 5] = [
+    ("x-amz-acl", "private"),
     ("x-amz-acl", "bucket-owner-full-control"),
     ("x-amz-bucket-object-lock-enabled", "false"),
     ("x-amz-storage-class", "STANDARD"),
@@ -96,13 +98,6 @@ fn is_common_header(name: &str, value: &[u8]) -> bool {
     contains_name(COMMON_HEADERS, name) || COMMON_VALUES.iter().any(|it| (it.0, it.1.as_bytes()) == (name, value))
 }
 
-/// Returns whether the header is the ACL `private` of rclone, which sends it when its user has stated no ACL.
-fn is_default_acl(headers: &HeaderMap, name: &HeaderName, value: &HeaderValue) -> bool {
-    name == "x-amz-acl"
-        && value == "private"
-        && get_header(headers, "user-agent").is_some_and(|it| it.starts_with("rclone/"))
-}
-
 /// Returns the decoded keys and values of the query.
 pub(super) fn parse_query(uri: &Uri) -> Vec<(String, String)> {
     Query::try_from_uri(uri).map(|query| query.0).unwrap_or_default()
@@ -134,7 +129,7 @@ fn check_parameters(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result
         }
     }
     for (name, value) in headers {
-        if is_common_header(name.as_str(), value.as_bytes()) || is_default_acl(headers, name, value) {
+        if is_common_header(name.as_str(), value.as_bytes()) {
             continue;
         }
         if is_privacy_header(name) {
