@@ -49,7 +49,7 @@ impl Auditor {
     pub async fn find_versions(self: Arc<Self>, mut versions: Vec<(VolumeId, ReplicaVersion)>) -> Event {
         run_blocking(move || {
             let replicas = &self.context.replicas;
-            versions.retain(|(volume_id, version)| matches!(replicas.find_version(*volume_id, version), Ok(None)));
+            versions.retain(|(volume_id, version)| matches!(replicas.has_version(*volume_id, version), Ok(false)));
             Event::VersionsSearched { missing_versions: versions }
         })
         .await

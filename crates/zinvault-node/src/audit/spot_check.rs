@@ -42,8 +42,7 @@ pub(super) fn build_limited_proofs(
     if request.positions.len() > max_position_count {
         return Err(Refusal::TooLarge);
     }
-    let version = replicas.find_version(request.volume_id, &request.version)?.ok_or(Refusal::NotStored)?;
-    Ok(version.build_chunk_proofs(request.version.prefix.deal_count, &request.positions)?)
+    replicas.build_chunk_proofs(request.volume_id, &request.version, &request.positions)?.ok_or(Refusal::NotStored)
 }
 
 /// Returns whether the refusal `withheld` passes this node's check.

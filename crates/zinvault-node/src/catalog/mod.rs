@@ -19,7 +19,7 @@ use zinvault_seal::content::{Subtree, count_segments};
 use zinvault_store::StoreResult;
 use zinvault_store::history::HistoryStore;
 use zinvault_store::index::{FileIndex, FileKey, IndexEntry};
-use zinvault_store::replica::{ReplicaStore, StoredVersion};
+use zinvault_store::replica::{ReplicaStore, StoredVersion, VersionReader};
 use zinvault_wire::{MAX_FILE_VOLUMES, NEWEST_FILE_VOLUMES, Segment, VolumeLocation};
 
 pub(crate) use self::deals::describe_saved_deal;
@@ -192,21 +192,21 @@ impl Catalog {
         segment_index: u64,
         check_access: AccessCheck<'_>,
     ) -> StoreResult<Result<Segment, Refusal>> {
-        let stored = self.replicas.get_volume(candidate.volume_id)?;
-        for version in stored.iter().flat_map(|stored| stored.versions().iter().rev()) {
-            let Some(entry) = version.deals().get(candidate.deal_index) else { continue };
+        let read_segment = |version: VersionReader<'_>| {
+            let Some(entry) = version.read_entry(candidate.deal_index)? else { return Ok(None) };
             let segment_index = segment_index.min(count_segments(entry.size) - 1);
             let chunks = Subtree::for_segment(entry.size, segment_index)?.chunk_range();
             let positions = entry.first_chunk + chunks.start..entry.first_chunk + chunks.end;
-            if entry.file_id == *file_id && positions.end <= version.chunk_count() {
-                if let Err(refusal) = check_access(candidate.volume_id, entry, positions) {
-                    return Ok(Err(refusal));
-                }
-                let verified = version.read_segment(candidate.deal_index, segment_index)?;
-                return Ok(Ok(Segment { file_size: entry.size, path: verified.path, bytes: verified.content }));
+            if entry.file_id != *file_id || positions.end > version.chunk_count() {
+                return Ok(None);
             }
-        }
-        Ok(Err(Refusal::NotStored))
+            if let Err(refusal) = check_access(candidate.volume_id, &entry, positions) {
+                return Ok(Some(Err(refusal)));
+            }
+            let verified = version.read_segment(candidate.deal_index, segment_index)?;
+            Ok(Some(Ok(Segment { file_size: entry.size, path: verified.path, bytes: verified.content })))
+        };
+        Ok(self.replicas.read_version(candidate.volume_id, read_segment)?.unwrap_or(Err(Refusal::NotStored)))
     }
 }
 

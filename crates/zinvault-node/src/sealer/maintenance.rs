@@ -11,7 +11,7 @@ use zinvault_consensus::ChainView;
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
 use zinvault_ledger::ids::{DealId, Height, VolumeId};
 use zinvault_ledger::saved::SavedProof;
-use zinvault_ledger::volume::ReplicaStatus;
+use zinvault_ledger::volume::{ReplicaStatus, Volume};
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
 
@@ -159,11 +159,23 @@ impl Maintenance {
         for volume_id in sealer.context.replicas.list_volumes() {
             let volume = view.finalized.state.get_volume(volume_id);
             let is_assigned = volume.is_some_and(|volume| volume.find_recorded_version(&sealer.operator_id).is_some());
-            if is_first_pass || !is_assigned || Some(volume_id) == refresh_volume_id {
+            let may_have_work = || !volume.is_some_and(|volume| is_settled_copy(sealer, volume));
+            if (is_first_pass && may_have_work()) || !is_assigned || Some(volume_id) == refresh_volume_id {
                 self.watched_volumes.entry(volume_id).or_insert_with(create_entry);
             }
         }
     }
+}
+
+/// Returns true only if the copy of the final `volume` needs no maintenance. It does not load the copy's log.
+fn is_settled_copy(sealer: &Sealer, volume: &Volume) -> bool {
+    let proven_chunk_count = if volume.is_shard() { 0 } else { volume.saved_prefix.chunk_count };
+    let recorded = volume.find_recorded_version(&sealer.operator_id);
+    let complete_version = recorded.filter(|recorded| recorded.sealed_chunk_count >= volume.prefix.chunk_count);
+    !volume.is_open()
+        && !volume.has_waiting_receipts()
+        && complete_version
+            .is_some_and(|it| sealer.context.replicas.is_settled_copy(volume.id, &it, proven_chunk_count))
 }
 
 /// Returns whether later passes have to visit the volume again.

@@ -10,7 +10,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_net::{Network, Protocol};
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
-use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume};
+use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume, VersionReader};
 use zinvault_store::staging::StagedFile;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
@@ -124,10 +124,12 @@ fn answer_request(
     let read_volume = || replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored);
     Ok(match request.query {
         Query::DealEntries { prefix, first_index } => {
-            let volume = read_volume()?;
-            let deals = volume.find_version_with(&prefix).ok_or(Refusal::NotStored)?.deals();
-            let entry_count = (prefix.deal_count.saturating_sub(first_index) as usize).min(MAX_ITEM_COUNT);
-            Response::DealEntries(deals.iter_from(first_index).take(entry_count).map(|(_, entry)| *entry).collect())
+            let read_entries = |version: VersionReader<'_>| {
+                let deal_indices = (first_index..prefix.deal_count).take(MAX_ITEM_COUNT);
+                let entries = deal_indices.map(|deal_index| version.read_entry(deal_index));
+                if version.has_prefix(&prefix) { entries.collect() } else { Ok(None) }
+            };
+            Response::DealEntries(replicas.read_version(request.volume_id, read_entries)?.ok_or(Refusal::NotStored)?)
         }
         Query::SavedProofs { min_chunk_count } => Response::SavedProofs(
             read_volume()?.list_saved_proofs(min_chunk_count).take(MAX_ITEM_COUNT).cloned().collect(),

@@ -23,6 +23,11 @@ impl VolumeCache {
         Self { budget_bytes, cells: Mutex::default() }
     }
 
+    /// Returns whether the volume is loaded or being loaded.
+    pub fn contains_volume(&self, volume_id: VolumeId) -> bool {
+        self.cells.lock().contains_key(&volume_id)
+    }
+
     /// Returns the only slot of `volume_id`. It is not evicted while the caller holds it.
     pub fn get_or_load(
         &self,

@@ -49,6 +49,10 @@ impl VolumeFiles {
         DataFile { path: self.config().metadata_directory.join(format!("{}.log", self.volume_id)) }
     }
 
+    pub fn get_lookup(&self) -> DataFile {
+        DataFile { path: self.config().metadata_directory.join(format!("{}.lookup", self.volume_id)) }
+    }
+
     pub fn get_damaged_log(&self) -> DataFile {
         DataFile { path: self.get_log().path.with_added_extension(DAMAGED_EXTENSION) }
     }
@@ -84,7 +88,7 @@ impl FileName {
     pub fn parse(name: &str) -> Option<Self> {
         let (volume_id, suffix) = name.split_once('.')?;
         let pack_number = match suffix {
-            "log" | "outboards" => None,
+            "log" | "lookup" | "outboards" => None,
             _ => Some(parse_padded_number(suffix.strip_suffix(".pack")?, 0)?),
         };
         Some(Self { volume_id: parse_padded_number(volume_id, 0)?.try_into().ok()?, pack_number })

@@ -9,12 +9,15 @@ use zinvault_seal::CHUNK_LENGTH;
 use super::allocator::SpaceAllocator;
 use super::extent::PackNumber;
 use super::files::{DataFile, VolumeFiles};
+use super::lookup::{LogStamp, LookupFile};
 use super::volume::{LogRecord, StoredVolume};
 use crate::log_file::{LoadedLog, encode_record, replace_log};
 use crate::{IoContext, StoreResult, durable};
 
 /// A log is rewritten once it exceeds this multiple of its volume's memory.
 const COMPACTION_FACTOR: u64 = 6;
+/// A shorter log is replayed about as fast as a look-up file is read.
+const MIN_LOOKUP_LOG_LENGTH: u64 = 64 << 10;
 
 pub(super) struct VolumeSlot {
     snapshot: RwLock<Arc<StoredVolume>>,
@@ -148,6 +151,15 @@ impl VolumeSlot {
         Ok(())
     }
 
+    /// Writes the look-up file, unless the log is short, is being written or needs healing.
+    pub fn write_lookup_file(&self) -> StoreResult<()> {
+        let Some(log) = self.log.try_lock().filter(|log| log.writer.is_some()) else { return Ok(()) };
+        let volume = self.get_snapshot();
+        let log_stamp = LogStamp::read(&volume.files).filter(|stamp| stamp.length == log.length);
+        let log_stamp = log_stamp.filter(|stamp| stamp.length >= MIN_LOOKUP_LOG_LENGTH);
+        log_stamp.map_or(Ok(()), |log_stamp| LookupFile::write(&volume, log_stamp))
+    }
+
     /// Cuts off what abandoned writers appended to a pack. The caller holds the log's lock, and no writer is open.
     pub fn release_pack_tail(&self, pack_number: PackNumber) -> StoreResult<()> {
         let pack = self.get_snapshot().files.get_pack(pack_number);
@@ -192,6 +204,7 @@ impl VolumeSlot {
         *self.snapshot.write() = Arc::new(StoredVolume::new_empty(files.clone()));
         files.get_log().create_parent_directory()?;
         durable::sync_parent_directory(&files.get_log().path)?;
+        files.get_lookup().remove()?;
         files.get_outboards().remove()?;
         self.list_unreferenced_files(log)?.iter().try_for_each(DataFile::remove)
     }

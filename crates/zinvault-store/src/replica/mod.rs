@@ -12,6 +12,7 @@ mod files;
 mod gap;
 mod hidden_records;
 mod log;
+mod lookup;
 mod read;
 mod recovery;
 mod refresh;
@@ -22,6 +23,7 @@ pub mod test_utils;
 #[cfg(test)]
 mod tests;
 mod version;
+mod version_reads;
 mod volume;
 mod writer;
 
@@ -32,7 +34,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 
@@ -41,7 +43,8 @@ pub use self::deals::DealList;
 use self::extent::PackNumber;
 use self::files::{FileName, StoreEnvironment, VolumeFiles};
 use self::log::{Durability, VolumeSlot};
-pub use self::read::{SealedChunks, VerifiedContent};
+use self::lookup::LookupFile;
+pub use self::read::{SealedChunks, VerifiedContent, VersionReader};
 pub use self::scrub::{Damage, split_positions};
 pub use self::version::{STRIPE_CHUNK_COUNT, StoredVersion};
 use self::volume::LogRecord;
@@ -129,6 +132,63 @@ impl ReplicaStore {
         recorded: &ReplicaVersion,
     ) -> StoreResult<Option<Arc<StoredVersion>>> {
         Ok(self.get_volume(volume_id)?.and_then(|volume| volume.find_version(recorded).cloned()))
+    }
+
+    /// Returns the first result of `read` on the volume's versions, newest first. For a few reads of a volume that may be
+    /// idle, this is far cheaper than [`Self::get_volume`].
+    ///
+    /// If the volume is not loaded, `read` first gets the version in its look-up file. Unless that yields a result, the
+    /// volume is loaded, and `read` gets that version again.
+    pub fn read_version<T>(
+        &self,
+        volume_id: VolumeId,
+        read: impl Fn(VersionReader<'_>) -> StoreResult<Option<T>>,
+    ) -> StoreResult<Option<T>> {
+        let mut lacks_lookup_file = false;
+        if self.contains_volume(volume_id) && !self.cache.contains_volume(volume_id) {
+            let lookup = LookupFile::open(self.get_files(volume_id));
+            if let Some(Ok(Some(result))) = lookup.as_ref().map(|lookup| read(VersionReader(lookup))) {
+                return Ok(Some(result));
+            }
+            lacks_lookup_file = lookup.is_none_or(|lookup| lookup.is_damaged.get());
+        }
+        let Some(slot) = self.find_slot(volume_id)? else { return Ok(None) };
+        if lacks_lookup_file && let Err(error) = slot.write_lookup_file() {
+            tracing::debug!(%error, volume_id, "cannot write a volume's look-up file");
+        }
+        slot.get_snapshot()
+            .versions()
+            .iter()
+            .rev()
+            .find_map(|version| read(version.to_reader()).transpose())
+            .transpose()
+    }
+
+    /// Returns whether [`Self::find_version`] would find `recorded`.
+    pub fn has_version(&self, volume_id: VolumeId, recorded: &ReplicaVersion) -> StoreResult<bool> {
+        Ok(self.read_version(volume_id, |version| Ok(version.is_recorded_as(recorded).then_some(())))?.is_some())
+    }
+
+    /// Builds the proofs of `positions` in the version that a seal record describes, if that is stored.
+    pub fn build_chunk_proofs(
+        &self,
+        volume_id: VolumeId,
+        recorded: &ReplicaVersion,
+        positions: &[u64],
+    ) -> StoreResult<Option<Vec<ChunkProof>>> {
+        self.read_version(volume_id, |version| {
+            let build_proofs = || version.build_chunk_proofs(recorded.prefix.deal_count, positions);
+            version.is_recorded_as(recorded).then(build_proofs).transpose()
+        })
+    }
+
+    /// Returns true only if the volume has nothing but the version `recorded`, and all receipt proofs up to
+    /// `proven_chunk_count`. It reads only the look-up file, and returns false without one.
+    pub fn is_settled_copy(&self, volume_id: VolumeId, recorded: &ReplicaVersion, proven_chunk_count: u64) -> bool {
+        LookupFile::open(self.get_files(volume_id)).is_some_and(|lookup| {
+            VersionReader(&lookup).is_recorded_as(recorded)
+                && lookup.get_settled_chunk_count() >= Some(proven_chunk_count)
+        })
     }
 
     /// Starts a version as a copy of `base`, or without deals if `base` is `None`.

@@ -51,12 +51,15 @@ impl StoredVersion {
 
     /// Recomputes the outboard of deal `deal_index` from the sealed chunks, which must cover the whole file.
     pub fn compute_outboard(&self, deal_index: u32) -> StoreResult<Vec<u8>> {
-        let entry = &self.get_deal(deal_index)?.entry;
+        let entry = &self.to_reader().get_deal(deal_index)?.entry;
         let mut hasher = content::OutboardHasher::default();
         // The file id verifies the chunks. Their stripes may include a damaged neighbor.
         for part in split_positions(entry.first_chunk..entry.end_chunk(), SCAN_CHUNK_COUNT) {
-            let (first_position, mut chunks) = (part.start, self.read_unverified(part)?);
-            unseal_runs(&mut self.split_into_runs(first_position, &mut chunks)?, self.files.config().seal_rounds);
+            let (first_position, mut chunks) = (part.start, self.to_reader().read_unverified(part)?);
+            unseal_runs(
+                &mut self.to_reader().split_into_runs(first_position, &mut chunks)?,
+                self.files.config().seal_rounds,
+            );
             let padded = chunks.as_flattened();
             hasher.update(&padded[..padded.len().min((entry.size - hasher.size()) as usize)]);
         }
@@ -70,20 +73,20 @@ impl StoredVersion {
     /// Reads every byte that this version does not share with `intact_version`, and lists what is damaged.
     pub fn find_damage(&self, intact_version: Option<&Self>) -> StoreResult<Damage> {
         let shared = intact_version.map(|version| self.compute_delta(version)).unwrap_or_default();
-        let first_position = self.get_stripe_positions(shared.kept_chunk_count).start;
+        let first_position = self.to_reader().get_stripe_positions(shared.kept_chunk_count).start;
         let mut damage = Damage::default();
         for part in split_positions(first_position..self.chunk_count(), SCAN_CHUNK_COUNT) {
-            match self.read_and_hash(part.clone()) {
+            match self.to_reader().read_and_hash(part.clone()) {
                 Ok(sealed) => {
-                    let stripes = self.list_mismatched_stripes(part.start, &sealed.leaves);
-                    stripes.for_each(|stripe| damage.add_positions(stripe));
+                    let stripes = self.to_reader().list_mismatched_stripes(part.start, &sealed.leaves)?;
+                    stripes.into_iter().for_each(|stripe| damage.add_positions(stripe));
                 }
                 Err(error) if error.is_data_loss() => damage.add_positions(part),
                 Err(error) => return Err(error),
             }
         }
         for deal_index in shared.kept_deal_count..self.deals().deal_count() {
-            let first_chunk = self.get_deal(deal_index)?.entry.first_chunk;
+            let first_chunk = self.to_reader().get_deal(deal_index)?.entry.first_chunk;
             if self.has_gap(first_chunk..first_chunk + 1) {
                 continue;
             }
@@ -104,12 +107,13 @@ impl ReplicaStore {
     pub fn heal_chunks(&self, version: &StoredVersion, first_position: u64, plaintext: Vec<Chunk>) -> StoreResult<()> {
         let mut chunks = plaintext;
         let positions = first_position..first_position + chunks.len() as u64;
-        version.check_positions(&positions)?;
+        version.to_reader().check_positions(&positions)?;
         let seal_rounds = version.files.config().seal_rounds;
-        let leaves = seal_runs(&mut version.split_into_runs(first_position, &mut chunks)?, seal_rounds);
+        let leaves = seal_runs(&mut version.to_reader().split_into_runs(first_position, &mut chunks)?, seal_rounds);
         let start = first_position.next_multiple_of(STRIPE_CHUNK_COUNT).min(positions.end);
-        let mut mismatches = version.list_mismatched_stripes(start, &leaves[(start - first_position) as usize..]);
-        ensure_argument(mismatches.all(|stripe| stripe.end > positions.end), || {
+        let mismatches =
+            version.to_reader().list_mismatched_stripes(start, &leaves[(start - first_position) as usize..])?;
+        ensure_argument(mismatches.iter().all(|stripe| stripe.end > positions.end), || {
             format!("the plaintext for positions {positions:?} does not seal to replica root {}", version.root())
         })?;
         let slot = self.get_slot(version.volume_id())?;
@@ -133,7 +137,7 @@ impl ReplicaStore {
         slot.get_snapshot().check_version(version)?;
         let file = version.files.get_outboards();
         for (deal_index, outboard) in outboards {
-            let deal = version.get_deal(*deal_index)?;
+            let deal = version.to_reader().get_deal(*deal_index)?;
             content::verify_outboard(&deal.entry.file_id, deal.entry.size, outboard)?;
             file.write_at(deal.outboard_offset, outboard)?;
         }

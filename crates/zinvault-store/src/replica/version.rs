@@ -115,24 +115,11 @@ impl StoredVersion {
             .map(move |extent| extent.clip(start, end))
     }
 
-    /// Returns the positions of the stripe that contains `position`.
-    pub(super) fn get_stripe_positions(&self, position: u64) -> Range<u64> {
-        let start = position - position % STRIPE_CHUNK_COUNT;
-        start..self.chunk_count().min(start + STRIPE_CHUNK_COUNT)
-    }
-
-    pub(super) fn check_positions(&self, positions: &Range<u64>) -> StoreResult<()> {
-        let (volume_id, chunk_count) = (self.volume_id(), self.chunk_count());
-        ensure_argument(positions.start <= positions.end && positions.end <= chunk_count, || {
-            format!("positions {positions:?} are outside the {chunk_count} sealed chunks of volume {volume_id}")
-        })
-    }
-
     /// Builds version `number` from this one and `delta`.
     pub(super) fn apply_delta(&self, number: VersionNumber, delta: &VersionDelta) -> StoreResult<Self> {
         let VersionDelta { kept_deal_count, kept_chunk_count, .. } = *delta;
         delta.check_ranges()?;
-        self.check_positions(&(0..kept_chunk_count))?;
+        self.to_reader().check_positions(&(0..kept_chunk_count))?;
         ensure_argument(kept_deal_count <= self.deals.deal_count(), || {
             format!("kept_deal_count {kept_deal_count} exceeds deal_count {}", self.deals.deal_count())
         })?;

@@ -62,9 +62,7 @@ impl StoredVolume {
 
     /// Finds the version that a seal record describes.
     pub fn find_version(&self, recorded: &ReplicaVersion) -> Option<&Arc<StoredVersion>> {
-        self.versions
-            .iter()
-            .rfind(|version| version.root() == recorded.replica_root && version.deals().starts_with(&recorded.prefix))
+        self.versions.iter().rfind(|version| version.to_reader().is_recorded_as(recorded))
     }
 
     /// Among the versions whose deals start with `prefix`, finds the latest one that has sealed the most of it.
