@@ -19,10 +19,12 @@ use zinvault_holder::batching::compute_batch_interval_ms;
 use zinvault_ledger::Hash;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
+use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditAnswer, KeyedDeal, OperatorAction, SealRecord};
+use zinvault_ledger::state::State;
 use zinvault_ledger::storage_estimate::compute_required_hit_count;
 use zinvault_ledger::test_utils::{self, TestChain, derive_operator_id};
 use zinvault_ledger::transition::{BlockTemplate, BuiltBlock};
@@ -48,13 +50,17 @@ pub struct Generator {
 
 impl Generator {
     pub fn new() -> Self {
-        Self::with_volumes(VOLUME_COUNT, Parameters::production(), |_| None)
+        Self::with_state(
+            |genesis| test_utils::build_state_with_full_volumes(genesis, VOLUME_COUNT),
+            Parameters::production(),
+            |_| None,
+        )
     }
 
-    /// Starts from a state with `volume_count` full volumes of `parameters.volume_bytes`.
+    /// Starts from the result of `build_state`.
     /// `find_address` gives the address of each reachable operator, by its index.
-    pub fn with_volumes(
-        volume_count: usize,
+    pub fn with_state(
+        build_state: impl FnOnce(&Genesis) -> State,
         parameters: Parameters,
         find_address: impl Fn(usize) -> Option<SocketAddr>,
     ) -> Self {
@@ -68,7 +74,7 @@ impl Generator {
             founder.profile.p2p_address = find_address(index).map_or("none".to_owned(), |address| address.to_string());
         }
         let mut chain = TestChain::from_genesis(genesis);
-        chain.state = test_utils::build_state_with_full_volumes(&chain.genesis, volume_count);
+        chain.state = build_state(&chain.genesis);
         Self { chain, rng: StdRng::seed_from_u64(1), last_handover_height: 0 }
     }
 

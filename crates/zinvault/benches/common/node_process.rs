@@ -22,7 +22,7 @@ use zinvault_store::chain::ValueFile;
 
 /// The one-way delay of every link between peers. HTTP has none.
 pub const LINK_DELAY_MS: u64 = 200;
-const TIMEOUT: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(1_800);
 
 /// The process stops when this is dropped.
 pub struct NodeProcess {

@@ -1,7 +1,7 @@
 //! Measures one real node whose data directory holds the ledger and file index of many deals. Prints one JSON object.
 //!
 //! The network has 600 voters. The node restarts just before its next snapshot, so it replays the most blocks, and it
-//! has three real peers. The other voters only report their status. It is an observer. The files go under
+//! has three real peers. The other voters report their status and have nothing to download. It is an observer. The files go under
 //! `TMPDIR`, which must be on a disk. Linux only.
 
 #[path = "../common/mod.rs"]
@@ -20,6 +20,7 @@ use zinvault_client::wire::LookupRequest;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
+use zinvault_ledger::test_utils::build_aged_state;
 use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::index::test_utils::*;
@@ -48,6 +49,9 @@ struct Arguments {
     /// The look-ups of each kind.
     #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
     lookups: u32,
+    /// The part of the stand-in voters that claim the last final block and never answer a request for it.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    silent_percent: u8,
     /// Passed by Cargo.
     #[arg(long, hide = true)]
     bench: bool,
@@ -66,7 +70,8 @@ async fn main() -> Result<()> {
     zinvault::process::raise_file_limit();
     let listeners = (FIRST_STAND_IN_INDEX..OPERATOR_COUNT).map(|_| TcpListener::bind("127.0.0.1:0"));
     let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
-    let workload = fill_directories(directory.path(), &Arguments::parse(), &listeners)?;
+    let arguments = Arguments::parse();
+    let workload = fill_directories(directory.path(), &arguments, &listeners)?;
     let peers = (2..)
         .zip(PEER_NAMES)
         .map(|(key_index, name)| NodeProcess::start(directory.path(), name, key_index, Role::Observer, None));
@@ -75,6 +80,7 @@ async fn main() -> Result<()> {
     for (key_index, listener) in (FIRST_STAND_IN_INDEX..).zip(listeners) {
         stand_in_voters::start_voter(
             key_index,
+            key_index % 100 < arguments.silent_percent.into(),
             listener,
             &workload.final_state,
             peers[0].config.devnet.clone(),
@@ -96,6 +102,7 @@ async fn main() -> Result<()> {
         "uncached_restart": measure_restart(&mut node, &workload, false).await?,
         "cached_restart": measure_restart(&mut node, &workload, true).await?,
     });
+    report["restarted_memory_mib"] = json!(read_process_counter(node.info.pid, "status", "VmRSS").map(|kib| kib >> 10));
     report["join"] = measure_join(directory.path(), &peers, &workload).await?;
     // Their 600 threads would compete with the node and with the timing of its look-ups.
     voter_tasks.shutdown().await;
@@ -119,10 +126,14 @@ fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpLis
     let volume_bytes = arguments.deals.div_ceil(arguments.volumes) * MEAN_FILE_BYTES;
     let parameters = Parameters { volume_bytes, ..Parameters::production() };
     let find_address = |index: usize| listeners[index.checked_sub(FIRST_STAND_IN_INDEX)?].local_addr().ok();
-    let mut generator = Generator::with_volumes(arguments.volumes as usize, parameters, find_address);
+    let mut generator = Generator::with_state(
+        |genesis| build_aged_state(genesis, arguments.volumes as usize),
+        parameters,
+        find_address,
+    );
     std::fs::write(directory.join("genesis.json"), generator.chain.genesis.to_json())?;
 
-    let volumes = generator.chain.state.list_volumes().filter(|volume| !volume.is_founding());
+    let volumes = generator.chain.state.list_volumes().filter(|volume| !volume.is_founding() && !volume.is_shard());
     let volumes: Vec<_> =
         volumes.map(|volume| (volume.id, volume.prefix.deal_count)).filter(|&(_, count)| count > 0).collect();
     fill_index(&directory.join("measured/index"), &volumes)?;

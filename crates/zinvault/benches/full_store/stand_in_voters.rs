@@ -1,11 +1,11 @@
-//! Voters that listen on loopback ports and only answer status requests, so that a restarted node can sample them.
+//! Voters that listen on loopback ports and report their status, so that a restarted node can sample them.
 
 use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
-use zinvault_consensus::{Message, Status};
+use zinvault_consensus::{Message, Response, Status};
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::derive_operator_keyring;
@@ -13,8 +13,11 @@ use zinvault_net::faults::FaultConfig;
 use zinvault_net::{Network, NetworkConfig};
 
 /// Replaces `listener` by test operator `key_index`, whose last final block has `state`. It runs in `tasks`.
+///
+/// Unless `is_silent`, it refuses each request. A joining node waits for a timeout at each silent voter that it asks.
 pub fn start_voter(
     key_index: usize,
+    is_silent: bool,
     listener: TcpListener,
     state: &State,
     faults: Option<FaultConfig>,
@@ -40,8 +43,15 @@ pub fn start_voter(
     tasks.spawn(async move {
         loop {
             let message = network.next_direct_message().await;
-            if let Ok(Message::Status { expects_reply: true, .. }) = Message::decode(&message.body) {
-                network.send(message.peer, reply.encode());
+            match Message::decode(&message.body) {
+                Ok(Message::Status { expects_reply: true, .. }) => network.send(message.peer, reply.encode()),
+                Ok(Message::Request(request)) if !is_silent => {
+                    network.send(
+                        message.peer,
+                        Message::Response { request, response: Response::Unavailable.into() }.encode(),
+                    );
+                }
+                _ => {}
             }
         }
     });
