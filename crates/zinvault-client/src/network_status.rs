@@ -11,6 +11,7 @@ use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::light::{TrustedVoters, verify_ancestor};
 use zinvault_ledger::signers::{Signer, SignerSet};
 use zinvault_ledger::standby::ProtectionCounts;
+use zinvault_ledger::state::RepairCapacity;
 
 use crate::chain::ChainStatus;
 use crate::transport::{CallError, Node};
@@ -51,6 +52,8 @@ pub struct NetworkStatus {
     pub pause_reason: Option<String>,
     /// What keeps the volumes if their three holders are lost. It is the median of the operators' unproven reports.
     pub volumes_by_protection: Option<ProtectionCounts>,
+    /// How fast the network can repair the loss of a tenth. It is the median of the operators' unproven reports.
+    pub repair_capacity: Option<RepairCapacity>,
 }
 
 impl Client {
@@ -161,10 +164,13 @@ impl Client {
         let synced_voters: Vec<_> = futures::future::join_all(lookups).await.into_iter().flatten().collect();
         let pause_reason = explain_pause(voters, &synced_voters);
         let synced_reports = reports.iter().map(|(_, report)| report).filter(|report| report.synced);
+        let mut capacities = Vec::from_iter(synced_reports.clone().filter_map(|report| report.repair_capacity));
+        capacities.sort_by_key(|capacity| (capacity.repair_seconds, capacity.get_room_bytes()));
         let mut counts = Vec::from_iter(synced_reports.filter_map(|report| report.volumes_by_protection));
         counts.sort_by_key(|counts| (counts.none, counts.standbys, counts.parity));
         Ok(NetworkStatus {
             volumes_by_protection: counts.get(counts.len() / 2).copied(),
+            repair_capacity: capacities.get(capacities.len() / 2).copied(),
             network_id: self.network().id(),
             tip_height,
             finalized_height,

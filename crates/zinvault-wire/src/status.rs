@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zinvault_ledger::ids::{Height, NetworkId};
 use zinvault_ledger::standby::ProtectionCounts;
+use zinvault_ledger::state::RepairCapacity;
 
 /// Answers `GET` with JSON, even while the node is catching up.
 pub const STATUS_PATH: &str = "/v1/status";
@@ -19,4 +20,6 @@ pub struct NodeReport {
     pub pause_reason: Option<String>,
     /// As of the last final block. The first release does not report it.
     pub volumes_by_protection: Option<ProtectionCounts>,
+    /// As of the last final block. Earlier releases, and networks of three operators, do not report it.
+    pub repair_capacity: Option<RepairCapacity>,
 }

@@ -179,6 +179,7 @@ async fn get_report(State(operator): State<Operator>) -> Json<NodeReport> {
     Json(NodeReport {
         network_id: operator.network.genesis.compute_network_id(),
         volumes_by_protection: None,
+        repair_capacity: None,
         synced: true,
         tip_height: operator.network.chain.lock().get_tip().height,
         pause_reason: (operator.get_behavior() == Behavior::ReportsPause).then(|| "the mock has halted".into()),

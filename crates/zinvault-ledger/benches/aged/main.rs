@@ -107,9 +107,12 @@ fn measure_state(volume_count: u64, path: &Path, failed_count: usize) {
         load.cpu_ms,
         encoding.wall_ms
     );
-    network.chain.state = state;
+    network.chain.state = state.clone();
     let mut workload = Workload::new(network);
     measure_blocks("peak load", &mut workload, PEAK_BLOCK_COUNT);
+    let delta = workload.get_state().encode_snapshot_delta(&state, usize::MAX).unwrap();
+    println!("    snapshot delta over these blocks: {} kB", borsh::object_length(&delta).unwrap() / 1_000);
+    drop((state, delta));
     workload.stop_operators(failed_count);
     measure_blocks(&format!("{failed_count} operators fail"), &mut workload, FAILURE_BLOCK_COUNT);
 }

@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use super::id_window::IdWindow;
-use super::merkle_map::{MapKey, MapProof, MapValue, MerkleMap};
+use super::merkle_map::{MapKey, MapProof, MapValue};
 use super::recent_ids::RecentIds;
 use super::snapshot_length::{read_snapshot_prefix, verify_snapshot_length};
-use super::volume_entry::{VOLUME_BATCH_LENGTH, VolumeEntry};
+use super::volume_entry::VolumeEntry;
 use super::{Constants, Globals, State};
 use crate::account::Account;
 use crate::codec::{DecodeError, hash_and_measure, hash_value};
@@ -170,10 +170,14 @@ impl State {
 
     /// Encodes the whole state in the format of the tip's version. Equal states give equal bytes.
     pub fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.write_snapshot_prefix(writer)?;
+        self.write_snapshot_body(writer)
+    }
+
+    pub(super) fn write_snapshot_body(&self, writer: &mut impl Write) -> io::Result<()> {
         let Self { globals, accounts, operators, volumes, recent_ids, .. } = self;
         let version = self.protocol_version();
         let maps = (InVersion(version, accounts), InVersion(version, operators), InVersion(version, volumes));
-        self.write_snapshot_prefix(writer)?;
         (InVersion(version, globals), maps).serialize(writer)?;
         if version == 1 { recent_ids.deals.serialize(writer) } else { recent_ids.serialize(writer) }
     }
@@ -193,20 +197,31 @@ impl State {
 
     /// Decodes all of `reader` and checks that it is the state after `header`, which the caller has verified.
     pub fn read_snapshot(genesis: &Genesis, header: &Header, reader: &mut dyn Read) -> Result<Self, SnapshotError> {
-        let mut reader = io::BufReader::with_capacity(1 << 16, reader);
-        read_snapshot_prefix(header, &mut reader)?;
-        let state = Self::read_unverified_snapshot(genesis, header, &mut reader);
-        let mut state = state.map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        check_root(&state.compute_root_parts(), header.state_root)?;
-        state.rebuild_index();
-        Ok(state)
+        Self::read_unverified_snapshot(genesis, header, reader)?.verify_and_index(header)
     }
 
-    fn read_unverified_snapshot(genesis: &Genesis, header: &Header, reader: &mut impl Read) -> io::Result<Self> {
+    pub(super) fn verify_and_index(mut self, header: &Header) -> Result<Self, SnapshotError> {
+        check_root(&self.compute_root_parts(), header.state_root)?;
+        self.rebuild_index();
+        Ok(self)
+    }
+
+    pub(super) fn read_unverified_snapshot(
+        genesis: &Genesis,
+        header: &Header,
+        reader: &mut dyn Read,
+    ) -> Result<Self, SnapshotError> {
+        let mut reader = io::BufReader::with_capacity(1 << 16, reader);
+        read_snapshot_prefix(header, &mut reader)?;
+        let state = Self::read_snapshot_body(genesis, header, &mut reader);
+        Ok(state.map_err(|error| DecodeError::Malformed(error.to_string()))?)
+    }
+
+    pub(super) fn read_snapshot_body(genesis: &Genesis, header: &Header, reader: &mut impl Read) -> io::Result<Self> {
         let version = header.protocol_version;
         let mut globals = Globals::read_layout(version, reader)?;
         let (accounts, operators) = (Layout::read_layout(version, reader)?, Layout::read_layout(version, reader)?);
-        let volumes = MerkleMap::read_in_parallel(version, reader, VOLUME_BATCH_LENGTH, VolumeEntry::pack_if_idle)?;
+        let volumes = VolumeEntry::read_map(version, reader)?;
         let recent_ids = match version {
             1 => IdWindow::deserialize_reader(reader)?.into(),
             _ => RecentIds::deserialize_reader(reader)?,

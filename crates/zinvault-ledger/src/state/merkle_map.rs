@@ -242,6 +242,17 @@ impl<K: MapKey, V: Clone + Layout> MerkleMap<K, V> {
         }
     }
 
+    /// Inserts the entries of `other`, with their cached hashes.
+    pub(crate) fn extend_from(&mut self, other: &Self) {
+        let mut stack = Vec::from_iter(&other.root);
+        while let Some(node) = stack.pop() {
+            match &node.content {
+                Content::Entry(key, _) => drop(self.insert_node(*key, node.clone())),
+                Content::Branch(_, children) => stack.extend(children),
+            }
+        }
+    }
+
     fn insert_node(&mut self, key: K, entry: Arc<Node<K, V>>) -> Option<Arc<V>> {
         let Some(root) = &mut self.root else {
             self.root = Some(entry);

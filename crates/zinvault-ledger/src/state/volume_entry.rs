@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::sync::OnceLock;
 
 use super::State;
+use super::merkle_map::MerkleMap;
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
 use crate::layout::Layout;
 use crate::parallel::map_in_parallel;
@@ -19,7 +20,7 @@ const PACKING_PERIOD_BLOCKS: u32 = 1_024;
 /// Above half a million ids, the period grows instead of the work of a block.
 const MAX_EXAMINED_VOLUMES_PER_BLOCK: u32 = 512;
 const PREFETCH_BATCH_LENGTH: usize = 256;
-pub(super) const VOLUME_BATCH_LENGTH: usize = 512;
+const VOLUME_BATCH_LENGTH: usize = 512;
 
 /// What the passes over parity groups and over the whole archive read of a volume. It is never packed.
 #[derive(Debug, Clone, Copy)]
@@ -92,7 +93,12 @@ impl VolumeEntry {
         Self { summary: VolumeSummary::new(&volume), packed: None, decoded: Box::new(volume).into() }
     }
 
-    pub(super) fn pack_if_idle(volume: &Volume) -> Self {
+    /// Reads a map of volumes, and packs the idle ones.
+    pub(super) fn read_map(version: ProtocolVersion, reader: &mut impl Read) -> io::Result<MerkleMap<VolumeId, Self>> {
+        MerkleMap::read_in_parallel(version, reader, VOLUME_BATCH_LENGTH, Self::pack_if_idle)
+    }
+
+    fn pack_if_idle(volume: &Volume) -> Self {
         if is_packable(volume) { Self::pack(volume) } else { Self::new(volume.clone()) }
     }
 

@@ -49,6 +49,7 @@ mod withholding;
 
 use zinvault_seal::merkle;
 
+pub(crate) use self::assignment::find_weighted_median;
 pub(crate) use self::attestations::find_scan_time_ms;
 pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_block};
 pub use self::candidate::{verify_candidate, verify_ticket_record};

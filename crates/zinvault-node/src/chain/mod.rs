@@ -134,6 +134,7 @@ impl RestoredChain {
         })?;
         context.spawn_service("peer-selection", peers::follow_ledger(context.clone()));
         context.spawn_service("chain-monitor", monitor::report_progress(context.clone()));
+        context.spawn_service("repair-capacity", monitor::report_repair_capacity(context.clone()));
         backfill::spawn(context);
         Ok(())
     }

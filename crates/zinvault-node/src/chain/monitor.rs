@@ -66,6 +66,31 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
     }
 }
 
+/// Publishes the repair capacity of the last final block once in each time unit, and logs each change of its warning.
+pub(super) async fn report_repair_capacity(context: Arc<NodeContext>) -> anyhow::Result<()> {
+    let metrics = &context.metrics;
+    let repair_time = metrics.register_gauge("repair_time_seconds", "Estimated time to repair the loss of a tenth");
+    let stored_bytes = metrics.register_gauge("archive_bytes", "Saved bytes of clients, counted once");
+    let room_bytes = metrics.register_gauge("archive_room_bytes", "Further bytes that can be repaired in 15 minutes");
+    let is_near_limit =
+        metrics.register_gauge("archive_near_limit", "1 from 80% of what can be repaired in 15 minutes");
+    let mut previous_warning = None;
+    loop {
+        let capacity = context.chain.get_view().finalized.state.estimate_repair_capacity();
+        let values = capacity.map_or([0; 3], |it| [it.repair_seconds, it.stored_bytes, it.get_room_bytes()]);
+        for (gauge, value) in [&repair_time, &stored_bytes, &room_bytes].into_iter().zip(values) {
+            gauge.set(value.try_into().unwrap_or(i64::MAX));
+        }
+        let warning = capacity.and_then(|capacity| capacity.find_warning());
+        is_near_limit.set(warning.is_some().into());
+        if let Some((warning, capacity)) = warning.zip(capacity).filter(|_| warning != previous_warning) {
+            tracing::warn!(capacity.repair_seconds, capacity.stored_bytes, capacity.max_stored_bytes, "{warning}");
+        }
+        previous_warning = warning;
+        tokio::time::sleep(context.time_unit()).await;
+    }
+}
+
 fn count_replaced_blocks(previous: &ChainView, view: &ChainView) -> usize {
     let replaced_blocks = previous.recent_blocks.iter().rev().take_while(|block| {
         let height = block.header().height;

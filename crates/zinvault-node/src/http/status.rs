@@ -52,6 +52,7 @@ pub(super) struct NodeStatus {
     voter_weight: u64,
     /// As of the last final block.
     volumes_by_protection: ProtectionCounts,
+    repair_capacity: Option<zinvault_ledger::state::RepairCapacity>,
     network_id: NetworkId,
     operator_id: Option<OperatorId>,
     version: &'static str,
@@ -100,6 +101,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
         index_complete: context.catalog.is_index_complete(),
         voter_weight: voter.map_or(0, |(_, voter)| voter.weight),
         volumes_by_protection: view.finalized.state.count_volumes_by_protection(),
+        repair_capacity: view.finalized.state.estimate_repair_capacity(),
         network_id: context.network_id,
         operator_id: context.operator_id,
         version: env!("CARGO_PKG_VERSION"),

@@ -5,6 +5,7 @@
 //! | `journal` | blocks that are not final, and the signer's round state | until final |
 //! | `blocks/` | final blocks with their batches and results | until pruned |
 //! | `snapshot` | the state after one final block | the latest |
+//! | `snapshot-deltas` | the changes from a large `snapshot` to later final blocks | until the next whole snapshot |
 //! | `headers`, `accumulator` | final headers and the Merkle nodes over them | recent ones, and those of kept segments |
 //! | `proofs/` | one finality proof for each past voter set | the same |
 //! | `page-roots` | the Merkle nodes over pages of headers | always |
@@ -22,6 +23,7 @@ mod positioned_file;
 mod reserve;
 mod segment_map;
 mod snapshot;
+mod snapshot_deltas;
 #[cfg(test)]
 mod tests;
 mod value_file;
@@ -56,11 +58,16 @@ use journal::Journal;
 use reserve::Reserve;
 use segment_map::SegmentMap;
 use snapshot::SnapshotFile;
+use snapshot_deltas::Checkpoint;
 
 /// The latest snapshot and the one before it are always served.
 const MIN_SERVED_SNAPSHOT_COUNT: usize = 2;
 /// Older ones are served while peers keep reading them.
 const MAX_SERVED_SNAPSHOT_COUNT: usize = 4;
+/// A peer's request replaces a snapshot file with more deltas than this.
+const MAX_SERVED_LAG_DELTAS: u64 = 3;
+/// A shorter snapshot is written whole each time, since a delta has all accounts and operators anyway.
+const MIN_DELTA_BASE_LENGTH: u64 = 32 << 20;
 
 /// A final block with the results of applying it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,6 +86,7 @@ pub struct ChainStore {
     /// The ids of the voter sets for which a read found no proof.
     pub missing_proofs: MissingKeys,
     snapshot_path: PathBuf,
+    delta_path: PathBuf,
     genesis_parameters: Parameters,
     retained_block_count: Option<u64>,
     reserve: Reserve,
@@ -91,7 +99,9 @@ pub struct ChainStore {
     latest_proof: RwLock<Option<Arc<FinalityProof>>>,
     /// Newest first.
     snapshots: RwLock<VecDeque<Arc<SnapshotFile>>>,
-    snapshot_writer: Mutex<()>,
+    /// Locked while a snapshot or a delta is written.
+    checkpoint: Mutex<Option<Checkpoint>>,
+    min_delta_base_length: u64,
     skipped_height: AtomicU64,
 }
 
@@ -108,6 +118,7 @@ impl ChainStore {
             missing_headers: MissingKeys::default(),
             missing_proofs: MissingKeys::default(),
             snapshot_path: directory.join("snapshot"),
+            delta_path: directory.join("snapshot-deltas"),
             genesis_parameters: genesis.parameters.clone(),
             retained_block_count,
             reserve: Reserve::open(directory)?,
@@ -118,13 +129,15 @@ impl ChainStore {
             kept_segments: positioned_file::PositionedFile::open_or_create(&directory.join("kept-segments"))?,
             latest_proof: RwLock::default(),
             snapshots: RwLock::default(),
-            snapshot_writer: Mutex::default(),
+            checkpoint: Mutex::default(),
+            min_delta_base_length: MIN_DELTA_BASE_LENGTH,
             skipped_height: AtomicU64::new(0),
         };
         let snapshot = store.load_snapshot(genesis)?;
-        let final_blocks = store.load_final_blocks()?;
+        let snapshot_height = snapshot.as_ref().map_or(0, |snapshot| snapshot.state.height());
+        let final_blocks = store.load_final_blocks(snapshot_height)?;
         let mut journal = store.journal.lock();
-        journal.release_blocks(store.get_snapshot_height() + final_blocks.len() as u64);
+        journal.release_blocks(snapshot_height + final_blocks.len() as u64);
         while !journal.is_appendable {
             store.blocks.sync()?;
             match journal.compact() {
@@ -141,16 +154,17 @@ impl ChainStore {
         let Some(file) = SnapshotFile::open(&self.snapshot_path)? else {
             return Ok(None);
         };
-        let snapshot = file.load_snapshot(genesis).inspect_err(|error| tracing::warn!(%error, "ignoring the snapshot"));
-        if snapshot.is_ok() {
-            self.snapshots.write().push_front(Arc::new(file));
-        }
-        Ok(snapshot.ok().map(Arc::new))
+        let checkpoint = Checkpoint::load(&file, &self.delta_path, genesis);
+        let Ok(checkpoint) = checkpoint.inspect_err(|error| tracing::warn!(%error, "ignoring the snapshot")) else {
+            return Ok(None);
+        };
+        self.snapshots.write().push_front(Arc::new(file));
+        Ok(Some(self.checkpoint.lock().insert(checkpoint).snapshot.clone()))
     }
 
-    fn load_final_blocks(&self) -> StoreResult<Vec<FinalBlock>> {
+    fn load_final_blocks(&self, snapshot_height: Height) -> StoreResult<Vec<FinalBlock>> {
         let mut blocks = Vec::new();
-        for height in self.get_snapshot_height() + 1.. {
+        for height in snapshot_height + 1.. {
             let Some(block) = self.read_final_block(height)? else { break };
             // After a crash of the process, a readable block may be in the page cache only.
             self.blocks.mark_unsynced(height);
@@ -172,7 +186,7 @@ impl ChainStore {
         match write {
             StoreWrite::Journal(record) => self.journal.lock().append_record(record),
             StoreWrite::Finalize { blocks, proof } => self.append_final_blocks(blocks, proof),
-            StoreWrite::Snapshot(snapshot) => self.replace_snapshot(snapshot),
+            StoreWrite::Snapshot(snapshot) => self.write_checkpoint(snapshot, true),
             StoreWrite::InstallSnapshot(snapshot) => {
                 self.headers.write_header(&snapshot.anchor.signed_header)?;
                 // With the peaks, the paths of later blocks need none of the skipped headers.
@@ -182,7 +196,7 @@ impl ChainStore {
                     .list_peak_nodes()
                     .try_for_each(|(id, node)| self.headers.write_node(id, node))?;
                 self.write_handover_proof(&snapshot.anchor.proof)?;
-                self.replace_snapshot(snapshot)?;
+                self.write_checkpoint(snapshot, false)?;
                 self.skipped_height.store(snapshot.state.height(), Ordering::Release);
                 self.advance_final_height(&snapshot.anchor.proof)
             }
@@ -238,15 +252,35 @@ impl ChainStore {
         Ok(())
     }
 
-    fn replace_snapshot(&self, snapshot: &Snapshot) -> StoreResult<()> {
-        let _writer = self.snapshot_writer.lock();
-        let height = snapshot.state.height();
-        if height <= self.get_snapshot_height() {
+    /// Makes `snapshot` the start of a restart: through a delta if `allows_delta` and the snapshot file is large.
+    fn write_checkpoint(&self, snapshot: &Arc<Snapshot>, allows_delta: bool) -> StoreResult<()> {
+        let mut checkpoint = self.checkpoint.lock();
+        if checkpoint.as_ref().is_some_and(|it| snapshot.state.height() <= it.snapshot.state.height()) {
             return Ok(());
         }
         self.blocks.sync()?;
         self.headers.sync()?;
-        let file = Arc::new(SnapshotFile::create(&self.snapshot_path, snapshot)?);
+        let file_length = self.snapshots.read().front().map_or(0, |file| file.info.length);
+        if let Some(checkpoint) =
+            checkpoint.as_mut().filter(|_| allows_delta && file_length >= self.min_delta_base_length)
+            && checkpoint.append_delta(&self.delta_path, snapshot, file_length)?
+        {
+            return Ok(());
+        }
+        self.replace_snapshot(&mut checkpoint, snapshot.clone())
+    }
+
+    /// Replaces a snapshot file that lags by several deltas, so that a peer need not download the blocks of hours.
+    fn refresh_served_snapshot(&self) -> StoreResult<()> {
+        let Some(mut checkpoint) = self.checkpoint.try_lock() else { return Ok(()) };
+        let lagging = checkpoint.as_ref().filter(|it| it.delta_count > MAX_SERVED_LAG_DELTAS);
+        let Some(snapshot) = lagging.map(|it| it.snapshot.clone()) else { return Ok(()) };
+        self.replace_snapshot(&mut checkpoint, snapshot)
+    }
+
+    fn replace_snapshot(&self, checkpoint: &mut Option<Checkpoint>, snapshot: Arc<Snapshot>) -> StoreResult<()> {
+        let file = Arc::new(SnapshotFile::create(&self.snapshot_path, &snapshot)?);
+        *checkpoint = Some(Checkpoint::without_deltas(snapshot.clone()));
         let mut snapshots = self.snapshots.write();
         snapshots.push_front(file);
         let kept_count = snapshots.len().min(MIN_SERVED_SNAPSHOT_COUNT);
@@ -256,6 +290,7 @@ impl ChainStore {
         // Closing a replaced file frees its space, which can take long.
         drop(snapshots);
         drop(older_files);
+        durable::remove_optional_file(&self.delta_path)?;
         self.blocks.delete_below(self.find_retention_start(0, &snapshot.state))?;
         self.reserve.refill()
     }
@@ -351,6 +386,9 @@ impl ChainReader for ChainStore {
     }
 
     fn read_snapshot_info(&self) -> StoreResult<Option<SnapshotInfo>> {
+        if let Err(error) = self.refresh_served_snapshot() {
+            tracing::warn!(%error, "cannot write a newer snapshot for a peer");
+        }
         Ok(self.snapshots.read().front().map(|snapshot| snapshot.info.clone()))
     }
 

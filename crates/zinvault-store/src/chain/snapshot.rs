@@ -8,14 +8,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use zinvault_consensus::{Snapshot, SnapshotInfo};
 use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::Height;
-use zinvault_ledger::state::State;
+use zinvault_ledger::state::{SnapshotDelta, State};
 
 use super::positioned_file::{PositionedFile, encode_frame};
 use crate::{IoContext, StoreError, StoreResult};
 
 /// The bytes that are buffered, written and synced at a time.
-const PART_LENGTH: usize = 4 << 20;
+pub(super) const PART_LENGTH: usize = 4 << 20;
 
 /// Syncs each write. A vote's sync could otherwise wait for the file system to flush a whole snapshot.
 struct SyncingWriter<'a>(&'a File);
@@ -79,11 +80,14 @@ impl SnapshotFile {
         self.file.read_bytes(self.state_offset + offset, (self.info.length - offset).min(max_length as u64) as usize)
     }
 
-    /// Decodes the state, and checks it against the header's state root.
-    pub fn load_snapshot(&self, genesis: &Genesis) -> StoreResult<Snapshot> {
-        let anchor = self.info.anchor.clone();
-        let state =
-            State::read_snapshot(genesis, &anchor.signed_header.header, &mut self.file.open_reader(self.state_offset));
-        Ok(Snapshot { anchor, state: state.map_err(|error| StoreError::corrupt(self.file.path(), error))? })
+    /// Decodes the state, applies `deltas`, and checks the result against its header's state root.
+    pub fn load_state(
+        &self,
+        genesis: &Genesis,
+        deltas: impl IntoIterator<Item = (Header, SnapshotDelta)>,
+    ) -> StoreResult<State> {
+        let (header, mut reader) = (&self.info.anchor.signed_header.header, self.file.open_reader(self.state_offset));
+        let state = State::read_snapshot_with_deltas(genesis, header, &mut reader, deltas);
+        state.map_err(|error| StoreError::corrupt(self.file.path(), error))
     }
 }

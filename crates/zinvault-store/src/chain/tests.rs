@@ -260,3 +260,45 @@ fn set_without_a_certified_handover_keeps_the_proof_of_its_last_certified_block(
     let expected = fixture.build_snapshot(handover_height - 2).anchor.proof.clone();
     assert_eq!(fixture.open_store(None).0.read_finality_proof(0).unwrap(), Some(expected));
 }
+
+#[test]
+fn restart_begins_at_the_last_intact_delta_and_peers_get_a_recent_whole_snapshot() {
+    let fixture = Fixture::new(12);
+    let (mut store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=12);
+    let write_snapshots = |store: &mut ChainStore, heights: RangeInclusive<usize>| {
+        store.min_delta_base_length = 0;
+        for height in heights {
+            store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(height))).unwrap();
+            // Each of these deltas is nearly as long as the snapshot.
+            let mut snapshots = store.snapshots.write();
+            Arc::get_mut(&mut snapshots[0]).unwrap().info.length *= 2;
+        }
+    };
+    let assert_restart_height = |height: usize| {
+        let (store, chain) = fixture.open_store(None);
+        let expected = fixture.build_snapshot(height).state.encode_snapshot();
+        assert_eq!(
+            (chain.snapshot.unwrap().state.encode_snapshot(), chain.final_blocks.len()),
+            (expected, 12 - height)
+        );
+        store
+    };
+    let get_served_height =
+        |store: &ChainStore| store.read_snapshot_info().unwrap().unwrap().anchor.proof.header.height;
+    write_snapshots(&mut store, 1..=4);
+    assert_eq!(get_served_height(&assert_restart_height(4)), 1);
+    let delta_path = fixture.directory.path().join("snapshot-deltas");
+    let old_deltas = std::fs::read(&delta_path).unwrap();
+    fixture.remove_last_byte("snapshot-deltas");
+    assert_restart_height(3);
+
+    // The running store notices the truncation.
+    write_snapshots(&mut store, 5..=9);
+    assert_eq!((store.get_snapshot_height(), get_served_height(&assert_restart_height(9))), (5, 9));
+    // A crash may leave the deltas of the previous snapshot.
+    std::fs::write(&delta_path, old_deltas).unwrap();
+    let mut store = assert_restart_height(9);
+    write_snapshots(&mut store, 10..=10);
+    assert_eq!(assert_restart_height(10).get_snapshot_height(), 9);
+}

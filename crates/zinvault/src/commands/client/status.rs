@@ -8,6 +8,7 @@ use serde_json::json;
 use zinvault_client::{Availability, FileStatus, NetworkStatus, write_checkpoint};
 use zinvault_ledger::ids::REPLICA_COUNT;
 use zinvault_ledger::standby::{Protection, ProtectionCounts};
+use zinvault_ledger::state::{REPAIR_TARGET_SECONDS, RepairCapacity};
 
 use super::read::resolve_file_id;
 use super::report::{describe_path, format_path, merge_fields};
@@ -66,6 +67,7 @@ fn format_network_status(status: &NetworkStatus) -> String {
         format!("\nvolumes    {parity} covered by parity, {standbys} by standbys, {none} by neither")
     };
     let volumes = status.volumes_by_protection.map(describe_counts).unwrap_or_default();
+    let repair = status.repair_capacity.map(format_repair_capacity).unwrap_or_default();
     let size_limit = match voter_count.saturating_sub(REPLICA_COUNT) {
         0 => " (too few for standbys or parity)",
         1 => " (too few for a second standby or parity)",
@@ -76,7 +78,18 @@ fn format_network_status(status: &NetworkStatus) -> String {
         "network    {network_id}\n\
          blocks     tip {tip_height}, final {finalized_height}\n\
          operators  {synced_voter_count} of {voter_count} voters are reachable and up to date{size_limit}\n\
-         receipts   {receipts}{volumes}"
+         receipts   {receipts}{volumes}{repair}"
+    )
+}
+
+fn format_repair_capacity(capacity: RepairCapacity) -> String {
+    let [minutes, target_minutes] =
+        [capacity.repair_seconds, REPAIR_TARGET_SECONDS].map(|seconds| seconds.div_ceil(60));
+    let [stored_gb, room_gb] = [capacity.stored_bytes, capacity.get_room_bytes()].map(|bytes| bytes as f64 / 1e9);
+    let warning = capacity.find_warning().map(|warning| format!("\nwarning    {warning}")).unwrap_or_default();
+    format!(
+        "\nrepair     about {minutes} minutes after the loss of a tenth of the operators, at their declared rates\n\
+         room       {stored_gb:.1} GB stored; {room_gb:.1} GB more can be repaired in {target_minutes} minutes{warning}"
     )
 }
 

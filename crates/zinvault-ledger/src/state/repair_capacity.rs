@@ -1,0 +1,118 @@
+//! How long the operators would take to repair the loss of a tenth of them, and how much more they could repair in time.
+//!
+//! It is an estimate from declared sealing rates. No rule depends on it.
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::ids::REPLICA_COUNT;
+use crate::transition::find_weighted_median;
+
+/// The time in which the network promises to repair the loss of a tenth of its operators.
+pub const REPAIR_TARGET_SECONDS: u64 = 900;
+/// The part of a repair in which nothing is sealed: noticing the loss, and recording and attesting the last copies.
+const FIXED_REPAIR_SECONDS: u64 = 70;
+const WARNING_PERCENT: u128 = 80;
+/// Sealing rates are compared as the rate of this much capacity.
+const REFERENCE_CAPACITY_BYTES: u128 = 1 << 40;
+
+/// The result of [`State::estimate_repair_capacity`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairCapacity {
+    /// The time from the loss of a tenth of the operators until every file has three copies again.
+    pub repair_seconds: u64,
+    /// The saved bytes of clients, counted once.
+    pub stored_bytes: u64,
+    /// The most `stored_bytes` for which `repair_seconds` is within [`REPAIR_TARGET_SECONDS`].
+    pub max_stored_bytes: u64,
+}
+
+impl RepairCapacity {
+    /// Returns the bytes that clients can add within the target.
+    pub fn get_room_bytes(&self) -> u64 {
+        self.max_stored_bytes.saturating_sub(self.stored_bytes)
+    }
+
+    /// Describes an archive that is near or beyond `max_stored_bytes`.
+    pub fn find_warning(&self) -> Option<&'static str> {
+        if self.stored_bytes > self.max_stored_bytes {
+            return Some(
+                "the archive is larger than its operators can repair in 15 minutes; add operators or sealing rate",
+            );
+        }
+        (100 * u128::from(self.stored_bytes) >= WARNING_PERCENT * u128::from(self.max_stored_bytes)).then_some(
+            "the archive is near the size that its operators can repair in 15 minutes; add operators or sealing rate",
+        )
+    }
+}
+
+impl State {
+    /// Returns `None` while the loss would leave too few operators for three copies.
+    ///
+    /// All capacity counts with the median sealing rate for each byte of capacity, so the declarations of less than half
+    /// of the capacity cannot move the result beyond the rates of the others.
+    pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
+        let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
+        let operators = self.list_operators().filter(|it| it.is_assignable() && it.active_capacity_bytes > 0);
+        let rates = Vec::from_iter(operators.map(|operator| {
+            let rate = u128::from(operator.profile.sealing_rate) * REFERENCE_CAPACITY_BYTES;
+            (saturate(rate / u128::from(operator.active_capacity_bytes)), operator.active_capacity_bytes)
+        }));
+        let lost_count = rates.len().div_ceil(10);
+        let survivor_count = Some(rates.len() - lost_count).filter(|&count| count >= REPLICA_COUNT)?;
+        let capacity_bytes: u128 = rates.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
+        let total_rate =
+            u128::from(find_weighted_median(rates, 1)).saturating_mul(capacity_bytes) / REFERENCE_CAPACITY_BYTES;
+        // The survivors seal the lost operators' part of all three copies.
+        let stored_bytes_per_second =
+            (total_rate * survivor_count as u128 / (REPLICA_COUNT * lost_count) as u128).max(1);
+        let stored_bytes = self.index.client_bytes;
+        Some(RepairCapacity {
+            repair_seconds: saturate(
+                u128::from(FIXED_REPAIR_SECONDS) + u128::from(stored_bytes).div_ceil(stored_bytes_per_second),
+            ),
+            stored_bytes,
+            max_stored_bytes: saturate(
+                stored_bytes_per_second * u128::from(REPAIR_TARGET_SECONDS - FIXED_REPAIR_SECONDS),
+            ),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::parameters::Parameters;
+    use crate::test_utils::{build_aged_state, build_genesis};
+
+    /// Estimates an archive of 1,000 GiB on operators of equal capacity with `sealing_rates`.
+    fn estimate_with_rates(sealing_rates: &[u64]) -> Option<RepairCapacity> {
+        let mut genesis = build_genesis(Parameters::production(), sealing_rates.len(), 1);
+        genesis.founders.iter_mut().zip(sealing_rates).for_each(|(founder, &rate)| founder.profile.sealing_rate = rate);
+        build_aged_state(&genesis, 1_000).estimate_repair_capacity()
+    }
+
+    #[test]
+    fn estimate_follows_the_survivors_rates_and_warns_before_the_target_is_missed() {
+        // Each of 18 survivors seals a sixth of 100 GiB.
+        let [fast, near, slow] = [48, 24, 16].map(|mib| estimate_with_rates(&[mib << 20; 20]).unwrap());
+        assert_eq!([fast, near, slow].map(|capacity| capacity.repair_seconds), [426, 782, 1_137]);
+        assert_eq!((fast.stored_bytes, fast.get_room_bytes() >> 30, slow.get_room_bytes()), (1_000 << 30, 1_334, 0));
+        assert_eq!(fast.find_warning(), None);
+        assert!(near.find_warning().unwrap().contains("near") && slow.find_warning().unwrap().contains("larger"));
+    }
+
+    #[test]
+    fn declarations_of_a_minority_do_not_move_the_estimate() {
+        for false_rate in [Parameters::production().min_sealing_rate, 1 << 40] {
+            let rates = [[false_rate; 9].as_slice(), &[48 << 20; 11]].concat();
+            assert_eq!(estimate_with_rates(&rates), estimate_with_rates(&[48 << 20; 20]));
+        }
+    }
+
+    #[test]
+    fn three_operators_have_no_estimate() {
+        let genesis = build_genesis(Parameters::production(), 3, 1);
+        assert_eq!(State::from_genesis(&genesis).unwrap().estimate_repair_capacity(), None);
+    }
+}
