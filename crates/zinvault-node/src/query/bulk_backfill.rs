@@ -31,6 +31,8 @@ const MAX_WINDOW_BYTES: u64 = 64 << 20;
 const MIN_REQUEST_BYTES: u64 = 32 << 10;
 /// A response is late if it takes this much more than twice its holder's fastest one.
 const LATENCY_MARGIN: Duration = Duration::from_millis(100);
+/// The same margin over twice the fastest response of any holder. A holder's own may already include a queue on the link.
+const DISTANCE_MARGIN: Duration = Duration::from_millis(500);
 /// The keys that are written as one run of the index.
 const BATCH_KEY_COUNT: usize = 1 << 20;
 const BATCH_VOLUME_COUNT: usize = 4_096;
@@ -68,12 +70,21 @@ struct Schedule<'a> {
     active_holders: BTreeMap<OperatorId, ActiveHolder>,
     window_bytes: u64,
     in_flight_bytes: u64,
+    min_latency: Duration,
 }
 
 impl<'a> Schedule<'a> {
     fn new(state: &'a State, open_ids: BTreeSet<VolumeId>, waiting_holder_ids: Vec<OperatorId>) -> Self {
         let (active_holders, window_bytes) = (BTreeMap::new(), MIN_WINDOW_BYTES);
-        Self { state, open_ids, waiting_holder_ids, active_holders, window_bytes, in_flight_bytes: 0 }
+        Self {
+            state,
+            open_ids,
+            waiting_holder_ids,
+            active_holders,
+            window_bytes,
+            in_flight_bytes: 0,
+            min_latency: Duration::MAX,
+        }
     }
 
     fn start_fetch(&mut self) -> Option<Fetch> {
@@ -111,7 +122,8 @@ impl<'a> Schedule<'a> {
         let mut is_timely = false;
         if let FetchResult::Verified { latency } = result {
             let min_latency = *holder.min_latency.insert(latency.min(holder.min_latency.unwrap_or(latency)));
-            is_timely = latency <= 2 * min_latency + LATENCY_MARGIN;
+            self.min_latency = self.min_latency.min(latency);
+            is_timely = latency <= (2 * min_latency + LATENCY_MARGIN).min(2 * self.min_latency + DISTANCE_MARGIN);
         } else {
             self.open_ids.insert(fetch.volume_id);
         }
@@ -219,7 +231,7 @@ mod tests {
         let (missing_count, max_bytes) = run_schedule(|_, byte_count| respond_at_rate(byte_count, 1_000_000));
         assert!(missing_count == 0 && max_bytes >= MAX_WINDOW_BYTES, "{missing_count} missing, {max_bytes} bytes");
         let (missing_count, max_bytes) = run_schedule(|_, byte_count| respond_at_rate(byte_count, 12_500));
-        assert!(missing_count == 0 && max_bytes < MAX_WINDOW_BYTES / 2, "{missing_count} missing, {max_bytes} bytes");
+        assert!(missing_count == 0 && max_bytes < 2_000 * 12_500, "{missing_count} missing, {max_bytes} bytes");
     }
 
     #[test]
