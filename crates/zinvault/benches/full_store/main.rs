@@ -9,6 +9,7 @@ mod common;
 mod stand_in_voters;
 
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
 
@@ -23,6 +24,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::build_aged_state;
 use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
+use zinvault_store::index::FileKey;
 use zinvault_store::index::test_utils::*;
 
 use common::generator::{BLOCKS_ABOVE_SNAPSHOT, Generator, OPERATOR_COUNT};
@@ -116,6 +118,7 @@ async fn main() -> Result<()> {
     for (name, field) in [("memory_mib", "VmRSS"), ("peak_memory_mib", "VmHWM")] {
         report[name] = json!(read_process_counter(node.info.pid, "status", field).map(|kib| kib >> 10));
     }
+    report["damaged_page"] = measure_index_repair(&mut node, &workload).await?;
     println!("{report}");
     Ok(())
 }
@@ -181,6 +184,38 @@ async fn measure_join(directory: &Path, peers: &[NodeProcess], workload: &Worklo
         "snapshot_bytes": node.config.data_dir.join("chain/snapshot").metadata()?.len(),
         "peak_memory_mib": read_process_counter(node.info.pid, "status", "VmHWM").map(|kib| kib >> 10),
     }))
+}
+
+/// Damages the index page of one file, and times the look-up of that file from its first failure until it succeeds.
+async fn measure_index_repair(node: &mut NodeProcess, workload: &Workload) -> Result<Value> {
+    const SEARCH_LENGTH: u64 = 4 << 20;
+
+    node.kill_process()?;
+    // The first volume is in the oldest run, whose file the peers share.
+    let paths = std::fs::read_dir(node.config.data_dir.join("index"))?.filter_map(|entry| Some(entry.ok()?.path()));
+    let (run_path, copy_path) = (paths.min().context("the index has no run")?, node.config.data_dir.join("run"));
+    let run_length = std::fs::copy(&run_path, &copy_path)?;
+    std::fs::rename(copy_path, &run_path)?;
+    let (run, file_id) =
+        (std::fs::File::options().read(true).write(true).open(run_path)?, generate_file_id(workload.volumes[0].0, 0));
+    let key = FileKey::from(&file_id).0;
+    let start = run_length.carrying_mul(key, 0).1.saturating_sub(SEARCH_LENGTH / 2);
+    let mut bytes = vec![0; SEARCH_LENGTH.min(run_length - start) as usize];
+    run.read_exact_at(&mut bytes, start)?;
+    let offset = bytes.windows(8).position(|window| window == key.to_le_bytes()).context("the run lacks the key")?;
+    run.write_all_at(&(!key).to_le_bytes(), start + offset as u64)?;
+    node.restart_process()?;
+    node.wait_for_response(LookupRequest { file_ids: vec![generate_file_id(workload.volumes[0].0, 1)] }).await?;
+
+    let (request, started_at) = (LookupRequest { file_ids: vec![file_id] }, Instant::now());
+    let initial_bytes = node.get_metric("p2p_received_bytes_total").await;
+    ensure!(node.send_request(&request).await.is_err(), "the look-up in the damaged page succeeded");
+    node.wait_for_response(LookupRequest { file_ids: vec![file_id] }).await?;
+    let response = node.send_request(&request).await?;
+    ensure!(response.files[0].len() == 1, "the look-up returned {response:?}, expected one volume");
+    let received_bytes =
+        node.get_metric("p2p_received_bytes_total").await.zip(initial_bytes).map(|(end, start)| end - start);
+    Ok(json!({"repair_s": started_at.elapsed().as_secs_f64(), "received_bytes": received_bytes}))
 }
 
 /// Times look-ups of one file each over HTTP, and checks every answer.
